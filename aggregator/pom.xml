@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.nareva</groupId>
+    <artifactId>nareva</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>nareva-aggregator</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.nareva</groupId>
+      <artifactId>nareva-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nareva</groupId>
+      <artifactId>nareva-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.javalin</groupId>
+      <artifactId>javalin</artifactId>
+      <version>7.3.0</version>
+    </dependency>
+  </dependencies>
+
+</project>
