@@ -1,0 +1,53 @@
+package org.nareva.aggregator;
+
+import org.nareva.protocol.v1.Refusal;
+
+/**
+ * What an aggregator replica reports to logs, metrics and other listeners.
+ *
+ * <p>Events are delivered synchronously, from several threads, and the step that follows an event
+ * waits for the listener. Except for {@link Committed} and {@link LeadershipChanged}, only the
+ * leader emits them, so a step that coincides with a failover may be reported once or not at all.
+ */
+public sealed interface AggregatorEvent {
+  /** This replica gained or lost the leadership of its group. */
+  record LeadershipChanged(boolean leader, long term) implements AggregatorEvent {}
+
+  /** This replica applied a committed command. A new leader commits one at once. */
+  record Committed(long round, String command, boolean leader) implements AggregatorEvent {}
+
+  record RoundOpened(long round) implements AggregatorEvent {}
+
+  record SpecCommitted(long round, int floor, int sigma, int modulus) implements AggregatorEvent {}
+
+  /** A chunk was stored. {@code offset} equals {@code size} after the last one. */
+  record UploadProgressed(long round, String childId, long offset, long size)
+      implements AggregatorEvent {}
+
+  /** An acceptance was committed; no receipt for it or for a later child has been sent. */
+  record ChildAccepted(long round, String childId, int acceptedCount) implements AggregatorEvent {}
+
+  record ChildRefused(long round, String childId, Refusal refusal) implements AggregatorEvent {}
+
+  /** The list was committed: a region's seal, or the national manifest. */
+  record Sealed(long round, int siteCount) implements AggregatorEvent {}
+
+  /** The national tier holds 5 approvals and is about to request the share sums. */
+  record Unmasking(long round) implements AggregatorEvent {}
+
+  /** The national tier gave this region a receipt for its summary. */
+  record SummaryDelivered(long round) implements AggregatorEvent {}
+
+  record VersionSaved(long round, long version, int siteCount) implements AggregatorEvent {}
+
+  /** This group refused the round. */
+  record RoundRefused(long round, Refusal refusal) implements AggregatorEvent {}
+
+  record SiteBarred(long round, String siteId) implements AggregatorEvent {}
+
+  /** No round will open until an operator resumes training. */
+  record Paused(String cause) implements AggregatorEvent {}
+
+  /** A step failed and will be retried. */
+  record StepFailed(String step, Throwable cause) implements AggregatorEvent {}
+}
