@@ -1,0 +1,53 @@
+package org.nareva.site;
+
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.Signed;
+
+/**
+ * What a site reports to its own operator. Events are delivered synchronously on the working
+ * thread, so the round's work stands still until the listener returns. Heartbeats continue.
+ */
+public sealed interface SiteEvent {
+  long round();
+
+  /** Work on the round starts, or resumes after a restart. Nothing has been sent for it yet. */
+  record RoundOpened(long round) implements SiteEvent {}
+
+  /** The region has committed the site's check-in. */
+  record CheckedIn(long round) implements SiteEvent {}
+
+  /** The site sits the round out, and is about to tell its region. */
+  record Declined(long round, Refusal refusal) implements SiteEvent {}
+
+  /** The ledger was behind the region's copy of the site's own signed {@code header}. */
+  record TotalAdopted(long round, long totalSpent, Signed header) implements SiteEvent {}
+
+  /** The trainer returned a finite update. */
+  record Trained(long round) implements SiteEvent {}
+
+  /** Training failed, so the release is noise alone. {@code cause} must not leave the site. */
+  record TrainingFailed(long round, Throwable cause) implements SiteEvent {}
+
+  /**
+   * A release exists in memory and is not yet recorded. {@code release} is secret, and is masked in
+   * place once the listener returns. The listener runs within the process-wide limit on
+   * computations, so it must not block for long.
+   */
+  @SuppressWarnings("ArrayRecordComponent") // A copy would take 16 MB.
+  record ReleaseDrawn(long round, int[] release) implements SiteEvent {}
+
+  /** The ledger has committed the spend and {@code header}. Nothing has been sent. */
+  record Recorded(long round, Signed header) implements SiteEvent {}
+
+  /** The region has accepted the release. */
+  record Delivered(Receipt receipt) implements SiteEvent {
+    @Override
+    public long round() {
+      return receipt.getRound();
+    }
+  }
+
+  /** The region refused a call, or closed the round before the site held a receipt. */
+  record Refused(long round, Refusal refusal) implements SiteEvent {}
+}
