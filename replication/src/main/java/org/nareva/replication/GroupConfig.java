@@ -1,0 +1,46 @@
+package org.nareva.replication;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import javax.net.ssl.X509ExtendedKeyManager;
+import javax.net.ssl.X509ExtendedTrustManager;
+
+/**
+ * One replica's view of its group.
+ *
+ * @param peerIds every replica of the group, {@code selfId} included
+ * @param dialAddress the address at which this replica reaches a peer; never stored or shared
+ * @param trustManager must admit this group's replicas only
+ * @param overrideFence starts without answers from all peers; committed entries are lost if this
+ *     replica's disk is old and their other copies are unreachable
+ */
+public record GroupConfig(
+    String groupId,
+    String selfId,
+    List<String> peerIds,
+    InetSocketAddress listenAddress,
+    Function<String, InetSocketAddress> dialAddress,
+    Path dataDirectory,
+    X509ExtendedKeyManager keyManager,
+    X509ExtendedTrustManager trustManager,
+    boolean overrideFence) {
+
+  public GroupConfig {
+    peerIds = List.copyOf(peerIds);
+    if (!peerIds.contains(selfId) || Set.copyOf(peerIds).size() != peerIds.size()) {
+      throw new IllegalArgumentException(
+          "peerIds " + peerIds + " must be distinct and include selfId " + selfId);
+    }
+  }
+
+  List<String> getOtherIds() {
+    return peerIds.stream().filter(id -> !id.equals(selfId)).toList();
+  }
+
+  int getMajority() {
+    return peerIds.size() / 2 + 1;
+  }
+}

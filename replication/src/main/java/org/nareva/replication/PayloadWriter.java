@@ -1,0 +1,32 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+
+/** A resumable upload. Once a newer writer of the same payload opens, its writes fail. */
+public interface PayloadWriter extends AutoCloseable {
+  /** Returns the index of the next byte to write: the size, if the payload is already complete. */
+  long getOffset();
+
+  /**
+   * Consumes {@code data} and streams it to the peers. Blocks while a majority lags by more than
+   * 512 KiB.
+   *
+   * @throws CorruptPayloadException if {@code data} extends past the payload's size
+   * @throws NotLeaderException if no majority makes progress
+   */
+  void write(ByteBuffer data) throws IOException;
+
+  /**
+   * Checks the hash and fsyncs the local copy.
+   *
+   * @throws CorruptPayloadException if the hash differs; the upload restarts at offset 0
+   * @throws java.io.EOFException if bytes are missing; the prefix is kept
+   */
+  Path finish() throws IOException;
+
+  /** Keeps the prefix of an unfinished upload. */
+  @Override
+  void close();
+}

@@ -1,0 +1,38 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+
+/** The group's content-addressed store, as seen from one replica. Thread-safe and blocking. */
+public interface Payloads {
+  /**
+   * Resumes at the longest prefix held here or at a reachable peer, and supersedes an earlier
+   * writer of {@code id}.
+   */
+  PayloadWriter openWriter(BlobId id) throws IOException;
+
+  /** Returns the length of the longest prefix held here or at a reachable peer. */
+  long getResumeOffset(BlobId id) throws IOException;
+
+  /**
+   * Stores content locally. It is kept until a command that names it is applied, until {@link
+   * #discard}, or for 5 minutes; after that, only while it is in use.
+   */
+  BlobId put(DurableFiles.Writer writer) throws IOException;
+
+  /**
+   * Returns a local file that matches {@code id}, fetching or repairing it from a peer if needed.
+   * The file is deleted once the payload is no longer in use.
+   *
+   * @throws IOException if no reachable replica has an intact copy
+   */
+  Path getVerified(BlobId id) throws IOException;
+
+  /** Returns whether a complete local copy exists, without verifying it. */
+  boolean contains(BlobId id);
+
+  /** Deletes a rejected upload, unless it is in use or a pending log entry names it. */
+  void discard(BlobId id);
+}

@@ -1,0 +1,48 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nareva.storage.BlobId;
+
+/**
+ * One replica of a Raft group. Its futures complete within a bounded time; they fail with {@link
+ * NotLeaderException}, or with an {@link IOException} for storage.
+ */
+public interface ReplicaGroup extends AutoCloseable {
+  /** Locks the data directory and starts listening. Does not wait for the peers. */
+  static ReplicaGroup start(GroupConfig config, ReplicatedState state) throws IOException {
+    throw new IOException("the Raft replica is not implemented yet");
+  }
+
+  /**
+   * Makes {@code payloads} durable on a majority, commits {@code command}, and completes with the
+   * result of {@link ReplicatedState#apply}. Leader only. Concurrent proposals commit in any order.
+   */
+  CompletableFuture<byte[]> propose(byte[] command, List<BlobId> payloads);
+
+  /** Completes once the local state reflects every commit before this call. Any replica. */
+  CompletableFuture<Void> awaitLinearizable();
+
+  /** Returns whether this replica leads, has applied earlier terms, and has a live quorum. */
+  boolean isLeader();
+
+  /** Returns whether this replica has passed the start-up fence and caught up with its mark. */
+  boolean isReady();
+
+  long getTerm();
+
+  long getAppliedIndex();
+
+  Payloads getPayloads();
+
+  /**
+   * Completes when the replica stops: normally after {@link #close}, and exceptionally after a
+   * failure that needs a restart, such as a failed log write. The process should then exit with a
+   * non-zero status.
+   */
+  CompletableFuture<Void> getTermination();
+
+  @Override
+  void close();
+}

@@ -1,0 +1,118 @@
+package org.nareva.storage;
+
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * File operations that survive a power loss once they return. After a crash in the middle of a
+ * write, the target has its previous content or the new content, and a {@link #TEMPORARY_SUFFIX}
+ * file may remain beside it.
+ */
+public final class DurableFiles {
+  public static final String TEMPORARY_SUFFIX = ".tmp";
+  private static final int BUFFER_SIZE = 64 * 1024;
+
+  /** Produces a file's content. It may close the stream, but does not have to. */
+  @FunctionalInterface
+  public interface Writer {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
+  private DurableFiles() {}
+
+  public static void write(Path target, byte[] content) throws IOException {
+    write(target, output -> output.write(content));
+  }
+
+  /** Atomically replaces {@code target} with a file that only its owner can read. */
+  public static void write(Path target, Writer writer) throws IOException {
+    Path temporary = writeTemporary(getParent(target), writer);
+    try {
+      move(temporary, target);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  /** Writes and fsyncs a new file in {@code directory}, which the caller moves or deletes. */
+  public static Path writeTemporary(Path directory, Writer writer) throws IOException {
+    Path temporary = Files.createTempFile(directory, ".", TEMPORARY_SUFFIX);
+    boolean written = false;
+    try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
+      OutputStream output =
+          new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_SIZE) {
+            @Override
+            public void close() throws IOException {
+              flush(); // The channel stays open for the fsync.
+            }
+          };
+      writer.writeTo(output);
+      output.flush();
+      channel.force(true);
+      written = true;
+      return temporary;
+    } finally {
+      if (!written) {
+        Files.deleteIfExists(temporary);
+      }
+    }
+  }
+
+  /** Atomically renames an already fsynced file, and fsyncs the target's directory. */
+  public static void move(Path source, Path target) throws IOException {
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory(getParent(target));
+  }
+
+  /** Creates {@code directory} and its missing ancestors, and fsyncs each new entry. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      return;
+    }
+    Path parent = getParent(directory);
+    createDirectories(parent);
+    try {
+      Files.createDirectory(directory);
+    } catch (FileAlreadyExistsException e) {
+      if (!Files.isDirectory(directory)) {
+        throw e;
+      }
+    }
+    syncDirectory(parent);
+  }
+
+  /** Deletes a file or directory tree, if it exists. Symbolic links are not followed. */
+  public static void deleteRecursively(Path root) throws IOException {
+    if (Files.notExists(root, LinkOption.NOFOLLOW_LINKS)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(path);
+      }
+    }
+    syncDirectory(getParent(root));
+  }
+
+  public static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return Objects.requireNonNull(path.toAbsolutePath().getParent(), "path is a file system root");
+  }
+}
