@@ -1,0 +1,97 @@
+package org.nareva.masking;
+
+import java.util.Objects;
+
+/**
+ * Public random linear forms of a vector mod {@code q}. Fingerprints add as vectors do. Each form
+ * weights a value by a coefficient for its block times one for its index in the block, so it misses
+ * a fixed error with probability under {@code 2/q}, and all five with probability under 2^-62. That
+ * detects accidents, not a forger, who can read the coefficients. Thread-safe.
+ */
+public final class Fingerprint {
+  public static final int LENGTH = 5;
+
+  private static final int MAX_BLOCK_COUNT = Ring.MAX_DIMENSION / Ring.DEGREE;
+
+  private final Modulus modulus;
+  private final byte[] specHash;
+  private final int[][] indexCoefficients = new int[LENGTH][];
+
+  /** A prefix of one deterministic sequence, {@code LENGTH} entries a block; guarded by this. */
+  private int[] blockCoefficients = new int[0];
+
+  public Fingerprint(Modulus modulus, byte[] specHash) {
+    this.modulus = modulus;
+    this.specHash = specHash.clone();
+    Keystream stream = Keystream.fromSeed(specHash, "nareva/fingerprint/index/v1");
+    for (int form = 0; form < LENGTH; form++) {
+      indexCoefficients[form] = stream.sampleResidues(modulus, Ring.DEGREE);
+    }
+  }
+
+  /** Returns the fingerprint of a whole padded vector. Values may be residues or signed. */
+  public int[] compute(int[] values) {
+    return compute(values, 0, values.length, 0);
+  }
+
+  /**
+   * Returns the fingerprint of the vector that holds the given whole blocks from block {@code
+   * firstBlock} on, and zeros elsewhere. The results for a vector's pieces add up to its own.
+   */
+  public int[] compute(int[] values, int offset, int count, int firstBlock) {
+    Objects.checkFromIndexSize(offset, count, values.length);
+    int blockCount = Ring.countBlocks(count);
+    Objects.checkFromIndexSize(firstBlock, blockCount, MAX_BLOCK_COUNT);
+    int[] coefficients = getBlockCoefficients(firstBlock + blockCount);
+    int[] result = new int[LENGTH];
+    for (int block = 0; block < blockCount; block++) {
+      for (int form = 0; form < LENGTH; form++) {
+        long product =
+            computeDotProduct(values, offset + block * Ring.DEGREE, indexCoefficients[form]);
+        int coefficient = coefficients[(firstBlock + block) * LENGTH + form];
+        result[form] = modulus.reduce(result[form] + product * coefficient);
+      }
+    }
+    return result;
+  }
+
+  /** Returns the sum. Throws IllegalArgumentException unless both are {@code LENGTH} residues. */
+  public int[] add(int[] left, int[] right) {
+    checkFingerprint(left);
+    checkFingerprint(right);
+    int[] sum = left.clone();
+    Vectors.add(modulus, sum, 0, right, 0, LENGTH);
+    return sum;
+  }
+
+  private void checkFingerprint(int[] fingerprint) {
+    if (fingerprint.length != LENGTH) {
+      throw new IllegalArgumentException(
+          "fingerprint length must be " + LENGTH + ", got " + fingerprint.length);
+    }
+    modulus.checkResidues(fingerprint, 0, LENGTH);
+  }
+
+  /** The 73-bit sum is recovered from its value mod 2^64 and the sum of the high halves. */
+  private int computeDotProduct(int[] values, int offset, int[] coefficients) {
+    long wrappedSum = 0;
+    long highSum = 0;
+    for (int i = 0; i < coefficients.length; i++) {
+      long product = (long) values[offset + i] * coefficients[i];
+      wrappedSum += product;
+      highSum += product >> 32;
+    }
+    long lowSum = wrappedSum - (highSum << 32);
+    return modulus.reduce(((long) modulus.reduce(highSum) << 32) + modulus.reduce(lowSum));
+  }
+
+  private synchronized int[] getBlockCoefficients(int blockCount) {
+    if (blockCoefficients.length < blockCount * LENGTH) {
+      int capacity = Math.min(2 * blockCount, MAX_BLOCK_COUNT);
+      blockCoefficients =
+          Keystream.fromSeed(specHash, "nareva/fingerprint/block/v1")
+              .sampleResidues(modulus, capacity * LENGTH);
+    }
+    return blockCoefficients;
+  }
+}

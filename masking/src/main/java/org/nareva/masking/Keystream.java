@@ -1,0 +1,124 @@
+package org.nareva.masking;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.IntBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * An AES-256-CTR CSPRNG, read as little-endian 32-bit words. The output does not depend on how
+ * reads are split into calls. Not thread-safe.
+ */
+public final class Keystream implements RandomGenerator {
+  private static final int WORD_COUNT = 1024;
+  private static final byte[] ZEROS = new byte[WORD_COUNT * Integer.BYTES];
+  private static final SecureRandom SEED_SOURCE = new SecureRandom();
+
+  private final Cipher cipher;
+  private final byte[] bytes = new byte[ZEROS.length];
+  private final IntBuffer byteView =
+      ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
+  private final int[] words = new int[WORD_COUNT];
+  private int position = WORD_COUNT;
+
+  private Keystream(Cipher cipher) {
+    this.cipher = cipher;
+  }
+
+  /** Returns the deterministic stream for {@code seed}; distinct labels are independent. */
+  public static Keystream fromSeed(byte[] seed, String label) {
+    try {
+      byte[] labelBytes = label.getBytes(UTF_8);
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(labelBytes.length).array());
+      digest.update(labelBytes);
+      SecretKeySpec key = new SecretKeySpec(digest.digest(seed), "AES");
+      Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+      cipher.init(Cipher.ENCRYPT_MODE, key, new IvParameterSpec(new byte[16]));
+      return new Keystream(cipher);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK does not provide SHA-256 and AES-256-CTR", e);
+    }
+  }
+
+  /** Returns a stream with a new 256-bit seed from the operating system. */
+  public static Keystream createSecret() {
+    byte[] seed = new byte[32];
+    SEED_SOURCE.nextBytes(seed);
+    return fromSeed(seed, "nareva/secret/v1");
+  }
+
+  @Override
+  public int nextInt() {
+    ensureWordAvailable();
+    return words[position++];
+  }
+
+  @Override
+  public long nextLong() {
+    long low = Integer.toUnsignedLong(nextInt());
+    return low | (long) nextInt() << Integer.SIZE;
+  }
+
+  /** Stores the next {@code count} words at {@code target[offset]}. */
+  public void fillInts(int[] target, int offset, int count) {
+    int end = Objects.checkFromIndexSize(offset, count, target.length) + count;
+    for (int index = offset; index < end; ) {
+      ensureWordAvailable();
+      int length = Math.min(end - index, WORD_COUNT - position);
+      System.arraycopy(words, position, target, index, length);
+      position += length;
+      index += length;
+    }
+  }
+
+  /** Stores {@code count} exactly uniform residues, by Lemire's multiply-and-reject method. */
+  public void fillResidues(Modulus modulus, int[] target, int offset, int count) {
+    int end = Objects.checkFromIndexSize(offset, count, target.length) + count;
+    long q = modulus.getValue();
+    long rejectedCount = Integer.remainderUnsigned(-(int) q, (int) q);
+    for (int index = offset; index < end; ) {
+      ensureWordAvailable();
+      int limit = position + Math.min(end - index, WORD_COUNT - position);
+      for (int i = position; i < limit; i++) {
+        long product = Integer.toUnsignedLong(words[i]) * q;
+        target[index] = (int) (product >>> Integer.SIZE);
+        // Branch-free: the next word overwrites a rejected value.
+        index += (int) ((rejectedCount - 1 - (product & 0xFFFFFFFFL)) >>> 63);
+      }
+      position = limit;
+    }
+  }
+
+  /** Returns the next {@code count} uniform residues. */
+  public int[] sampleResidues(Modulus modulus, int count) {
+    int[] residues = new int[count];
+    fillResidues(modulus, residues, 0, count);
+    return residues;
+  }
+
+  private void ensureWordAvailable() {
+    if (position == WORD_COUNT) {
+      refillWords();
+    }
+  }
+
+  private void refillWords() {
+    try {
+      cipher.update(ZEROS, 0, ZEROS.length, bytes);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("AES-CTR rejected an output buffer of the input size", e);
+    }
+    byteView.get(0, words);
+    position = 0;
+  }
+}

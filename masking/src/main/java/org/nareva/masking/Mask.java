@@ -1,0 +1,84 @@
+package org.nareva.masking;
+
+/**
+ * Adds or subtracts {@code a * key} in each block, where the public ring elements {@code a} are
+ * expanded from the spec hash. The mask is linear in the key, so a sum of masked vectors is
+ * unmasked by the sum of their keys. Keys are held in the NTT domain.
+ *
+ * <p>Only a vector that already holds discrete Gaussian noise is hidden, and a key must mask one
+ * vector only. Thread-safe; a call allocates about 4 MiB at most.
+ */
+public final class Mask {
+  /** Blocks in a group. Part of the wire format: it fixes the order in which a is expanded. */
+  private static final int GROUP_SIZE = 256;
+
+  private final Modulus modulus;
+  private final byte[] specHash;
+  private final InverseNtt ntt;
+
+  public Mask(Modulus modulus, byte[] specHash) {
+    this.modulus = modulus;
+    this.specHash = specHash.clone();
+    ntt = new InverseNtt(modulus);
+  }
+
+  /** Returns a uniform ring element. */
+  public int[] sampleKey(Keystream random) {
+    return random.sampleResidues(modulus, Ring.DEGREE);
+  }
+
+  /** Replaces whole blocks of signed {@code values} by the residues of {@code values + a * key}. */
+  public void apply(int[] values, int[] key) {
+    addSignedMask(values, key, 1);
+    int q = modulus.getValue();
+    for (int i = 0; i < values.length; i++) {
+      values[i] += (values[i] >> 31) & q;
+    }
+  }
+
+  /** Replaces whole blocks of {@code values} by {@code values - a * key}, centered on zero. */
+  public void remove(int[] values, int[] key) {
+    addSignedMask(values, key, -1);
+  }
+
+  private void addSignedMask(int[] values, int[] key, int sign) {
+    int blockCount = Ring.countBlocks(values.length);
+    if (key.length != Ring.DEGREE) {
+      throw new IllegalArgumentException(
+          "key length must be " + Ring.DEGREE + ", got " + key.length);
+    }
+    modulus.checkResidues(key, 0, key.length);
+    Keystream publicStream = Keystream.fromSeed(specHash, "nareva/mask/v1");
+    int maxLaneCount = Math.min(blockCount, GROUP_SIZE);
+    double[][] rows = new double[Ring.DEGREE][maxLaneCount];
+    int[] publicRow = new int[maxLaneCount];
+    double[] block = new double[Ring.DEGREE];
+    for (int firstBlock = 0; firstBlock < blockCount; firstBlock += GROUP_SIZE) {
+      int laneCount = Math.min(GROUP_SIZE, blockCount - firstBlock);
+      for (int i = 0; i < Ring.DEGREE; i++) {
+        publicStream.fillResidues(modulus, publicRow, 0, laneCount);
+        ntt.loadProducts(rows[i], publicRow, sign * key[i]);
+      }
+      ntt.transformRows(rows);
+      for (int lane = 0; lane < laneCount; lane++) {
+        copyLane(rows, lane, block);
+        addCentered(values, (firstBlock + lane) * Ring.DEGREE, block, modulus.getValue());
+      }
+    }
+  }
+
+  private static void copyLane(double[][] rows, int lane, double[] block) {
+    for (int i = 0; i < block.length; i++) {
+      block[i] = rows[i][lane];
+    }
+  }
+
+  /** The quotient is exact: its error is below 2^-9 / q, and q odd keeps it 0.5 / q from a tie. */
+  private static void addCentered(int[] values, int offset, double[] block, double q) {
+    double reciprocal = 1 / q;
+    for (int i = 0; i < block.length; i++) {
+      double sum = values[offset + i] + block[i];
+      values[offset + i] = (int) (sum - q * Math.rint(sum * reciprocal));
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package org.nareva.masking;
+
+import java.util.Arrays;
+
+/**
+ * Shamir sharing of a vector over {@code Z_q}, one polynomial for each coordinate. Shares at the
+ * same point add up to a share of the sum. Points are distinct and in {@code [1, q)}.
+ */
+public final class Shamir {
+  private final Modulus modulus;
+  private final int threshold;
+
+  public Shamir(Modulus modulus, int threshold) {
+    if (threshold < 1) {
+      throw new IllegalArgumentException("threshold must be at least 1, got " + threshold);
+    }
+    this.modulus = modulus;
+    this.threshold = threshold;
+  }
+
+  /** Returns one share for each point. Fewer than {@code threshold} shares are uniform. */
+  public int[][] split(int[] secret, int[] points, Keystream random) {
+    checkPoints(points);
+    modulus.checkResidues(secret, 0, secret.length);
+    int[][] shares = new int[points.length][secret.length];
+    for (int degree = threshold - 1; degree >= 0; degree--) {
+      int[] coefficients = degree == 0 ? secret : random.sampleResidues(modulus, secret.length);
+      for (int holder = 0; holder < points.length; holder++) {
+        int[] share = shares[holder];
+        for (int i = 0; i < share.length; i++) {
+          share[i] = modulus.reduce((long) share[i] * points[holder] + coefficients[i]);
+        }
+      }
+    }
+    return shares;
+  }
+
+  /**
+   * Returns the value at zero of the polynomial through all the given shares, of which there must
+   * be at least {@code threshold}. A wrong share gives a wrong result, not an error.
+   */
+  public int[] interpolate(int[] points, int[][] shares) {
+    checkPoints(points);
+    if (shares.length != points.length) {
+      throw new IllegalArgumentException(
+          "expected " + points.length + " shares, got " + shares.length);
+    }
+    int[] secret = new int[shares[0].length];
+    for (int holder = 0; holder < points.length; holder++) {
+      int[] share = shares[holder];
+      if (share.length != secret.length) {
+        throw new IllegalArgumentException(
+            "share lengths differ: " + secret.length + " and " + share.length);
+      }
+      modulus.checkResidues(share, 0, share.length);
+      long coefficient = computeLagrangeCoefficient(points, points[holder]);
+      for (int i = 0; i < secret.length; i++) {
+        secret[i] = modulus.reduce(secret[i] + coefficient * share[i]);
+      }
+    }
+    return secret;
+  }
+
+  private int computeLagrangeCoefficient(int[] points, int point) {
+    int numerator = 1;
+    int denominator = 1;
+    for (int other : points) {
+      if (other != point) {
+        numerator = modulus.multiply(numerator, other);
+        denominator = modulus.multiply(denominator, other - point);
+      }
+    }
+    return modulus.multiply(numerator, modulus.computePower(denominator, -1));
+  }
+
+  private void checkPoints(int[] points) {
+    long validCount =
+        Arrays.stream(points).filter(x -> x > 0 && x < modulus.getValue()).distinct().count();
+    if (validCount != points.length || validCount < threshold) {
+      throw new IllegalArgumentException(
+          "points must be at least %d distinct values in [1, %s), got %s"
+              .formatted(threshold, modulus, Arrays.toString(points)));
+    }
+  }
+}

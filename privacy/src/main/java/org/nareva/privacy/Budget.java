@@ -1,0 +1,40 @@
+package org.nareva.privacy;
+
+import java.math.BigDecimal;
+
+/**
+ * A site's lifetime privacy budget. {@code plannedRounds} releases that each cost at most the
+ * allowance always fit the cap. Both are in units of 1e-12 rho.
+ */
+public record Budget(double epsilon, double delta, long plannedRounds) {
+  /** Keeps the cap, and the sum of a cap and a cost, within a long. */
+  private static final double MAX_EPSILON = 1e6;
+
+  public Budget {
+    Accountant.checkRounds("plannedRounds", plannedRounds);
+    if (epsilon > MAX_EPSILON) {
+      throw new IllegalArgumentException("epsilon must be at most 1e6, got " + epsilon);
+    }
+    if (computeCap(epsilon, delta) < plannedRounds) {
+      throw new IllegalArgumentException(
+          "epsilon %s and delta %s leave under 1e-12 rho for each of %d plannedRounds"
+              .formatted(epsilon, delta, plannedRounds));
+    }
+  }
+
+  /** Returns the most that the site may spend in total. */
+  public long getCap() {
+    return computeCap(epsilon, delta);
+  }
+
+  /** Returns the most that one release may cost; at least 1. */
+  public long getAllowance() {
+    return getCap() / plannedRounds;
+  }
+
+  private static long computeCap(double epsilon, double delta) {
+    return new BigDecimal(Accountant.computeRho(epsilon, delta))
+        .multiply(BigDecimal.valueOf(Accountant.UNITS_PER_RHO))
+        .longValue();
+  }
+}

@@ -1,0 +1,173 @@
+package org.nareva.privacy;
+
+import java.math.BigInteger;
+import org.nareva.masking.Modulus;
+import org.nareva.masking.Ring;
+
+/**
+ * The privacy parameters of one round. Every instance has a floor and a sigma of at least 8, and a
+ * modulus at which the sum of the whole roster's releases does not wrap.
+ *
+ * @param dimension values in an update, without padding
+ * @param rosterSize sites in the roster, the most that a sum can hold
+ * @param floor the fewest contributions that may be unmasked
+ * @param sigma the scale of each site's discrete Gaussian noise, in grid units
+ * @param modulus the prime q
+ */
+public record Calibration(int dimension, int rosterSize, int floor, int sigma, int modulus) {
+  public static final int MIN_FLOOR = 8;
+  public static final int MIN_SIGMA = 8;
+
+  private static final int MIN_GRID = 4096;
+  private static final int TAIL_DEVIATIONS = 12;
+
+  /** Absorbs the binary rounding of fractions: 0.07 * 100 evaluates to more than 7. */
+  private static final double FRACTION_TOLERANCE = 1e-9;
+
+  public Calibration {
+    checkSizes(dimension, rosterSize, floor);
+    if (sigma < MIN_SIGMA || sigma > DiscreteGaussian.MAX_SIGMA) {
+      throw new IllegalArgumentException(
+          "sigma must be in [%d, %d], got %d"
+              .formatted(MIN_SIGMA, DiscreteGaussian.MAX_SIGMA, sigma));
+    }
+    long sumRange = computeSumRange(dimension, rosterSize, sigma);
+    if (Modulus.of(modulus).getValue() <= sumRange) {
+      throw new IllegalArgumentException("modulus must exceed " + sumRange + ", got " + modulus);
+    }
+    if (computeCost(dimension, floor, sigma).bitLength() >= Long.SIZE) {
+      throw new IllegalArgumentException(
+          "cost overflows 63 bits for dimension " + dimension + " and sigma " + sigma);
+    }
+  }
+
+  /**
+   * Returns the smallest sigma whose cost is within {@code allowance}, with the smallest modulus
+   * for it. Throws IllegalArgumentException if no modulus below 2^31 is large enough.
+   */
+  public static Calibration compute(int dimension, int rosterSize, int floor, long allowance) {
+    checkSizes(dimension, rosterSize, floor);
+    if (allowance < 1) {
+      throw new IllegalArgumentException("allowance must be at least 1, got " + allowance);
+    }
+    BigInteger minVariance =
+        divideRoundingUp(computeCost(dimension, floor, 1), BigInteger.valueOf(allowance));
+    long sigma = Math.max(MIN_SIGMA, computeCeilingSqrt(minVariance).longValueExact());
+    var modulus = Modulus.findSmallestAbove(computeSumRange(dimension, rosterSize, sigma));
+    if (modulus.isEmpty()) {
+      throw new IllegalArgumentException(
+          "no modulus below 2^31 holds the sum of %d sites with sigma %d at floor %d;"
+                  .formatted(rosterSize, sigma, floor)
+              + " raise epsilon or min_sites, or plan fewer rounds");
+    }
+    return new Calibration(dimension, rosterSize, floor, (int) sigma, modulus.getAsInt());
+  }
+
+  /** Returns {@code max(8, minSites, ceil(floorFraction * checkedIn))}. */
+  public static int computeFloor(int minSites, double floorFraction, int checkedIn) {
+    if (!(floorFraction >= 0 && floorFraction <= 1) || checkedIn < 0) {
+      throw new IllegalArgumentException(
+          "floorFraction must be in [0, 1] and checkedIn non-negative, got %s and %d"
+              .formatted(floorFraction, checkedIn));
+    }
+    int proportionalFloor = (int) Math.ceil(floorFraction * checkedIn - FRACTION_TOLERANCE);
+    return Math.max(Math.max(MIN_FLOOR, minSites), proportionalFloor);
+  }
+
+  /** Returns G, the clip norm in integer units. */
+  public int getGrid() {
+    return computeGrid(dimension);
+  }
+
+  /** Returns B, the largest L2 norm of a rounded update. The sensitivity is 2B. */
+  public double getBound() {
+    return computeBound(dimension);
+  }
+
+  /** Returns h, the number of listed sites whose noise the guarantee relies on. */
+  public int getHonestCount() {
+    return computeHonestCount(floor);
+  }
+
+  /** Returns {@code (2B)^2 / (2 h sigma^2)} in units of 1e-12 rho, rounded up exactly. */
+  public long getCost() {
+    return computeCost(dimension, floor, sigma).longValueExact();
+  }
+
+  /** Tests whether the padded, centered {@code aggregate} can be a sum of that many releases. */
+  public boolean isWithinNormBound(int[] aggregate, int siteCount) {
+    int paddedLength = Ring.getPaddedLength(dimension);
+    if (aggregate.length != paddedLength || siteCount < 1) {
+      throw new IllegalArgumentException(
+          "expected aggregate length %d and a positive siteCount, got %d and %d"
+              .formatted(paddedLength, aggregate.length, siteCount));
+    }
+    double squaredNorm = 0;
+    for (int value : aggregate) {
+      squaredNorm += (double) value * value;
+    }
+    double noiseNorm = sigma * Math.sqrt(siteCount) * (Math.sqrt(paddedLength) + TAIL_DEVIATIONS);
+    return Math.sqrt(squaredNorm) <= siteCount * getBound() + noiseNorm;
+  }
+
+  /** Returns {@code floor(B^2)} exactly. */
+  long getMaxSquaredNorm() {
+    long root = BigInteger.valueOf(4L * dimension).sqrt().longValueExact();
+    return (computeIntegerTerm(dimension) + root) / 4;
+  }
+
+  private static void checkSizes(int dimension, int rosterSize, int floor) {
+    Ring.getPaddedLength(dimension);
+    if (rosterSize < 1) {
+      throw new IllegalArgumentException("rosterSize must be at least 1, got " + rosterSize);
+    }
+    if (floor < MIN_FLOOR) {
+      throw new IllegalArgumentException("floor must be at least " + MIN_FLOOR + ", got " + floor);
+    }
+  }
+
+  private static int computeGrid(int dimension) {
+    return Math.max(MIN_GRID, (int) Math.ceil(2 * Math.sqrt(dimension)));
+  }
+
+  /** The squared sensitivity {@code (2B)^2} is this integer plus {@code sqrt(4 dimension)}. */
+  private static long computeIntegerTerm(int dimension) {
+    long grid = computeGrid(dimension);
+    return 4 * grid * (grid + 1) + dimension;
+  }
+
+  private static double computeBound(int dimension) {
+    return Math.sqrt((double) computeIntegerTerm(dimension) + 2 * Math.sqrt(dimension)) / 2;
+  }
+
+  private static int computeHonestCount(int floor) {
+    return floor - Math.ceilDiv(floor, 10);
+  }
+
+  /** Rounding the numerator up first does not change the rounded-up quotient by an integer. */
+  private static BigInteger computeCost(int dimension, int floor, long sigma) {
+    BigInteger units = BigInteger.valueOf(Accountant.UNITS_PER_RHO);
+    BigInteger squaredSensitivity =
+        BigInteger.valueOf(computeIntegerTerm(dimension))
+            .multiply(units)
+            .add(computeCeilingSqrt(BigInteger.valueOf(4L * dimension).multiply(units.pow(2))));
+    return divideRoundingUp(
+        squaredSensitivity,
+        BigInteger.valueOf(2L * computeHonestCount(floor))
+            .multiply(BigInteger.valueOf(sigma).pow(2)));
+  }
+
+  /** Returns {@code floor(2 (M B + 12 sigma sqrt(M)))}, which the modulus must exceed. */
+  private static long computeSumRange(int dimension, int rosterSize, long sigma) {
+    double noiseBound = TAIL_DEVIATIONS * (double) sigma * Math.sqrt(rosterSize);
+    return (long) (2 * (rosterSize * computeBound(dimension) + noiseBound));
+  }
+
+  private static BigInteger divideRoundingUp(BigInteger dividend, BigInteger divisor) {
+    return dividend.subtract(BigInteger.ONE).divide(divisor).add(BigInteger.ONE);
+  }
+
+  private static BigInteger computeCeilingSqrt(BigInteger positiveNumber) {
+    return positiveNumber.subtract(BigInteger.ONE).sqrt().add(BigInteger.ONE);
+  }
+}

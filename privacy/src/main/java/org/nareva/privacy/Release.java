@@ -1,0 +1,91 @@
+package org.nareva.privacy;
+
+import org.nareva.masking.Keystream;
+import org.nareva.masking.Ring;
+
+/**
+ * Turns an update into the only form in which it may be masked: an integer vector of norm at most
+ * B, plus noise. The norm is checked in integers, so floating-point error cannot weaken privacy.
+ */
+public final class Release {
+  private static final int CHUNK_LENGTH = 1024;
+
+  private Release() {}
+
+  /**
+   * Clips {@code update} to {@code clipNorm}, scales it by {@code weight}, rounds it at random to
+   * units of {@code clipNorm / grid}, pads it to whole blocks and adds noise to every coordinate.
+   *
+   * @param weight the site's roster weight, in (0, 1]
+   * @param random a secret stream
+   * @throws IllegalArgumentException for a wrong length, NaN, infinity or an argument out of range;
+   *     the message holds nothing of the update's values
+   */
+  public static int[] create(
+      float[] update, double clipNorm, double weight, Calibration calibration, Keystream random) {
+    int[] release = quantizeUpdate(update, clipNorm, weight, calibration, random);
+    DiscreteGaussian.of(calibration.sigma()).addNoise(release, random);
+    return release;
+  }
+
+  static int[] quantizeUpdate(
+      float[] update, double clipNorm, double weight, Calibration calibration, Keystream random) {
+    if (update.length != calibration.dimension()) {
+      throw new IllegalArgumentException(
+          "update length must be " + calibration.dimension() + ", got " + update.length);
+    }
+    Accountant.checkPositive("clipNorm", clipNorm);
+    if (!(weight > 0 && weight <= 1)) {
+      throw new IllegalArgumentException("weight must be in (0, 1], got " + weight);
+    }
+    // No sum of squared floats overflows a double, so only NaN or infinity fails this check.
+    double norm = Math.sqrt(computeSquaredNorm(update));
+    if (!Double.isFinite(norm)) {
+      throw new IllegalArgumentException("update contains NaN or infinity");
+    }
+    double scale = norm == 0 ? 0 : weight * calibration.getGrid() / Math.max(norm, clipNorm);
+    int[] rounded = new int[Ring.getPaddedLength(update.length)];
+    long maxSquaredNorm = calibration.getMaxSquaredNorm();
+    long squaredNorm;
+    // An attempt fails with probability at most exp(-1/2), and usually almost never.
+    do {
+      squaredNorm = roundRandomly(update, scale, rounded, random);
+    } while (squaredNorm > maxSquaredNorm);
+    return rounded;
+  }
+
+  private static double computeSquaredNorm(float[] update) {
+    double sum = 0;
+    for (float value : update) {
+      sum += (double) value * value;
+    }
+    return sum;
+  }
+
+  /** Returns the exact squared norm of {@code rounded}. */
+  private static long roundRandomly(float[] update, double scale, int[] rounded, Keystream random) {
+    long squaredNorm = 0;
+    for (int start = 0; start < update.length; start += CHUNK_LENGTH) {
+      int end = Math.min(start + CHUNK_LENGTH, update.length);
+      random.fillInts(rounded, start, end - start);
+      roundChunk(update, scale, rounded, start, end);
+      squaredNorm += sumSquares(rounded, start, end);
+    }
+    return squaredNorm;
+  }
+
+  /** Replaces each random word by its value, rounded with that word as dither in (-1/2, 1/2). */
+  private static void roundChunk(float[] update, double scale, int[] words, int start, int end) {
+    for (int i = start; i < end; i++) {
+      words[i] = (int) Math.rint(update[i] * scale + (words[i] | 1) * 0x1p-32);
+    }
+  }
+
+  private static long sumSquares(int[] values, int start, int end) {
+    long sum = 0;
+    for (int i = start; i < end; i++) {
+      sum += (long) values[i] * values[i];
+    }
+    return sum;
+  }
+}
