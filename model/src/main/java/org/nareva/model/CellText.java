@@ -12,7 +12,8 @@ import java.util.stream.Collectors;
 final class CellText {
   private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\s_-]+");
   private static final Pattern DECIMAL = Pattern.compile("(\\d++)(?:[.,](\\d++))?");
-  private static final Set<String> MISSING_VALUES = Set.of("", "?", "-", "na", "n/a", "#n/a", "nan", "null");
+  private static final Set<String> MISSING_VALUES =
+      Set.of("", "?", "-", "na", "n/a", "#n/a", "nan", "null");
 
   private CellText() {}
 

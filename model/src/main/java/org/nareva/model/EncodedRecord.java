@@ -1,0 +1,87 @@
+package org.nareva.model;
+
+import java.io.InterruptedIOException;
+import java.util.Arrays;
+
+/**
+ * A reusable buffer for one record: its label and hashed features.
+ *
+ * <p>Weight 0 is the intercept, which every record has implicitly. Features hash to the other
+ * weights, so a model of dimension 1 has none. An index may occur more than once.
+ */
+public final class EncodedRecord {
+  /** The intercept's feature value. Above 1, so that its update uses little of the clip norm. */
+  static final double INTERCEPT_VALUE = 4;
+
+  private final int dimension;
+  private int[] indices = new int[64];
+  private float[] values = new float[64];
+  private int featureCount;
+  private long position;
+  private boolean positive;
+
+  EncodedRecord(int dimension) {
+    this.dimension = dimension;
+  }
+
+  /** Returns the record's line in a CSV file, or its index in a synthetic stream. */
+  public long getPosition() {
+    return position;
+  }
+
+  public boolean isPositive() {
+    return positive;
+  }
+
+  /** Returns the log-odds of a readmission under {@code weights}. */
+  public double computeLogit(float[] weights) {
+    double logit = INTERCEPT_VALUE * weights[0];
+    for (int i = 0; i < featureCount; i++) {
+      logit += (double) weights[indices[i]] * values[i];
+    }
+    return logit;
+  }
+
+  static double computeProbability(double logit) {
+    return 1 / (1 + Math.exp(-logit));
+  }
+
+  int getFeatureCount() {
+    return featureCount;
+  }
+
+  int getIndex(int feature) {
+    return indices[feature];
+  }
+
+  float getValue(int feature) {
+    return values[feature];
+  }
+
+  /** Starts the next record. Every source calls this, so it is where interruption is noticed. */
+  void reset(long newPosition) throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("interrupted while reading records");
+    }
+    position = newPosition;
+    featureCount = 0;
+    positive = false;
+  }
+
+  void setPositive(boolean label) {
+    positive = label;
+  }
+
+  /** Adds a feature, given its {@link FeatureHash}. */
+  void addFeature(long hash, float value) {
+    if (dimension == 1) {
+      return;
+    }
+    if (featureCount == indices.length) {
+      indices = Arrays.copyOf(indices, 2 * featureCount);
+      values = Arrays.copyOf(values, 2 * featureCount);
+    }
+    indices[featureCount] = 1 + (int) Math.unsignedMultiplyHigh(hash, dimension - 1);
+    values[featureCount++] = value;
+  }
+}

@@ -1,0 +1,133 @@
+package org.nareva.model;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.DoubleStream;
+
+/** Scores records with a model. */
+public final class Evaluation {
+  private static final int BIN_COUNT = 10;
+
+  /** The records whose predicted probability is in [lowerBound, upperBound). */
+  public record CalibrationBin(
+      double lowerBound,
+      double upperBound,
+      int recordCount,
+      double meanPrediction,
+      double positiveRate) {}
+
+  /**
+   * The quality of a model on labelled records.
+   *
+   * @param auc area under the ROC curve, ties counting half; NaN unless both labels occur
+   * @param logLoss mean negative log-likelihood; NaN without records
+   * @param calibration the non-empty bins, of ten with equal widths
+   */
+  public record Report(
+      int recordCount,
+      int positiveCount,
+      double auc,
+      double logLoss,
+      List<CalibrationBin> calibration) {}
+
+  /** Receives one record's {@linkplain EncodedRecord#getPosition position} and prediction. */
+  @FunctionalInterface
+  public interface PredictionConsumer {
+    void accept(long position, double probability);
+  }
+
+  private Evaluation() {}
+
+  /** Streams the probability of a readmission for each record, in the source's order. */
+  public static void predictRecords(
+      float[] weights, RecordSource records, PredictionConsumer consumer) throws IOException {
+    Dimensions.requireMatch(weights, records.getDimension());
+    records.forEach(
+        record ->
+            consumer.accept(
+                record.getPosition(),
+                EncodedRecord.computeProbability(record.computeLogit(weights))));
+  }
+
+  /** Returns {@link Report#auc}. */
+  public static double computeAuc(float[] weights, RecordSource records) throws IOException {
+    return createReport(weights, records).auc();
+  }
+
+  /** Evaluates {@code weights} in one pass, keeping one score for each record in memory. */
+  public static Report createReport(float[] weights, RecordSource records) throws IOException {
+    Dimensions.requireMatch(weights, records.getDimension());
+    DoubleStream.Builder positives = DoubleStream.builder();
+    DoubleStream.Builder negatives = DoubleStream.builder();
+    records.forEach(
+        record -> (record.isPositive() ? positives : negatives).add(record.computeLogit(weights)));
+    return summarizeLogits(
+        positives.build().sorted().toArray(), negatives.build().sorted().toArray());
+  }
+
+  /** Summarizes the logits of the positive and negative records, each in ascending order. */
+  static Report summarizeLogits(double[] positives, double[] negatives) {
+    int recordCount = positives.length + negatives.length;
+    double lossSum =
+        Arrays.stream(positives).map(logit -> LogisticObjective.computeLoss(logit, true)).sum()
+            + Arrays.stream(negatives)
+                .map(logit -> LogisticObjective.computeLoss(logit, false))
+                .sum();
+    return new Report(
+        recordCount,
+        positives.length,
+        computeRankStatistic(positives, negatives),
+        lossSum / recordCount,
+        createBins(positives, negatives));
+  }
+
+  private static double computeRankStatistic(double[] positives, double[] negatives) {
+    long doubledWinCount = 0;
+    int belowCount = 0;
+    int belowOrEqualCount = 0;
+    for (double logit : positives) {
+      while (belowCount < negatives.length && negatives[belowCount] < logit) {
+        belowCount++;
+      }
+      while (belowOrEqualCount < negatives.length && negatives[belowOrEqualCount] <= logit) {
+        belowOrEqualCount++;
+      }
+      doubledWinCount += (long) belowCount + belowOrEqualCount;
+    }
+    return doubledWinCount / (2.0 * positives.length * negatives.length);
+  }
+
+  private static List<CalibrationBin> createBins(double[] positives, double[] negatives) {
+    double[] predictionSums = new double[BIN_COUNT];
+    int[] positiveCounts = countByBin(positives, predictionSums);
+    int[] negativeCounts = countByBin(negatives, predictionSums);
+    List<CalibrationBin> bins = new ArrayList<>();
+    for (int bin = 0; bin < BIN_COUNT; bin++) {
+      int count = positiveCounts[bin] + negativeCounts[bin];
+      if (count > 0) {
+        bins.add(
+            new CalibrationBin(
+                (double) bin / BIN_COUNT,
+                (bin + 1.0) / BIN_COUNT,
+                count,
+                predictionSums[bin] / count,
+                (double) positiveCounts[bin] / count));
+      }
+    }
+    return List.copyOf(bins);
+  }
+
+  /** Returns each bin's record count, and adds its predictions to {@code predictionSums}. */
+  private static int[] countByBin(double[] logits, double[] predictionSums) {
+    int[] counts = new int[BIN_COUNT];
+    for (double logit : logits) {
+      double probability = EncodedRecord.computeProbability(logit);
+      int bin = Math.min(BIN_COUNT - 1, (int) (probability * BIN_COUNT));
+      counts[bin]++;
+      predictionSums[bin] += probability;
+    }
+    return counts;
+  }
+}

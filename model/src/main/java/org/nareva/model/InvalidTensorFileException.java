@@ -1,0 +1,12 @@
+package org.nareva.model;
+
+import java.io.IOException;
+
+/** A file is not valid safetensors, or lacks a required tensor. Retrying does not help. */
+public final class InvalidTensorFileException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  InvalidTensorFileException(String detail) {
+    super("invalid safetensors file: " + detail);
+  }
+}

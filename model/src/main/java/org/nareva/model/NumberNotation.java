@@ -1,0 +1,36 @@
+package org.nareva.model;
+
+import java.util.OptionalDouble;
+import java.util.regex.Pattern;
+
+/** The two ways to write a number: 1,234.5 and 1.234,5. Spaces and apostrophes also group. */
+enum NumberNotation {
+  DECIMAL_POINT('.', ','),
+  DECIMAL_COMMA(',', '.');
+
+  private final char decimalSeparator;
+  private final Pattern groupSeparator;
+  private final Pattern number;
+
+  NumberNotation(char decimalSeparator, char groupCharacter) {
+    this.decimalSeparator = decimalSeparator;
+    String group = "[" + groupCharacter + " '\u2019]";
+    String integer = "(?:[1-9]\\d{0,2}(?:" + group + "\\d{3})++|\\d++)";
+    String separator = "[" + decimalSeparator + "]";
+    groupSeparator = Pattern.compile(group);
+    number =
+        Pattern.compile(
+            "[+\u2212-]?(?:%s(?:%s\\d*+)?|%s\\d++)(?:e[+-]?\\d++)?"
+                .formatted(integer, separator, separator));
+  }
+
+  /** Parses {@linkplain CellText#normalize normalized} text, if it is a finite number. */
+  OptionalDouble parseNumber(String text) {
+    if (!number.matcher(text).matches()) {
+      return OptionalDouble.empty();
+    }
+    String digits = groupSeparator.matcher(text).replaceAll("");
+    double value = Double.parseDouble(digits.replace(decimalSeparator, '.').replace('\u2212', '-'));
+    return Double.isFinite(value) ? OptionalDouble.of(value) : OptionalDouble.empty();
+  }
+}

@@ -1,0 +1,18 @@
+package org.nareva.model;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** A stream of records that can be read repeatedly, by several threads at once. */
+public interface RecordSource {
+  /** Returns the length of the weight vector that the records' features index. */
+  int getDimension();
+
+  /**
+   * Passes each record to {@code consumer}. The record is reused, so it is valid during that call
+   * only.
+   *
+   * @throws java.io.InterruptedIOException if the thread is interrupted, which it remains
+   */
+  void forEach(Consumer<EncodedRecord> consumer) throws IOException;
+}

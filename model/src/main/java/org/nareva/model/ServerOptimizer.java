@@ -1,0 +1,142 @@
+package org.nareva.model;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * The national step from one model version to the next.
+ *
+ * <p>The state holds the running sum of all steps and the variance of the privacy noise in it. The
+ * published weights are that sum, soft-thresholded in proportion to the noise, which removes most
+ * of the noise from rare features. Thresholding never changes the sum, so a small consistent signal
+ * accumulates until it is published.
+ *
+ * <p>Both outputs are a function of the previous state and the step, bit for bit: the arithmetic is
+ * IEEE 754 addition, multiplication, division and square root only.
+ */
+public final class ServerOptimizer {
+  private static final String NOISE_VARIANCE = "noise_variance";
+  private static final String THRESHOLD_DEVIATIONS = "threshold_deviations";
+  private static final double READMISSION_THRESHOLD_DEVIATIONS = 1;
+
+  /**
+   * One round's result.
+   *
+   * @param aggregate the sum of the releases; values from {@code dimension} on are padding
+   * @param unit the weight change that one integer stands for: clip norm over grid
+   * @param rosterWeight the total weight of all sites, listed or not
+   * @param noiseStandardDeviation of each value of the aggregate, in integer units
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
+  public record Step(
+      int[] aggregate,
+      int dimension,
+      double unit,
+      double rosterWeight,
+      double noiseStandardDeviation) {
+    public Step {
+      if (aggregate.length < Dimensions.requirePositive(dimension)) {
+        throw new IllegalArgumentException(
+            "aggregate has " + aggregate.length + " values, fewer than dimension " + dimension);
+      }
+      requirePositive("unit", unit);
+      requirePositive("rosterWeight", rosterWeight);
+      if (noiseStandardDeviation != 0) {
+        requirePositive("noiseStandardDeviation", noiseStandardDeviation);
+      }
+    }
+  }
+
+  private final double serverRate;
+
+  public ServerOptimizer(double serverRate) {
+    requirePositive("serverRate", serverRate);
+    this.serverRate = serverRate;
+  }
+
+  /** Writes the first version of the readmission model: all zeros. */
+  public static void writeInitial(int dimension, OutputStream weights, OutputStream state)
+      throws IOException {
+    TensorLayout layout = ModelFile.createLayout(Dimensions.requirePositive(dimension));
+    writeVersion(layout, new float[dimension], 0, READMISSION_THRESHOLD_DEVIATIONS, weights, state);
+  }
+
+  /**
+   * Writes a first version from a supplied model. Its later versions are not thresholded, because
+   * its weights are not known to be sparse.
+   */
+  public static void writeInitial(FloatTensors model, OutputStream weights, OutputStream state)
+      throws IOException {
+    Dimensions.requirePositive(model.values().length);
+    writeVersion(model.layout(), model.values().clone(), 0, 0, weights, state);
+  }
+
+  /** Writes the next weights and state, both with the tensor names and shapes of the previous. */
+  public void applyStep(Path previousState, Step step, OutputStream weights, OutputStream state)
+      throws IOException {
+    FloatTensors previous = Safetensors.readFloats(previousState);
+    float[] sums = previous.values();
+    Dimensions.requireMatch(sums, step.dimension());
+    double scale = serverRate * step.unit() / step.rosterWeight();
+    int[] aggregate = step.aggregate();
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] = (float) (sums[i] + scale * aggregate[i]);
+    }
+    double noise = scale * step.noiseStandardDeviation();
+    writeVersion(
+        previous.layout(),
+        sums,
+        parseStateValue(previous, NOISE_VARIANCE) + noise * noise,
+        parseStateValue(previous, THRESHOLD_DEVIATIONS),
+        weights,
+        state);
+  }
+
+  /** Writes the state, then thresholds {@code sums} in place and writes them as the weights. */
+  private static void writeVersion(
+      TensorLayout layout,
+      float[] sums,
+      double noiseVariance,
+      double thresholdDeviations,
+      OutputStream weights,
+      OutputStream state)
+      throws IOException {
+    for (int i = 0; i < sums.length; i++) {
+      if (!Float.isFinite(sums[i])) {
+        throw new IllegalArgumentException("weight " + i + " is " + sums[i]);
+      }
+    }
+    Map<String, String> metadata =
+        Map.of(
+            NOISE_VARIANCE, Double.toString(noiseVariance),
+            THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));
+    Safetensors.writeFloats(state, new FloatTensors(layout, sums, metadata));
+    float threshold = (float) (thresholdDeviations * Math.sqrt(noiseVariance));
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] -= Math.max(-threshold, Math.min(threshold, sums[i]));
+    }
+    Safetensors.writeFloats(weights, new FloatTensors(layout, sums, Map.of()));
+  }
+
+  private static double parseStateValue(FloatTensors state, String key)
+      throws InvalidTensorFileException {
+    String message = "optimizer state has no non-negative number for " + key;
+    try {
+      double value = Double.parseDouble(state.metadata().getOrDefault(key, ""));
+      if (!(value >= 0 && Double.isFinite(value))) {
+        throw new InvalidTensorFileException(message);
+      }
+      return value;
+    } catch (NumberFormatException e) {
+      throw new InvalidTensorFileException(message);
+    }
+  }
+
+  private static void requirePositive(String name, double value) {
+    if (!(value > 0 && Double.isFinite(value))) {
+      throw new IllegalArgumentException(name + " must be positive and finite, got " + value);
+    }
+  }
+}

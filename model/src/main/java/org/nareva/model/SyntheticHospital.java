@@ -1,0 +1,118 @@
+package org.nareva.model;
+
+import static org.nareva.model.FeatureHash.combine;
+
+/**
+ * The distribution of one synthetic hospital's records.
+ *
+ * <p>The outcome follows a logistic model whose effects depend on the seed alone. Hospitals differ
+ * in base rate, in case mix, in the specialty that supplies an eighth of their diagnoses, and in
+ * the effects of their admission attributes.
+ */
+final class SyntheticHospital {
+  private static final double BASE_LOGIT = -2.6;
+  private static final double BASE_LOGIT_DEVIATION = 0.25;
+  private static final double LOCAL_EFFECT_DEVIATION = 0.05;
+
+  /** Age band, prior admissions, length of stay, admission type, discharge destination, sex. */
+  private static final int[] LEVEL_COUNTS = {8, 5, 6, 4, 5, 2};
+
+  /** Log-odds between the first and last level of each attribute. */
+  private static final double[] LEVEL_SPANS = {0.8, 1.2, 0.6, 0.4, 0.7, 0.1};
+
+  private static final int DIAGNOSIS_OCTAVES = 16;
+  private static final int MEDICATION_OCTAVES = 12;
+  private static final int SPECIALTY_OCTAVES = 8;
+  private static final int SPECIALTY_COUNT = 24;
+  private static final double DIAGNOSIS_EFFECT_DEVIATION = 0.30;
+  private static final double MEDICATION_EFFECT_DEVIATION = 0.18;
+  private static final long DIAGNOSES = combine(0, "diagnosis");
+  private static final long MEDICATIONS = combine(0, "medication");
+  private static final long SPECIALTIES = combine(0, "specialty");
+  private static final long ATTRIBUTES = combine(0, "attribute");
+
+  private final long effectSeed;
+  private final long recordSeed;
+  private final long specialty;
+  private final double baseLogit;
+  private final long[][] levelHashes = new long[LEVEL_COUNTS.length][];
+  private final double[][] levelEffects = new double[LEVEL_COUNTS.length][];
+
+  /** Per attribute, in (0, 1): higher values make low levels more frequent. */
+  private final double[] levelSkews = new double[LEVEL_COUNTS.length];
+
+  SyntheticHospital(long seed, int hospitalIndex) {
+    effectSeed = combine(seed, "effects");
+    long hospital = combine(combine(seed, "hospitals"), hospitalIndex);
+    recordSeed = combine(hospital, "records");
+    specialty =
+        combine(
+            SPECIALTIES, Long.remainderUnsigned(combine(hospital, "specialty"), SPECIALTY_COUNT));
+    baseLogit = BASE_LOGIT + BASE_LOGIT_DEVIATION * convertToNormal(combine(hospital, "rate"));
+    for (int attribute = 0; attribute < LEVEL_COUNTS.length; attribute++) {
+      int levelCount = LEVEL_COUNTS[attribute];
+      levelSkews[attribute] = convertToUniform(combine(hospital, attribute));
+      levelHashes[attribute] = new long[levelCount];
+      levelEffects[attribute] = new double[levelCount];
+      for (int level = 0; level < levelCount; level++) {
+        long hash = combine(combine(ATTRIBUTES, attribute), level);
+        levelHashes[attribute][level] = hash;
+        levelEffects[attribute][level] =
+            LEVEL_SPANS[attribute] * (level / (levelCount - 1.0) - 0.3)
+                + LOCAL_EFFECT_DEVIATION * convertToNormal(combine(hospital, hash));
+      }
+    }
+  }
+
+  /** Fills an empty {@code record} with the one that {@code recordKey} identifies. */
+  void generateRecord(long recordKey, EncodedRecord record) {
+    long seed = combine(recordSeed, recordKey);
+    int drawCount = 0;
+    double logit = baseLogit;
+    for (int attribute = 0; attribute < LEVEL_COUNTS.length; attribute++) {
+      double uniform = convertToUniform(combine(seed, drawCount++));
+      double skewed = uniform * (1 - levelSkews[attribute] * (1 - uniform));
+      int level = (int) (skewed * LEVEL_COUNTS[attribute]);
+      record.addFeature(levelHashes[attribute][level], 1);
+      logit += levelEffects[attribute][level];
+    }
+    long countBits = combine(seed, drawCount++);
+    for (long remaining = 2 + (countBits & 7); remaining > 0; remaining--) {
+      long bits = combine(seed, drawCount++);
+      long code =
+          (bits >>> 61) == 0
+              ? selectCode(specialty, SPECIALTY_OCTAVES, bits)
+              : selectCode(DIAGNOSES, DIAGNOSIS_OCTAVES, bits);
+      logit += DIAGNOSIS_EFFECT_DEVIATION * addCode(code, record);
+    }
+    for (long remaining = 1 + ((countBits >>> 3) & 7); remaining > 0; remaining--) {
+      long code = selectCode(MEDICATIONS, MEDICATION_OCTAVES, combine(seed, drawCount++));
+      logit += MEDICATION_EFFECT_DEVIATION * addCode(code, record);
+    }
+    record.setPositive(
+        convertToUniform(combine(seed, drawCount)) < EncodedRecord.computeProbability(logit));
+  }
+
+  /** Adds a code and returns its effect, which has mean 0 and variance 1 over all codes. */
+  private double addCode(long code, EncodedRecord record) {
+    record.addFeature(code, 1);
+    return convertToNormal(combine(effectSeed, code));
+  }
+
+  /** Approximates Zipf's law: every octave of ranks, from [2, 4) up, is equally probable. */
+  private static long selectCode(long vocabulary, int octaveCount, long bits) {
+    int octave = 1 + (int) ((((bits >>> 32) & 0xffff) * (octaveCount - 1)) >>> 16);
+    long firstRank = 1L << octave;
+    return combine(vocabulary, firstRank | (bits & (firstRank - 1)));
+  }
+
+  private static double convertToUniform(long bits) {
+    return (bits >>> 32) * 0x1p-32;
+  }
+
+  /** Approximates a standard normal value by the sum of three uniform values. */
+  private static double convertToNormal(long bits) {
+    long sum = (bits & 0x1fffff) + ((bits >>> 21) & 0x1fffff) + (bits >>> 43);
+    return sum * 0x1p-20 - 3;
+  }
+}
