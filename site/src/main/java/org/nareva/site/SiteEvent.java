@@ -6,7 +6,11 @@ import org.nareva.protocol.v1.Signed;
 
 /**
  * What a site reports to its own operator. Events are delivered synchronously on the working
- * thread, so the round's work stands still until the listener returns. Heartbeats continue.
+ * thread, so the round's work is blocked until the listener returns. Heartbeats continue. That
+ * thread is interrupted when the round closes or the node stops.
+ *
+ * <p>{@link Trained}, {@link TrainingFailed} and {@link ReleaseDrawn} are delivered while the site
+ * holds one of the process's computation permits, so a listener must not block on them for long.
  */
 public sealed interface SiteEvent {
   long round();
@@ -23,6 +27,9 @@ public sealed interface SiteEvent {
   /** The ledger was behind the region's copy of the site's own signed {@code header}. */
   record TotalAdopted(long round, long totalSpent, Signed header) implements SiteEvent {}
 
+  /** The model is on disk and its hash is verified. Training is next. */
+  record ModelDownloaded(long round) implements SiteEvent {}
+
   /** The trainer returned a finite update. */
   record Trained(long round) implements SiteEvent {}
 
@@ -31,8 +38,7 @@ public sealed interface SiteEvent {
 
   /**
    * A release exists in memory and is not yet recorded. {@code release} is secret, and is masked in
-   * place once the listener returns. The listener runs within the process-wide limit on
-   * computations, so it must not block for long.
+   * place once the listener returns.
    */
   @SuppressWarnings("ArrayRecordComponent") // A copy would take 16 MB.
   record ReleaseDrawn(long round, int[] release) implements SiteEvent {}
