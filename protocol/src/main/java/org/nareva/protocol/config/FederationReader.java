@@ -1,0 +1,179 @@
+package org.nareva.protocol.config;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import org.nareva.model.RecordSchema;
+import org.nareva.model.TrainingSettings;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.NodePlan.Endpoint;
+
+/** Converts the tables of a federation's TOML file. See docs/configuration.md for the format. */
+final class FederationReader {
+  private static final int DEFAULT_BASE_PORT = 7400;
+  private static final int DEFAULT_REPLICA_COUNT = 3;
+  private static final int MAX_REPLICA_COUNT = 9;
+  private static final int MAX_SITE_COUNT = 20_000;
+
+  private final long syntheticSeed;
+  private final int recordCount;
+  private final Set<Address> usedAddresses = new HashSet<>();
+  private int nextPort;
+  private int siteCount;
+
+  private FederationReader(TomlTable root) {
+    nextPort = root.get("base_port", value -> value.asInt(1, 65_535), DEFAULT_BASE_PORT);
+    syntheticSeed = root.get("synthetic_seed", TomlValue::asLong, 0L);
+    recordCount =
+        root.get("record_count", TomlValue::asInt, RecordsConfig.Synthetic.DEFAULT_RECORD_COUNT);
+  }
+
+  static FederationFile read(TomlTable root) {
+    FederationReader reader = new FederationReader(root);
+    List<NodePlan> nodes = new ArrayList<>();
+    nodes.addAll(
+        root.readTable("national", table -> reader.readReplicas(table, Roster.NATIONAL_GROUP)));
+    nodes.addAll(
+        readNodes(root.getOrDefault("key_holders", Roster.KEY_HOLDER_COUNT), Roster.KEY_HOLDER_COUNT, Roster.KEY_HOLDER_COUNT, reader::readKeyHolder));
+    for (TomlValue region : root.get("regions").asArray()) {
+      nodes.addAll(region.asTable(reader::readRegion));
+    }
+    nodes.add(NodePlan.createOperator());
+    ConfigException.require(reader.siteCount > 0, "regions must hold at least one site");
+    String name = root.get("name").asString();
+    Settings settings = readSettings(root, reader.siteCount);
+    // A misspelled table leaves defaults in place, which must not be blamed for a missing modulus.
+    root.rejectUnknownKeys();
+    return new FederationFile(name, settings, nodes);
+  }
+
+  private record Privacy(Budget budget, int minSites, double floorFraction) {}
+
+  private record Model(int dimension, double clipNorm, double serverRate) {}
+
+  private static Settings readSettings(TomlTable root, int siteCount) {
+    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
+    Model model = root.readTable("model", FederationReader::readModel);
+    return new Settings(
+        model.dimension(),
+        privacy.budget(),
+        privacy.minSites(),
+        privacy.floorFraction(),
+        model.clipNorm(),
+        model.serverRate(),
+        root.get(
+            "training",
+            value -> value.bind(TrainingSettings.class),
+            TrainingSettings.DEFAULT),
+        root.find("records").map(value -> value.bind(RecordSchema.class)).orElse(null),
+        root.readTable("schedule", FederationReader::readSchedule));
+  }
+
+  private static Model readModel(TomlTable table) {
+    return new Model(
+        table.get("dimension", TomlValue::asInt, Settings.DEFAULT_DIMENSION),
+        table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM),
+        table.get("server_rate", TomlValue::asDouble, Settings.DEFAULT_SERVER_RATE));
+  }
+
+  private static Privacy readPrivacy(TomlTable table, int siteCount) {
+    Budget defaults = Settings.DEFAULT_BUDGET;
+    return new Privacy(
+        new Budget(
+            table.get("epsilon", TomlValue::asDouble, defaults.epsilon()),
+            table.get("delta", TomlValue::asDouble, defaults.delta()),
+            table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds())),
+        table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
+        table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION));
+  }
+
+  private static Schedule readSchedule(TomlTable table) {
+    Schedule defaults = Schedule.DEFAULT;
+    return new Schedule(
+        table.get("period", TomlValue::asDuration, defaults.period()),
+        table.get("deadline", TomlValue::asDuration, defaults.deadline()),
+        table.get("grace", TomlValue::asDuration, defaults.grace()),
+        table.get("check_in_window", TomlValue::asDuration, defaults.checkInWindow()),
+        table.get("site_timeout", TomlValue::asDuration, defaults.siteTimeout()),
+        table.get("max_rounds", TomlValue::asLong, defaults.maxRounds()),
+        table.get("start_paused", TomlValue::asBoolean, defaults.startPaused()));
+  }
+
+  private List<NodePlan> readRegion(TomlTable table) {
+    String id = table.get("id").convert(Member::requireId);
+    ConfigException.require(
+        !id.equalsIgnoreCase(Roster.NATIONAL_GROUP), "region id \"%s\" is reserved", id);
+    List<NodePlan> nodes = new ArrayList<>(readReplicas(table, id));
+    nodes.addAll(
+        readNodes(table.get("sites"), 1, MAX_SITE_COUNT, (site, index) -> readSite(site, id, index)));
+    return nodes;
+  }
+
+  private NodePlan readSite(TomlTable table, String regionId, int index) {
+    int hospitalIndex = siteCount++;
+    ConfigException.require(siteCount <= MAX_SITE_COUNT, "more than %d sites", MAX_SITE_COUNT);
+    double weight = table.get("weight", TomlValue::asDouble, 1.0);
+    ConfigException.require(weight > 0 && weight <= 1, "weight must be in (0, 1], not %s", weight);
+    RecordsConfig records =
+        table
+            .find("csv")
+            .<RecordsConfig>map(csv -> new RecordsConfig.Csv(csv.asPath()))
+            .orElseGet(
+                () ->
+                    new RecordsConfig.Synthetic(
+                        syntheticSeed,
+                        hospitalIndex,
+                        table.get("record_count", TomlValue::asInt, recordCount)));
+    return NodePlan.createSite(regionId, index, weight, records);
+  }
+
+  private List<NodePlan> readReplicas(TomlTable group, String groupId) {
+    return readNodes(
+        group.getOrDefault("replicas", DEFAULT_REPLICA_COUNT),
+        1,
+        MAX_REPLICA_COUNT,
+        (table, index) -> {
+          int port = readPort(table, 3);
+          return NodePlan.createReplica(
+              groupId,
+              index,
+              readEndpoint(table, port),
+              readEndpoint(table, port + 1),
+              Address.createLoopback(readEndpoint(table, port + 2).listenAddress().port()));
+        });
+  }
+
+  private NodePlan readKeyHolder(TomlTable table, int index) {
+    return NodePlan.createKeyHolder(index, readEndpoint(table, readPort(table, 1)));
+  }
+
+  /** Returns the first of a node's {@code portCount} consecutive ports. */
+  private int readPort(TomlTable table, int portCount) {
+    int defaultPort = nextPort;
+    nextPort += portCount;
+    return table.get("port", TomlValue::asInt, defaultPort);
+  }
+
+  private Endpoint readEndpoint(TomlTable table, int port) {
+    String host = table.get("host", TomlValue::asString, Address.LOOPBACK_HOST);
+    Address address = new Address(host, port);
+    ConfigException.require(
+        usedAddresses.add(address),
+        "%s is used by two nodes; a replica takes port, port + 1 and port + 2",
+        address);
+    return new Endpoint(
+        address, new Address(table.get("listen_host", TomlValue::asString, host), port));
+  }
+
+  /** Reads an array with one table for each node, or a count of nodes that have default keys. */
+  private static List<NodePlan> readNodes(
+      TomlValue value, int minimum, int maximum, BiFunction<TomlTable, Integer, NodePlan> reader) {
+    List<TomlValue> tables = value.asTables(minimum, maximum);
+    return IntStream.range(0, tables.size())
+        .mapToObj(index -> tables.get(index).asTable(table -> reader.apply(table, index)))
+        .toList();
+  }
+}

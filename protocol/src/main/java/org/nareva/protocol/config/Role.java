@@ -1,0 +1,14 @@
+package org.nareva.protocol.config;
+
+/** What a roster member may do. */
+public enum Role {
+  SITE,
+  REGION,
+  NATIONAL,
+  KEY_HOLDER,
+  OPERATOR;
+
+  public boolean isAggregator() {
+    return this == REGION || this == NATIONAL;
+  }
+}

@@ -1,0 +1,195 @@
+package org.nareva.protocol.config;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.RosterDocument;
+import org.nareva.protocol.v1.Signed;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The members and settings of a federation, as signed by its root. Immutable.
+ *
+ * <p>Every list is in roster order. No two members share an id, a certificate or a signing key.
+ */
+public final class Roster {
+  public static final String NATIONAL_GROUP = "national";
+  public static final int KEY_HOLDER_COUNT = 7;
+  public static final int KEY_THRESHOLD = 5;
+  public static final int MIN_REGION_SITES = 8;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final String DOMAIN = "nareva.roster.v1";
+
+  private final Signed signed;
+  private final ByteString hash;
+  private final String federation;
+  private final long version;
+  private final Settings settings;
+  private final List<Member> members;
+  private final Map<String, Member> membersById = new HashMap<>();
+  private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
+  private final Map<String, List<Member>> sitesByRegion;
+  private final Map<String, List<Member>> replicasByGroup;
+  private final List<String> regionIds;
+  private final List<Member> sites;
+  private final List<Member> keyHolders;
+  private final double totalWeight;
+
+  private Roster(Signed signed, RosterDocument document) {
+    this.signed = signed;
+    hash = Hashes.compute(signed.getBody());
+    federation = document.getFederation();
+    version = document.getVersion();
+    settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
+    members = document.getMembersList().stream().map(Member::fromMessage).toList();
+    Set<ByteString> signingKeys = new HashSet<>();
+    for (Member member : members) {
+      ConfigException.require(
+          membersById.put(member.id(), member) == null
+              && membersByCertificate.put(member.certificateHash(), member) == null
+              && signingKeys.add(member.signingKey()),
+          "%s repeats the id, certificate or signing key of another member",
+          member.id());
+    }
+    sites = members.stream().filter(member -> member.role() == Role.SITE).toList();
+    keyHolders = members.stream().filter(member -> member.role() == Role.KEY_HOLDER).toList();
+    sitesByRegion = indexByGroup(sites);
+    replicasByGroup =
+        indexByGroup(members.stream().filter(member -> member.role().isAggregator()).toList());
+    regionIds = replicasByGroup.keySet().stream().filter(id -> !id.equals(NATIONAL_GROUP)).toList();
+    totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
+    validate();
+  }
+
+  private void validate() {
+    // Two sets of 5 in 7 share 3 holders, so 2 cheating holders cannot approve two manifests.
+    ConfigException.require(
+        keyHolders.size() == KEY_HOLDER_COUNT,
+        "expected %d key holders, found %d",
+        KEY_HOLDER_COUNT,
+        keyHolders.size());
+    ConfigException.require(replicasByGroup.containsKey(NATIONAL_GROUP), "no national replica");
+    for (String regionId : sitesByRegion.keySet()) {
+      ConfigException.require(
+          replicasByGroup.containsKey(regionId), "region %s has sites but no replica", regionId);
+    }
+    settings.requireModulus(sites.size());
+  }
+
+  static Roster sign(
+      Ed25519PrivateKeyParameters rootKey,
+      String federation,
+      long version,
+      Settings settings,
+      List<Member> members) {
+    RosterDocument document =
+        RosterDocument.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setFederation(federation)
+            .setVersion(version)
+            .setSettingsJson(Mappers.JSON.writeValueAsString(settings))
+            .addAllMembers(members.stream().map(Member::toMessage).toList())
+            .build();
+    return new Roster(Signatures.sign(rootKey, DOMAIN, document.toByteString()), document);
+  }
+
+  /** Parses a roster file, which the holder of {@code rootPublicKey} must have signed. */
+  public static Roster verify(ByteString content, ByteString rootPublicKey) {
+    try {
+      Signed signed = Signed.parseFrom(content);
+      ConfigException.require(
+          Signatures.verify(rootPublicKey, DOMAIN, signed),
+          "roster is damaged or is not signed by root_public_key; get a new copy");
+      RosterDocument document = RosterDocument.parseFrom(signed.getBody());
+      ConfigException.require(
+          document.getFormatVersion() == FORMAT_VERSION,
+          "roster has format version %d, and this release reads %d; upgrade Nareva",
+          document.getFormatVersion(),
+          FORMAT_VERSION);
+      return new Roster(signed, document);
+    } catch (InvalidProtocolBufferException | JacksonException e) {
+      throw new ConfigException("not a valid roster file; get a new copy", e);
+    }
+  }
+
+  /** Returns the content of the roster file. */
+  public ByteString toBytes() {
+    return signed.toByteString();
+  }
+
+  public String getFederation() {
+    return federation;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public ByteString getHash() {
+    return hash;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  public Optional<Member> findMember(String id) {
+    return Optional.ofNullable(membersById.get(id));
+  }
+
+  public Optional<Member> findCertificateOwner(X509Certificate certificate) {
+    return Optional.ofNullable(
+        membersByCertificate.get(Member.computeCertificateHash(certificate)));
+  }
+
+  public List<String> getRegionIds() {
+    return regionIds;
+  }
+
+  public List<Member> getSites() {
+    return sites;
+  }
+
+  /** Returns an empty list for an unknown region. */
+  public List<Member> getSites(String regionId) {
+    return sitesByRegion.getOrDefault(regionId, List.of());
+  }
+
+  /** Returns an empty list for an unknown group. */
+  public List<Member> getReplicas(String groupId) {
+    return replicasByGroup.getOrDefault(groupId, List.of());
+  }
+
+  public List<Member> getKeyHolders() {
+    return keyHolders;
+  }
+
+  /** Returns the sum of all sites' weights, added in roster order. */
+  public double getTotalWeight() {
+    return totalWeight;
+  }
+
+  private static Map<String, List<Member>> indexByGroup(List<Member> members) {
+    Map<String, List<Member>> groups = new LinkedHashMap<>();
+    for (Member member : members) {
+      groups.computeIfAbsent(member.group(), _ -> new ArrayList<>()).add(member);
+    }
+    groups.replaceAll((_, group) -> List.copyOf(group));
+    return groups;
+  }
+}

@@ -1,0 +1,82 @@
+package org.nareva.protocol.config;
+
+import org.jspecify.annotations.Nullable;
+import org.nareva.model.RecordSchema;
+import org.nareva.model.TrainingSettings;
+import org.nareva.privacy.Budget;
+import org.nareva.privacy.Calibration;
+
+/**
+ * The parameters of a federation, signed as part of its roster.
+ *
+ * @param records the columns of sites' CSV files; null if no site trains on one
+ */
+public record Settings(
+    int dimension,
+    Budget budget,
+    int minSites,
+    double floorFraction,
+    double clipNorm,
+    double serverRate,
+    TrainingSettings training,
+    @Nullable RecordSchema records,
+    Schedule schedule) {
+  public static final int DEFAULT_DIMENSION = 4_000_000;
+  public static final int MAX_DIMENSION = 400_000_000;
+  public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
+  public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
+  public static final double DEFAULT_CLIP_NORM = 0.3;
+  public static final double DEFAULT_SERVER_RATE = 0.7;
+
+  public Settings {
+    ConfigException.require(
+        dimension >= 1 && dimension <= MAX_DIMENSION,
+        "dimension must be 1 to %d, not %d",
+        MAX_DIMENSION,
+        dimension);
+    ConfigException.require(minSites >= 0, "min_sites must be 0 or more, not %d", minSites);
+    ConfigException.require(
+        floorFraction >= 0 && floorFraction <= 1,
+        "floor_fraction must be 0 to 1, not %s",
+        floorFraction);
+    ConfigException.require(
+        clipNorm > 0 && Double.isFinite(clipNorm), "clip_norm must be positive, not %s", clipNorm);
+    ConfigException.require(
+        serverRate > 0 && Double.isFinite(serverRate),
+        "server_rate must be positive, not %s",
+        serverRate);
+  }
+
+  /** Returns settings with every other parameter at its default. */
+  public static Settings create(int dimension, Budget budget, int minSites, Schedule schedule) {
+    return new Settings(
+        dimension,
+        budget,
+        minSites,
+        DEFAULT_FLOOR_FRACTION,
+        DEFAULT_CLIP_NORM,
+        DEFAULT_SERVER_RATE,
+        TrainingSettings.DEFAULT,
+        null,
+        schedule);
+  }
+
+  /**
+   * Requires a modulus at the smallest floor, where the noise is largest. A roster below that floor
+   * passes, because none of its rounds gets a spec.
+   */
+  void requireModulus(int siteCount) {
+    int floor = Calibration.computeFloor(minSites, floorFraction, 0);
+    if (floor > siteCount) {
+      return;
+    }
+    try {
+      Calibration.compute(dimension, siteCount, floor, budget.getAllowance());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(
+          "no modulus holds the sum of %d sites at floor %d (%s); raise min_sites or epsilon, or lower planned_rounds or dimension"
+              .formatted(siteCount, floor, e.getMessage()),
+          e);
+    }
+  }
+}
