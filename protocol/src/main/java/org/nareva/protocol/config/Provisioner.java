@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodePlan.Endpoint;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;
 import tools.jackson.core.JacksonException;
