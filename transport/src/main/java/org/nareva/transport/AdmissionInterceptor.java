@@ -1,0 +1,74 @@
+package org.nareva.transport;
+
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import java.security.cert.X509Certificate;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Reason;
+
+/**
+ * Identifies the caller before any request is read. The roster is consulted for each call, so a
+ * removed certificate is refused on its open connections too.
+ */
+final class AdmissionInterceptor implements ServerInterceptor {
+  private final Supplier<Roster> roster;
+  private final ServerLimits limits;
+  private final Map<String, Semaphore> permitsBySite = new ConcurrentHashMap<>();
+
+  AdmissionInterceptor(Supplier<Roster> roster, ServerLimits limits) {
+    this.roster = roster;
+    this.limits = limits;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    Member caller =
+        identifyCaller(Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
+    if (!limits.callerRoles().contains(caller.role())) {
+      throw Callers.createUnauthorized(caller);
+    }
+    if (caller.role() == Role.SITE) {
+      acquirePermit(caller);
+    }
+    return Contexts.interceptCall(
+        Context.current().withValue(Callers.CALLER, caller), call, headers, next);
+  }
+
+  private Member identifyCaller(SSLSession session) {
+    try {
+      return roster
+          .get()
+          .findCertificateOwner((X509Certificate) session.getPeerCertificates()[0])
+          .orElseThrow(() -> new SSLPeerUnverifiedException("not listed"));
+    } catch (SSLPeerUnverifiedException e) {
+      throw new RefusedException(Reason.UNAUTHORIZED, "client certificate is not in the roster");
+    }
+  }
+
+  /** gRPC cancels a call's context when the call ends, whatever its outcome. */
+  private void acquirePermit(Member site) {
+    Semaphore permits =
+        permitsBySite.computeIfAbsent(site.id(), _ -> new Semaphore(ServerLimits.MAX_CALLS_PER_SITE));
+    if (!permits.tryAcquire()) {
+      throw new RefusedException(
+          Reason.BUSY, site.id() + " has " + ServerLimits.MAX_CALLS_PER_SITE + " calls in progress");
+    }
+    Context.current().addListener(_ -> permits.release(), Runnable::run);
+  }
+}

@@ -1,0 +1,53 @@
+package org.nareva.transport;
+
+import io.grpc.ManagedChannel;
+import io.grpc.ProxyDetector;
+import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+
+/** Opens channels to roster members. */
+public final class Channels {
+  private static final int KEEPALIVE_SECONDS = 15;
+  private static final int KEEPALIVE_TIMEOUT_SECONDS = 15;
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+  private static final Executor CALLBACKS = Thread::startVirtualThread;
+
+  private Channels() {}
+
+  /**
+   * Returns a channel that accepts only {@code target}'s certificate. It connects at its first
+   * call, never repeats a call by itself, and runs callbacks on virtual threads.
+   */
+  public static ManagedChannel open(NodeConfig config, Member target) {
+    return open(config, target, ProxySettings.parse(System.getenv()));
+  }
+
+  static ManagedChannel open(NodeConfig config, Member target, ProxyDetector proxy) {
+    Address address = config.getApiDialAddress(target);
+    Reconnector reconnector = new Reconnector();
+    ManagedChannel channel =
+        NettyChannelBuilder.forAddress(address.host(), address.port())
+            .sslContext(Tls.createClientContext(config, target.id()))
+            .eventLoopGroup(EventLoops.GROUP)
+            .channelType(EventLoops.getChannelType())
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .executor(CALLBACKS)
+            .offloadExecutor(CALLBACKS)
+            .proxyDetector(proxy)
+            .disableServiceConfigLookUp()
+            .disableRetry()
+            .flowControlWindow(ServerLimits.FLOW_CONTROL_WINDOW)
+            .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
+            .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .keepAliveWithoutCalls(true)
+            .intercept(reconnector)
+            .build();
+    reconnector.watchChannel(channel);
+    return channel;
+  }
+}
