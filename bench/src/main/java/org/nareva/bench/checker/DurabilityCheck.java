@@ -1,0 +1,98 @@
+package org.nareva.bench.checker;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.nareva.bench.history.HistoryEvent.DisksScanned;
+import org.nareva.bench.history.HistoryEvent.LatestRead;
+import org.nareva.bench.history.HistoryEvent.VersionAudited;
+import org.nareva.bench.history.HistoryEvent.VersionUnreadable;
+
+/** P1: versions are on a majority of disks, are never lost, and form one chain. */
+record DurabilityCheck(HistoryIndex history, Findings findings) {
+  private record Scan(long version, long round, boolean atEnd) {}
+
+  void run() {
+    checkChain();
+    // Each machine reports the disks that it can see.
+    Map<Scan, Set<String>> holdersByScan = new HashMap<>();
+    for (DisksScanned scan : history.getEvents(DisksScanned.class)) {
+      holdersByScan
+          .computeIfAbsent(
+              new Scan(scan.version(), scan.round(), scan.atEnd()), _ -> new TreeSet<>())
+          .addAll(scan.holders());
+    }
+    holdersByScan.forEach(this::checkHolders);
+    if (!history.getFaults().hasLostQuorum(getNationalReplicas(), Faults.END)) {
+      for (VersionUnreadable event : history.getEvents(VersionUnreadable.class)) {
+        findings.add(
+            Rule.VERSION_LOST, "version %d is unreadable: %s", event.version(), event.cause());
+      }
+    }
+  }
+
+  private void checkChain() {
+    Map<Long, String> hashes = new HashMap<>();
+    history.getEvents(LatestRead.class).forEach(r -> checkHash(hashes, r.version(), r.hash()));
+    history.getEvents(VersionAudited.class).forEach(v -> checkHash(hashes, v.version(), v.hash()));
+    long previousRound = 0;
+    for (VersionAudited version : history.getVersions()) {
+      String previousHash = hashes.getOrDefault(version.version() - 1, version.previousHash());
+      if (!previousHash.equals(version.previousHash())) {
+        findings.add(
+            Rule.BROKEN_CHAIN,
+            "version %d names the predecessor %s instead of %s",
+            version.version(),
+            version.previousHash(),
+            previousHash);
+      }
+      if (version.round() <= previousRound) {
+        findings.add(
+            Rule.BROKEN_CHAIN,
+            "version %d is of round %d, and its predecessor of round %d",
+            version.version(),
+            version.round(),
+            previousRound);
+      }
+      previousRound = version.round();
+    }
+  }
+
+  private void checkHash(Map<Long, String> hashes, long version, String hash) {
+    String firstHash = hashes.computeIfAbsent(version, _ -> hash);
+    if (!firstHash.equals(hash)) {
+      findings.add(
+          Rule.VERSION_FORKED, "version %d has hashes %s and %s", version, firstHash, hash);
+    }
+  }
+
+  private void checkHolders(Scan scan, Set<String> holders) {
+    List<String> replicas = getNationalReplicas();
+    long copyCount =
+        replicas.stream().filter(id -> holders.contains(id) || mayHaveLostCopy(id, scan)).count();
+    if (scan.atEnd() && holders.isEmpty()) {
+      findings.add(Rule.VERSION_LOST, "no disk holds version %d at the end", scan.version());
+    } else if (2 * copyCount <= replicas.size()) {
+      findings.add(
+          Rule.MINORITY_OF_DISKS,
+          "%s, version %d is on %s only, of %s",
+          scan.atEnd() ? "at the end" : "at its first read",
+          scan.version(),
+          holders,
+          replicas);
+    }
+  }
+
+  /** A scan can be arbitrarily late, so any later disk fault may have preceded it. */
+  private boolean mayHaveLostCopy(String replica, Scan scan) {
+    Faults faults = history.getFaults();
+    return faults.hasLostDisk(replica, scan.round(), Faults.END)
+        || faults.hasCorruptFile(replica, scan.round(), Faults.END);
+  }
+
+  private List<String> getNationalReplicas() {
+    return history.getReplicas(HistoryIndex.NATIONAL_GROUP);
+  }
+}

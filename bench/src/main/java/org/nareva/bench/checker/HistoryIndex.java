@@ -1,0 +1,126 @@
+package org.nareva.bench.checker;
+
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.nareva.bench.history.HistoryEntry;
+import org.nareva.bench.history.HistoryEvent;
+import org.nareva.bench.history.HistoryEvent.SiteObservation;
+import org.nareva.bench.history.HistoryEvent.SiteStarted;
+import org.nareva.bench.history.HistoryEvent.SpecInfo;
+import org.nareva.bench.history.HistoryEvent.SpecReceived;
+import org.nareva.bench.history.HistoryEvent.Topology;
+import org.nareva.bench.history.HistoryEvent.VersionAudited;
+
+/**
+ * A history, indexed for the checks.
+ *
+ * <p>Entries are ordered by process, then by sequence number. Processes are ordered by their first
+ * timestamp, which matters only between successive processes of one site, and so on one machine.
+ */
+final class HistoryIndex {
+  static final String NATIONAL_GROUP = "national";
+  static final int MIN_SITES_IN_SUM = 8;
+
+  private record SiteRound(String site, long round) {}
+
+  private final List<HistoryEntry> entries;
+  private final Map<String, SiteStarted> sites = new HashMap<>();
+  private final Map<String, SpecInfo> specsByHash = new HashMap<>();
+  private final Map<Long, SpecInfo> specsByRound = new HashMap<>();
+  private final Map<String, List<String>> replicasByGroup = new HashMap<>();
+  private final Map<Long, VersionAudited> versions = new TreeMap<>();
+  private final Map<SiteRound, Contribution> contributions = new LinkedHashMap<>();
+  private final Faults faults;
+
+  HistoryIndex(List<HistoryEntry> history) {
+    Map<String, Long> startTimes = new HashMap<>();
+    history.forEach(entry -> startTimes.merge(entry.process(), entry.timeMillis(), Math::min));
+    entries = new ArrayList<>(history);
+    entries.sort(
+        comparing((HistoryEntry entry) -> startTimes.getOrDefault(entry.process(), 0L))
+            .thenComparing(HistoryEntry::process)
+            .thenComparingLong(HistoryEntry::sequence));
+    entries.forEach(entry -> indexEvent(entry.event()));
+    faults = new Faults(getEvents(HistoryEvent.class));
+  }
+
+  List<HistoryEntry> getEntries() {
+    return entries;
+  }
+
+  <T> List<T> getEvents(Class<T> type) {
+    return entries.stream()
+        .map(HistoryEntry::event)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .toList();
+  }
+
+  Faults getFaults() {
+    return faults;
+  }
+
+  @Nullable SiteStarted findSite(String site) {
+    return sites.get(site);
+  }
+
+  /** Returns the site's region, or an empty string if the site never started. */
+  String getRegion(String site) {
+    SiteStarted start = sites.get(site);
+    return start == null ? "" : start.region();
+  }
+
+  List<String> getReplicas(String group) {
+    return replicasByGroup.getOrDefault(group, List.of());
+  }
+
+  @Nullable SpecInfo findSpec(String hash) {
+    return specsByHash.get(hash);
+  }
+
+  @Nullable SpecInfo findSpec(long round) {
+    return specsByRound.get(round);
+  }
+
+  /** Returns the first audit of each version, in version order. */
+  Collection<VersionAudited> getVersions() {
+    return versions.values();
+  }
+
+  /** Returns every site's contributions, in round order. */
+  List<Contribution> getContributions() {
+    return contributions.values().stream().sorted(comparingLong(Contribution::getRound)).toList();
+  }
+
+  @Nullable Contribution findContribution(String site, long round) {
+    return contributions.get(new SiteRound(site, round));
+  }
+
+  private void indexEvent(HistoryEvent event) {
+    switch (event) {
+      case SiteStarted start -> sites.put(start.site(), start);
+      case Topology topology -> replicasByGroup.putAll(topology.replicasByGroup());
+      case VersionAudited version -> versions.putIfAbsent(version.version(), version);
+      case SpecReceived(SpecInfo spec) -> {
+        specsByHash.put(spec.hash(), spec);
+        specsByRound.putIfAbsent(spec.round(), spec);
+      }
+      case SiteObservation observation ->
+          contributions
+              .computeIfAbsent(
+                  new SiteRound(observation.site(), observation.round()),
+                  key -> new Contribution(key.site(), key.round()))
+              .addEvent(observation);
+      default -> {}
+    }
+  }
+}

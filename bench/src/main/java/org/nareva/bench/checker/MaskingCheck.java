@@ -1,0 +1,90 @@
+package org.nareva.bench.checker;
+
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.nareva.bench.history.HistoryEvent.HeaderInfo;
+import org.nareva.bench.history.HistoryEvent.PayloadSampled;
+import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
+import org.nareva.bench.history.HistoryEvent.SpecInfo;
+import org.nareva.bench.history.SiteObserver;
+
+/** P3: what aggregators receive is uniform mod q, under a mask that no other site used. */
+record MaskingCheck(HistoryIndex history, Findings findings) {
+  private static final int BLOCK_LENGTH = 2048;
+  private static final int SAMPLE_LENGTH = SiteObserver.SAMPLE_LENGTH;
+  // A uniform value is within q/16 of 0 with probability 1/8; 36 of 64 are with less than 1e-15.
+  private static final int SMALL_VALUE_LIMIT = 36;
+
+  void run() {
+    Map<List<Long>, Contribution> contributionsByMask = new HashMap<>();
+    for (PayloadSampled sample : history.getEvents(PayloadSampled.class)) {
+      SpecInfo spec = history.findSpec(sample.round());
+      if (spec == null) {
+        findings.add(
+            Rule.INCOMPLETE_HISTORY, "no site received a spec for round %d", sample.round());
+        continue;
+      }
+      long[] values = unpackValues(sample, spec);
+      checkUniform(sample, "values", values, spec);
+      Contribution contribution = history.findContribution(sample.child(), sample.round());
+      if (sample.offset() != 0 || contribution == null) {
+        continue;
+      }
+      for (HeaderInfo header : contribution.getReservedHeaders()) {
+        ReleaseDrawn release = contribution.findRelease(header);
+        if (release != null) {
+          long[] mask = subtractRelease(values, release, spec);
+          checkUniform(sample, "differences from the release", mask, spec);
+          Contribution first =
+              contributionsByMask.computeIfAbsent(
+                  Arrays.stream(mask).boxed().toList(), _ -> contribution);
+          if (!first.equals(contribution)) {
+            findings.add(Rule.REUSED_MASK, "%s has the mask of %s", contribution, first);
+          }
+        }
+      }
+    }
+  }
+
+  private void checkUniform(PayloadSampled sample, String name, long[] values, SpecInfo spec) {
+    long modulus = spec.modulus();
+    long smallCount =
+        Arrays.stream(values).filter(v -> Math.min(v, modulus - v) < modulus / 16).count();
+    if (smallCount >= SMALL_VALUE_LIMIT) {
+      findings.add(
+          Rule.UNMASKED_PAYLOAD,
+          "%s received from %s in round %d, at offset %d: %d of %d %s are within q/16 of 0",
+          sample.node(),
+          sample.child(),
+          sample.round(),
+          sample.offset(),
+          smallCount,
+          values.length,
+          name);
+    }
+  }
+
+  private static long[] subtractRelease(long[] values, ReleaseDrawn release, SpecInfo spec) {
+    return IntStream.range(0, values.length)
+        .mapToLong(i -> Math.floorMod(values[i] - release.prefix().get(i), spec.modulus()))
+        .toArray();
+  }
+
+  /** Decodes the little-endian bit stream, leaving out whatever follows the vector. */
+  private static long[] unpackValues(PayloadSampled sample, SpecInfo spec) {
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(spec.modulus());
+    long paddedLength = (long) Math.ceilDiv(spec.dimension(), BLOCK_LENGTH) * BLOCK_LENGTH;
+    long firstIndex = Math.ceilDiv(sample.offset() * Byte.SIZE, width);
+    int firstBit = (int) (firstIndex * width - sample.offset() * Byte.SIZE);
+    BitSet bits = BitSet.valueOf(Base64.getDecoder().decode(sample.bytes()));
+    return IntStream.range(0, Math.clamp(paddedLength - firstIndex, 0, SAMPLE_LENGTH))
+        .mapToObj(index -> bits.get(firstBit + index * width, firstBit + (index + 1) * width))
+        .mapToLong(value -> value.isEmpty() ? 0 : value.toLongArray()[0])
+        .toArray();
+  }
+}

@@ -1,0 +1,125 @@
+package org.nareva.bench.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** One observation. Hashes are lower-case hex SHA-256. {@code docs/history.md} has the format. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface HistoryEvent {
+  /** The fields of a site's signed header. */
+  record HeaderInfo(
+      String hash,
+      String site,
+      long round,
+      String specHash,
+      String payloadHash,
+      long cost,
+      long totalSpent) {}
+
+  record SpecInfo(String hash, long round, int dimension, int floor, int sigma, int modulus) {}
+
+  /** An event that a site's observer reports. */
+  sealed interface SiteObservation extends HistoryEvent {
+    String site();
+
+    long round();
+  }
+
+  /** The replica ids of each region and of the group "national". */
+  record Topology(Map<String, List<String>> replicasByGroup) implements HistoryEvent {}
+
+  /** {@code round} is the newest opened round. Recorded before the fault takes effect. */
+  record FaultStarted(long round, String action, List<String> nodes) implements HistoryEvent {}
+
+  /** {@code round} is the newest opened round. */
+  record FaultEnded(long round, String action, List<String> nodes) implements HistoryEvent {}
+
+  /** {@code epsilon} and {@code delta} are the cap in the site's own policy. */
+  record SiteStarted(String site, String region, double epsilon, double delta)
+      implements HistoryEvent {}
+
+  /** A site received a spec that no other site in its process had received. */
+  record SpecReceived(SpecInfo spec) implements HistoryEvent {}
+
+  /** {@code prefix} holds the first values of the release. */
+  record ReleaseDrawn(String site, long round, long fingerprint, List<Integer> prefix)
+      implements SiteObservation {}
+
+  /** The site reported that it committed {@code header} to its ledger. */
+  record HeaderRecorded(String site, long round, HeaderInfo header) implements SiteObservation {}
+
+  /** A Reserve call left. {@code inLedger}: the ledger file held the header at that moment. */
+  record OfferSent(String site, long round, HeaderInfo header, boolean inLedger)
+      implements SiteObservation {}
+
+  /** The region answered a Reserve call with a reservation. */
+  record OfferReserved(String site, long round, String headerHash) implements SiteObservation {}
+
+  /** The first chunk of an Upload call left. {@code headerHash} is empty if none was reserved. */
+  record UploadStarted(String site, long round, String headerHash, long offset, boolean inLedger)
+      implements SiteObservation {}
+
+  /** An Upload call ended without a receipt, having sent the bytes up to {@code endOffset}. */
+  record UploadInterrupted(String site, long round, long endOffset) implements SiteObservation {}
+
+  /** {@code round} is the round that the receipt names. */
+  record ReceiptReceived(String site, long round, String payloadHash) implements SiteObservation {}
+
+  /** An aggregator received Base64 {@code bytes} at {@code offset} of {@code child}'s payload. */
+  record PayloadSampled(String node, String child, long round, long offset, String bytes)
+      implements HistoryEvent {}
+
+  /** A national replica received a region's offer. */
+  record SummaryOffered(String node, String region, long round, List<HeaderInfo> headers)
+      implements HistoryEvent {}
+
+  /** A national replica sent a region a receipt. */
+  record SummaryAccepted(String node, String region, long round) implements HistoryEvent {}
+
+  /** A key holder was asked to approve a manifest. */
+  record ApprovalRequested(
+      String node, long round, String manifestHash, int floor, Map<String, Integer> sitesByRegion)
+      implements HistoryEvent {}
+
+  /** A key holder sent its share of the key sum. */
+  record ShareSumSent(String node, String manifestHash, int approvalCount)
+      implements HistoryEvent {}
+
+  /**
+   * A read of the latest version succeeded. {@code startSequence} is the process's last sequence
+   * number when the request started.
+   */
+  record LatestRead(
+      String reader, String node, long startSequence, long version, long round, String hash)
+      implements HistoryEvent {}
+
+  /** A version's documents and artifacts, read by number. {@code fingerprint}: the aggregate's. */
+  record VersionAudited(
+      long version,
+      long round,
+      String hash,
+      String previousHash,
+      int siteCount,
+      String manifestHash,
+      SpecInfo spec,
+      Map<String, List<HeaderInfo>> headersByRegion,
+      long fingerprint)
+      implements HistoryEvent {}
+
+  /** The read API served {@code version} with bytes that contradict its record. */
+  record ArtifactMismatched(String node, long version, String artifact) implements HistoryEvent {}
+
+  /** No national replica served {@code version} in full by the end of the run. */
+  record VersionUnreadable(long version, String cause) implements HistoryEvent {}
+
+  /** {@code holders} are the national replicas with an intact copy of every artifact. */
+  record DisksScanned(long version, long round, boolean atEnd, List<String> holders)
+      implements HistoryEvent {}
+
+  /** The marker was found outside the sites, at {@code location}. */
+  record MarkerFound(String location) implements HistoryEvent {}
+
+  /** An observer could not do its job, so the history is incomplete. */
+  record ObserverFailed(String observer, String cause) implements HistoryEvent {}
+}

@@ -1,0 +1,37 @@
+package org.nareva.bench.history;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.nareva.protocol.v1.Signed;
+import org.sqlite.SQLiteConfig;
+
+/**
+ * Reads a site's ledger, as described in {@code docs/site.md}. Each read opens a read-only
+ * connection, so it sees committed transactions only and keeps no file descriptor.
+ */
+record LedgerReader(Path dataDirectory) {
+  private static final int BUSY_TIMEOUT_MILLIS = 10_000;
+
+  boolean contains(Signed header) throws SQLException {
+    Path file = dataDirectory.resolve("ledger.db");
+    if (!Files.exists(file)) {
+      return false;
+    }
+    var config = new SQLiteConfig();
+    config.setReadOnly(true);
+    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+    try (Connection connection = config.createConnection("jdbc:sqlite:" + file.toUri());
+        PreparedStatement query =
+            connection.prepareStatement(
+                "SELECT 1 FROM releases WHERE header = ? ORDER BY rowid DESC LIMIT 1")) {
+      query.setBytes(1, header.toByteArray());
+      try (ResultSet rows = query.executeQuery()) {
+        return rows.next();
+      }
+    }
+  }
+}

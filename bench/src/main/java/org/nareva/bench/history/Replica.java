@@ -1,0 +1,59 @@
+package org.nareva.bench.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Roster;
+
+/** An aggregator replica as seen from outside: its read API and its data directory. */
+record Replica(String id, String group, URI baseUri, @Nullable String token, Path dataDirectory) {
+  static Replica of(NodeConfig config) {
+    var http = config.getHttp();
+    String scheme = http.certificate() == null ? "http" : "https";
+    return new Replica(
+        config.getSelf().id(),
+        config.getSelf().group(),
+        URI.create(scheme + "://" + http.listen().host() + ":" + http.listen().port()),
+        http.token(),
+        config.getDataDirectory());
+  }
+
+  boolean isNational() {
+    return group.equals(Roster.NATIONAL_GROUP);
+  }
+
+  /** Returns the body of {@code /v1/models/PATH}. {@code timeout} covers the whole body. */
+  byte[] fetch(HttpClient client, String path, Duration timeout)
+      throws IOException, InterruptedException {
+    var request = HttpRequest.newBuilder(baseUri.resolve("/v1/models/" + path));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    var future = client.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    try {
+      HttpResponse<byte[]> response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      if (response.statusCode() != 200) {
+        throw new IOException(
+            "GET %s at %s: status %d: %s"
+                .formatted(path, id, response.statusCode(), new String(response.body(), UTF_8)));
+      }
+      return response.body();
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException("GET " + path + " at " + id + ": " + e, e);
+    } finally {
+      future.cancel(true);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package org.nareva.bench.history;
+
+import java.util.SplittableRandom;
+
+/**
+ * A random linear form over the integers mod 2^64, which the observed system never sees. The
+ * fingerprint of a sum is the sum of the fingerprints.
+ *
+ * <p>A value's coefficient is the product of one for its index in a block and one for its block, so
+ * the table stays in the L1 cache.
+ */
+final class SecretFingerprint {
+  private static final int BLOCK_LENGTH = 2048;
+
+  private final long[] coefficients;
+  private final long blockSeed;
+
+  SecretFingerprint(long seed) {
+    var random = new SplittableRandom(seed);
+    coefficients = random.longs(BLOCK_LENGTH).toArray();
+    blockSeed = random.nextLong();
+  }
+
+  long compute(int[] values) {
+    var blockCoefficients = new SplittableRandom(blockSeed);
+    long sum = 0;
+    for (int offset = 0; offset < values.length; offset += BLOCK_LENGTH) {
+      sum += (blockCoefficients.nextLong() | 1) * computeBlock(values, offset);
+    }
+    return sum;
+  }
+
+  private long computeBlock(int[] values, int offset) {
+    int length = Math.min(BLOCK_LENGTH, values.length - offset);
+    long sum = 0;
+    for (int index = 0; index < length; index++) {
+      sum += coefficients[index] * values[offset + index];
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,112 @@
+package org.nareva.bench.history;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.nareva.bench.history.HistoryEvent.ArtifactMismatched;
+import org.nareva.bench.history.HistoryEvent.HeaderInfo;
+import org.nareva.bench.history.HistoryEvent.VersionAudited;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Manifest;
+import org.nareva.protocol.v1.Version;
+import tools.jackson.databind.JsonNode;
+
+/** Downloads a saved version by number and records its contents. */
+final class VersionAuditor {
+  private static final Duration BASE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long MIN_BYTES_PER_SECOND = 2_000_000;
+
+  private final Recorder recorder;
+  private final HttpClient client;
+  private final DiskScanner disks;
+
+  VersionAuditor(Recorder recorder, HttpClient client, DiskScanner disks) {
+    this.recorder = recorder;
+    this.client = client;
+    this.disks = disks;
+  }
+
+  /** Throws IOException if {@code replica} does not serve the whole version; try another one. */
+  void auditVersion(Replica replica, long number) throws IOException, InterruptedException {
+    JsonNode description =
+        History.MAPPER.readTree(replica.fetch(client, Long.toString(number), BASE_TIMEOUT));
+    disks.scanNewVersion(description);
+    byte[] record = replica.fetch(client, number + "/record", BASE_TIMEOUT);
+    Version version = Version.parseFrom(record);
+    String hash = Documents.computeHash(record);
+    boolean recordMatches =
+        version.getNumber() == number && hash.equals(description.required("hash").asString());
+    requireMatch(recordMatches, replica, number, "record");
+
+    Manifest manifest =
+        Manifest.parseFrom(fetchArtifact(replica, number, "manifest", version.getManifest()));
+    Map<String, List<HeaderInfo>> headersByRegion = Documents.parseHeadersByRegion(manifest);
+    requireMatch(listsSameHeaders(description, headersByRegion), replica, number, "contributions");
+    fetchArtifact(replica, number, "weights", version.getWeights());
+    int[] aggregate =
+        parseAggregate(fetchArtifact(replica, number, "aggregate", version.getAggregate()));
+    ByteString previousHash = version.getPreviousHash();
+    recorder.append(
+        new VersionAudited(
+            number,
+            version.getRound(),
+            hash,
+            Documents.toHex(previousHash),
+            version.getSiteCount(),
+            Documents.toHex(version.getManifest().getHash()),
+            Documents.parseSpec(manifest.getSpec()),
+            headersByRegion,
+            recorder.getFingerprint().compute(aggregate)));
+  }
+
+  private byte[] fetchArtifact(Replica replica, long number, String name, BlobRef blob)
+      throws IOException, InterruptedException {
+    Duration timeout = BASE_TIMEOUT.plusSeconds(blob.getSize() / MIN_BYTES_PER_SECOND);
+    byte[] bytes = replica.fetch(client, number + "/" + name, timeout);
+    boolean matches = Documents.computeHash(bytes).equals(Documents.toHex(blob.getHash()));
+    requireMatch(matches, replica, number, name);
+    return bytes;
+  }
+
+  private void requireMatch(boolean matches, Replica replica, long number, String artifact)
+      throws IOException {
+    if (!matches) {
+      recorder.appendOnce(new ArtifactMismatched(replica.id(), number, artifact));
+      throw new IOException(replica.id() + " served wrong " + artifact + " for version " + number);
+    }
+  }
+
+  private static boolean listsSameHeaders(
+      JsonNode description, Map<String, List<HeaderInfo>> headersByRegion) {
+    List<String> described =
+        description
+            .required("contributions")
+            .valueStream()
+            .map(contribution -> contribution.required("header_sha256").asString())
+            .sorted()
+            .toList();
+    return described.equals(
+        headersByRegion.values().stream()
+            .flatMap(List::stream)
+            .map(HeaderInfo::hash)
+            .sorted()
+            .toList());
+  }
+
+  /** Reads the I32 tensor "aggregate" of a safetensors file. */
+  private static int[] parseAggregate(byte[] file) {
+    ByteBuffer buffer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN);
+    int headerSize = Math.toIntExact(buffer.getLong());
+    JsonNode offsets =
+        History.MAPPER.readTree(file, Long.BYTES, headerSize).requiredAt("/aggregate/data_offsets");
+    int start = offsets.required(0).asInt();
+    int[] values = new int[(offsets.required(1).asInt() - start) / Integer.BYTES];
+    buffer.position(Long.BYTES + headerSize + start).asIntBuffer().get(values);
+    return values;
+  }
+}

@@ -1,0 +1,81 @@
+package org.nareva.bench.network;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One direction of a link: a transmitter that serves its pipes in round-robin order at a fixed
+ * rate, followed by a fixed delay. An idle transmitter earns no credit.
+ */
+final class Shaper {
+  private static final double QUANTUM_SECONDS = 0.01;
+  private static final int MIN_QUANTUM = 512;
+  // A busy transmitter may make up for this much scheduling delay of the event loop.
+  private static final long MAX_LAG_NANOS = 30_000_000;
+  // Sizes the buffer of a link that has a delay but no bandwidth limit.
+  private static final double UNLIMITED_BYTES_PER_SECOND = 1e9;
+  private static final long MAX_CAPACITY = 64 << 20;
+
+  final AtomicLong deliveredBytes = new AtomicLong();
+  private final EventLoop loop;
+  private final double bytesPerSecond;
+  private final long delayNanos;
+  private final int quantum;
+  private final long capacity;
+  private final Queue<Pipe> waitingPipes = new ArrayDeque<>();
+  private long busyUntil;
+  private boolean timerScheduled;
+
+  Shaper(EventLoop loop, double bytesPerSecond, long delayNanos) {
+    this.loop = loop;
+    this.bytesPerSecond = bytesPerSecond;
+    this.delayNanos = delayNanos;
+    double rate = bytesPerSecond > 0 ? bytesPerSecond : UNLIMITED_BYTES_PER_SECOND;
+    quantum = Math.clamp((long) (rate * QUANTUM_SECONDS), MIN_QUANTUM, EventLoop.BUFFER_SIZE);
+    // Timers have a resolution of 1 ms, which the bandwidth-delay product must cover too.
+    capacity = Math.min((long) (rate * (delayNanos / 1e9 + 0.002)) + 2L * quantum, MAX_CAPACITY);
+  }
+
+  boolean isLimited() {
+    return bytesPerSecond > 0;
+  }
+
+  /** Returns the most bytes that one pipe may hold. */
+  long getCapacity() {
+    return isLimited() || delayNanos > 0 ? capacity : quantum;
+  }
+
+  void enqueue(Pipe pipe) {
+    waitingPipes.add(pipe);
+    if (!timerScheduled) {
+      busyUntil = Math.max(busyUntil, loop.getTime());
+      servePipes();
+    }
+  }
+
+  /** Occupies the transmitter for {@code byteCount} bytes, and returns their arrival time. */
+  long transmit(int byteCount) {
+    long now = loop.getTime();
+    if (isLimited()) {
+      long durationNanos = (long) (byteCount * 1e9 / bytesPerSecond);
+      busyUntil = Math.max(busyUntil, now - MAX_LAG_NANOS) + durationNanos;
+    }
+    return Math.max(now, busyUntil) + delayNanos;
+  }
+
+  private void servePipes() {
+    timerScheduled = false;
+    long now = loop.getTime();
+    while (!waitingPipes.isEmpty() && busyUntil <= now) {
+      Pipe pipe = waitingPipes.remove();
+      if (pipe.read(quantum)) {
+        waitingPipes.add(pipe);
+      }
+    }
+    if (!waitingPipes.isEmpty()) {
+      timerScheduled = true;
+      loop.schedule(busyUntil, this::servePipes);
+    }
+  }
+}
