@@ -1,0 +1,250 @@
+package org.nareva.protocol;
+
+import static org.nareva.protocol.Documents.require;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.nareva.masking.Fingerprint;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Modulus;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Ring;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundKey;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Spec;
+
+/**
+ * The verified terms of one round. Immutable and thread-safe.
+ *
+ * <p>An aggregator chooses only the round, the model, the check-in count and which holders take
+ * part. Everything else is derived from the signed roster. A false check-in count changes the
+ * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
+ */
+public final class RoundSpec {
+  /** Two sets of 5 out of at most 7 share 3 holders: one more than may be dishonest. */
+  static final int MAX_HOLDER_COUNT = 7;
+
+  static final int MAX_SIZE = (MAX_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
+
+  /** An upper bound on the tag and length prefix of a protobuf field. */
+  static final int FIELD_OVERHEAD = 6;
+
+  private final ByteString bytes;
+  private final ByteString hash;
+  private final Spec message;
+  private final Calibration calibration;
+  private final long cost;
+  private final Modulus modulus;
+  private final List<HolderKey> holderKeys;
+  private final int maxSiteIdSize;
+
+  private record Terms(Spec message, Calibration calibration, List<HolderKey> holderKeys) {}
+
+  private RoundSpec(ByteString bytes, Terms terms, Roster roster) {
+    this.bytes = bytes;
+    this.hash = Hashes.compute(bytes);
+    this.message = terms.message();
+    this.calibration = terms.calibration();
+    this.cost = calibration.getCost();
+    this.modulus = Modulus.of(calibration.modulus());
+    this.holderKeys = terms.holderKeys();
+    this.maxSiteIdSize =
+        roster.getSites().stream()
+            .mapToInt(site -> ByteString.copyFromUtf8(site.id()).size())
+            .max()
+            .orElse(0);
+  }
+
+  /** Returns a serialized spec that {@link #verify} accepts. The keys may be in any order. */
+  public static ByteString create(
+      Roster roster, long round, ByteString modelHash, int checkedIn, List<Signed> roundKeys) {
+    return deriveTerms(roster, round, modelHash, checkedIn, roundKeys).message().toByteString();
+  }
+
+  /** Derives the spec again from the roster and refuses any difference. */
+  public static RoundSpec verify(ByteString spec, Roster roster) {
+    Spec actual = Documents.parse(Spec.parser(), spec, MAX_SIZE, "spec");
+    require(
+        actual.getRosterHash().equals(roster.getHash()),
+        Reason.INVALID_SPEC,
+        "the spec's roster (version %d) differs from this node's (version %d)",
+        actual.getRosterVersion(),
+        roster.getVersion());
+    Terms terms =
+        deriveTerms(
+            roster,
+            actual.getRound(),
+            actual.getModelHash(),
+            actual.getCheckedIn(),
+            actual.getRoundKeysList());
+    Spec expected = terms.message();
+    requireField("dimension", actual.getDimension(), expected.getDimension());
+    requireField("floor", actual.getFloor(), expected.getFloor());
+    requireField("sigma", actual.getSigma(), expected.getSigma());
+    requireField("modulus", actual.getModulus(), expected.getModulus());
+    require(
+        actual.equals(expected),
+        Reason.INVALID_SPEC,
+        "the spec has a wrong federation, roster_version or key order, or an unknown field");
+    return new RoundSpec(spec, terms, roster);
+  }
+
+  private static void requireField(String name, int actual, int expected) {
+    require(
+        actual == expected,
+        Reason.INVALID_SPEC,
+        "the spec's %s is %d; the roster requires %d",
+        name,
+        actual,
+        expected);
+  }
+
+  private static Terms deriveTerms(
+      Roster roster, long round, ByteString modelHash, int checkedIn, List<Signed> roundKeys) {
+    require(round > 0, Reason.INVALID_SPEC, "round is %d; it must be positive", round);
+    require(
+        modelHash.size() == Hashes.LENGTH,
+        Reason.INVALID_SPEC,
+        "model_hash has %d bytes; expected %d",
+        modelHash.size(),
+        Hashes.LENGTH);
+    Calibration calibration = calibrate(roster, checkedIn);
+    require(
+        roundKeys.size() >= Roster.KEY_THRESHOLD,
+        Reason.TOO_FEW_KEY_HOLDERS,
+        "the spec has %d round keys; at least %d are required",
+        roundKeys.size(),
+        Roster.KEY_THRESHOLD);
+    require(
+        roundKeys.size() <= MAX_HOLDER_COUNT,
+        Reason.INVALID_SPEC,
+        "the spec has %d round keys; the limit is %d",
+        roundKeys.size(),
+        MAX_HOLDER_COUNT);
+
+    List<Member> holders = roster.getKeyHolders();
+    List<String> holderIds = holders.stream().map(Member::id).toList();
+    SortedMap<Integer, Signed> documents = new TreeMap<>();
+    SortedMap<Integer, HolderKey> keys = new TreeMap<>();
+    for (Signed document : roundKeys) {
+      RoundKey key = RoundKeys.verify(document, roster, round);
+      int index = holderIds.indexOf(key.getHolderId());
+      require(
+          documents.put(index, document) == null,
+          Reason.INVALID_SPEC,
+          "the spec has two round keys of %s",
+          key.getHolderId());
+      keys.put(index, new HolderKey(holders.get(index), index + 1, key.getPublicKey()));
+    }
+    Spec message =
+        Spec.newBuilder()
+            .setFederation(roster.getFederation())
+            .setRosterVersion(roster.getVersion())
+            .setRosterHash(roster.getHash())
+            .setRound(round)
+            .setModelHash(modelHash)
+            .setDimension(calibration.dimension())
+            .setCheckedIn(checkedIn)
+            .setFloor(calibration.floor())
+            .setSigma(calibration.sigma())
+            .setModulus(calibration.modulus())
+            .addAllRoundKeys(documents.values())
+            .build();
+    return new Terms(message, calibration, List.copyOf(keys.values()));
+  }
+
+  private static Calibration calibrate(Roster roster, int checkedIn) {
+    int rosterSize = roster.getSites().size();
+    require(
+        checkedIn >= 0 && checkedIn <= rosterSize,
+        Reason.INVALID_SPEC,
+        "checked_in is %d; the roster has %d sites",
+        checkedIn,
+        rosterSize);
+    Settings settings = roster.getSettings();
+    try {
+      int floor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
+      return Calibration.compute(
+          settings.dimension(), rosterSize, floor, settings.budget().getAllowance());
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(
+          Reason.INVALID_SPEC, "no calibration for checked_in " + checkedIn + ": " + e.getMessage());
+    }
+  }
+
+  public ByteString getBytes() {
+    return bytes;
+  }
+
+  public ByteString getHash() {
+    return hash;
+  }
+
+  public Spec getMessage() {
+    return message;
+  }
+
+  public long getRound() {
+    return message.getRound();
+  }
+
+  public Calibration getCalibration() {
+    return calibration;
+  }
+
+  /** Returns the exact cost of one release, in units of 1e-12 rho. */
+  public long getCost() {
+    return cost;
+  }
+
+  public Modulus getModulus() {
+    return modulus;
+  }
+
+  /** Returns the keys in roster order, which is the order of a site's sealed shares. */
+  public List<HolderKey> getHolderKeys() {
+    return holderKeys;
+  }
+
+  public Mask createMask() {
+    return new Mask(modulus, hash.toByteArray());
+  }
+
+  public Fingerprint createFingerprint() {
+    return new Fingerprint(modulus, hash.toByteArray());
+  }
+
+  public Packing createPacking() {
+    return new Packing(modulus);
+  }
+
+  public int getPaddedLength() {
+    return Ring.getPaddedLength(calibration.dimension());
+  }
+
+  /** Returns the size of the packed vector in bytes. */
+  public long getVectorSize() {
+    return createPacking().getPackedSize(getPaddedLength());
+  }
+
+  /** Returns an upper bound on the size of a payload that holds the shares of that many sites. */
+  public long getMaxPayloadSize(int siteCount) {
+    long sharesSize = holderKeys.size() * (ShareSealing.getSealedSize(this) + FIELD_OVERHEAD);
+    return getVectorSize() + siteCount * (sharesSize + maxSiteIdSize + 2 * FIELD_OVERHEAD);
+  }
+
+  /** Returns whether {@code values} has {@code expectedLength} elements, all in [0, q). */
+  boolean isResidueVector(int[] values, int expectedLength) {
+    int q = modulus.getValue();
+    return values.length == expectedLength
+        && Arrays.stream(values).allMatch(value -> value >= 0 && value < q);
+  }
+}

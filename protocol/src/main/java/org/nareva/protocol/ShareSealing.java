@@ -1,0 +1,172 @@
+package org.nareva.protocol;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
+import org.bouncycastle.crypto.InvalidCipherTextException;
+import org.bouncycastle.crypto.hpke.HPKE;
+import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.nareva.masking.Keystream;
+import org.nareva.masking.Ring;
+import org.nareva.masking.Shamir;
+import org.nareva.protocol.config.Roster;
+
+/**
+ * Seals key shares with HPKE (RFC 9180, base mode: X-Wing, HKDF-SHA256, AES-256-GCM).
+ *
+ * <p>A sealed share is the encapsulated key followed by the ciphertext of 2048 packed residues. The
+ * associated data is the spec's hash followed by the site's id, so a share cannot be replayed for
+ * another spec or site. Anyone can seal: only the hash in the signed header authenticates a share.
+ */
+public final class ShareSealing {
+  private static final byte[] INFO = "nareva/v1/key-share".getBytes(StandardCharsets.US_ASCII);
+  private static final int PUBLIC_KEY_SIZE = 1216;
+  private static final int ENCAPSULATION_SIZE = 1120;
+  private static final int TAG_SIZE = 16;
+  private static final int KEY_SEED_SIZE = 32;
+  private static final int ENCAPSULATION_SEED_SIZE = 64;
+
+  private ShareSealing() {}
+
+  /** A holder's key pair for one round. The private key cannot be serialized or printed. */
+  public static final class KeyPair {
+    private final AsymmetricCipherKeyPair keys;
+    private final ByteString publicKey;
+
+    private KeyPair(AsymmetricCipherKeyPair keys, ByteString publicKey) {
+      this.keys = keys;
+      this.publicKey = publicKey;
+    }
+
+    public ByteString getPublicKey() {
+      return publicKey;
+    }
+  }
+
+  /** Generates a key pair. {@code random} must be cryptographically secure. */
+  public static KeyPair generateKeyPair(RandomGenerator random) {
+    byte[] seed = new byte[KEY_SEED_SIZE];
+    random.nextBytes(seed);
+    HPKE hpke = createHpke();
+    AsymmetricCipherKeyPair keys = hpke.deriveKeyPair(seed);
+    Arrays.fill(seed, (byte) 0);
+    return new KeyPair(keys, ByteString.copyFrom(hpke.serializePublicKey(keys.getPublic())));
+  }
+
+  /**
+   * Splits a site's mask key and seals one share to each round key, in the spec's order.
+   *
+   * @throws IllegalStateException if the shares do not interpolate to {@code key}
+   */
+  public static List<ByteString> createSealedShares(
+      RoundSpec spec, String siteId, int[] key, Keystream random) {
+    List<HolderKey> holderKeys = spec.getHolderKeys();
+    int[] points = holderKeys.stream().mapToInt(HolderKey::point).toArray();
+    Shamir shamir = new Shamir(spec.getModulus(), Roster.KEY_THRESHOLD);
+    int[][] shares = shamir.split(key, points, random);
+    // Adjacent windows share the key and 4 points, so all shares lie on one polynomial.
+    for (int end = Roster.KEY_THRESHOLD; end <= points.length; end++) {
+      int start = end - Roster.KEY_THRESHOLD;
+      int[] interpolated =
+          shamir.interpolate(
+              Arrays.copyOfRange(points, start, end), Arrays.copyOfRange(shares, start, end));
+      if (!Arrays.equals(interpolated, key)) {
+        throw new IllegalStateException("the shares of " + siteId + " do not interpolate to its key");
+      }
+    }
+    List<ByteString> sealedShares = new ArrayList<>();
+    for (int index = 0; index < shares.length; index++) {
+      sealedShares.add(seal(spec, siteId, holderKeys.get(index).publicKey(), shares[index], random));
+      Arrays.fill(shares[index], 0);
+    }
+    return List.copyOf(sealedShares);
+  }
+
+  /** Seals 2048 residues. {@code random} must be cryptographically secure. */
+  public static ByteString seal(
+      RoundSpec spec, String siteId, ByteString publicKey, int[] share, RandomGenerator random) {
+    byte[] plaintext = new byte[getPackedShareSize(spec)];
+    spec.createPacking().pack(share, 0, Ring.DEGREE, ByteBuffer.wrap(plaintext));
+    byte[] seed = new byte[ENCAPSULATION_SEED_SIZE];
+    random.nextBytes(seed);
+    try {
+      HPKEContextWithEncapsulation context = createSender(publicKey, seed);
+      byte[] ciphertext = context.seal(createAssociatedData(spec, siteId), plaintext);
+      return ByteString.copyFrom(context.getEncapsulation())
+          .concat(ByteString.copyFrom(ciphertext));
+    } catch (InvalidCipherTextException e) {
+      throw new IllegalStateException("AES-GCM encryption of a key share failed", e);
+    } finally {
+      Arrays.fill(plaintext, (byte) 0);
+      Arrays.fill(seed, (byte) 0);
+    }
+  }
+
+  /** Returns the share, or empty if it is not 2048 residues sealed to this key, spec and site. */
+  public static Optional<int[]> open(
+      RoundSpec spec, String siteId, KeyPair keyPair, ByteString sealedShare) {
+    if (sealedShare.size() != getSealedSize(spec)) {
+      return Optional.empty();
+    }
+    byte[] plaintext = new byte[0];
+    try {
+      plaintext =
+          createHpke()
+              .setupBaseR(
+                  sealedShare.substring(0, ENCAPSULATION_SIZE).toByteArray(), keyPair.keys, INFO)
+              .open(
+                  createAssociatedData(spec, siteId),
+                  sealedShare.substring(ENCAPSULATION_SIZE).toByteArray());
+      int[] share = new int[Ring.DEGREE];
+      spec.createPacking().unpack(ByteBuffer.wrap(plaintext), share, 0, Ring.DEGREE);
+      return Optional.of(share);
+    } catch (InvalidCipherTextException | IllegalArgumentException | IllegalStateException e) {
+      // In order: a wrong tag, a value outside the modulus, an X25519 point of low order.
+      return Optional.empty();
+    } finally {
+      Arrays.fill(plaintext, (byte) 0);
+    }
+  }
+
+  /** Returns the size in bytes of every sealed share of the spec. */
+  public static long getSealedSize(RoundSpec spec) {
+    return (long) ENCAPSULATION_SIZE + getPackedShareSize(spec) + TAG_SIZE;
+  }
+
+  /** Encapsulates once, so that a dishonest holder's key cannot make every site fail to seal. */
+  static boolean isValidPublicKey(ByteString publicKey) {
+    if (publicKey.size() != PUBLIC_KEY_SIZE) {
+      return false;
+    }
+    try {
+      createSender(publicKey, new byte[ENCAPSULATION_SEED_SIZE]);
+      return true;
+    } catch (IllegalArgumentException | IllegalStateException e) {
+      return false;
+    }
+  }
+
+  private static HPKEContextWithEncapsulation createSender(ByteString publicKey, byte[] seed) {
+    HPKE hpke = createHpke();
+    return hpke.setupBaseS(hpke.deserializePublicKey(publicKey.toByteArray()), INFO, seed);
+  }
+
+  private static int getPackedShareSize(RoundSpec spec) {
+    return Math.toIntExact(spec.createPacking().getPackedSize(Ring.DEGREE));
+  }
+
+  private static byte[] createAssociatedData(RoundSpec spec, String siteId) {
+    return spec.getHash().concat(ByteString.copyFromUtf8(siteId)).toByteArray();
+  }
+
+  /** An HPKE instance holds digest state, so each operation creates its own. */
+  private static HPKE createHpke() {
+    return new HPKE(HPKE.mode_base, HPKE.kem_X_WING, HPKE.kdf_HKDF_SHA256, HPKE.aead_AES_GCM256);
+  }
+}

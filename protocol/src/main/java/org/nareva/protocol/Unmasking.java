@@ -1,0 +1,92 @@
+package org.nareva.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Ring;
+import org.nareva.masking.Shamir;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Header;
+
+/**
+ * Recovers the sum of the releases from the masked total and the key holders' share sums.
+ *
+ * <p>A missing, repeated or wrong payload fails the fingerprint check. A wrong key sum leaves a
+ * uniformly random vector, which fails the norm check.
+ */
+public final class Unmasking {
+  private Unmasking() {}
+
+  /**
+   * An unmasked total.
+   *
+   * @param aggregate the signed sum of the releases, padding included
+   * @param keySum the sum of the listed sites' mask keys
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Copying millions of values is on the critical path.
+  public record Result(int[] aggregate, int[] keySum) {}
+
+  /**
+   * Tries every set of 5 well-formed share sums, and returns empty if none passes both checks. Does
+   * not modify its arguments.
+   *
+   * @param headers the verified headers of the manifest
+   */
+  public static Optional<Result> unmask(
+      int[] maskedTotal,
+      Map<Integer, int[]> shareSumsByPoint,
+      RoundSpec spec,
+      List<Header> headers) {
+    if (maskedTotal.length != spec.getPaddedLength()
+        || !Arrays.equals(
+            spec.createFingerprint().compute(maskedTotal),
+            SiteHeader.sumFingerprints(headers, spec))) {
+      return Optional.empty();
+    }
+    Mask mask = spec.createMask();
+    for (int[] keySum : interpolateCandidates(shareSumsByPoint, spec)) {
+      int[] aggregate = maskedTotal.clone();
+      mask.remove(aggregate, keySum);
+      if (spec.getCalibration().isWithinNormBound(aggregate, headers.size())) {
+        return Optional.of(new Result(aggregate, keySum));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the distinct key sums of all sets of 5: just one if every share sum is correct. */
+  private static List<int[]> interpolateCandidates(
+      Map<Integer, int[]> shareSumsByPoint, RoundSpec spec) {
+    List<Integer> points = new ArrayList<>();
+    List<int[]> shareSums = new ArrayList<>();
+    for (HolderKey key : spec.getHolderKeys()) {
+      int[] shareSum = shareSumsByPoint.get(key.point());
+      if (shareSum != null && spec.isResidueVector(shareSum, Ring.DEGREE)) {
+        points.add(key.point());
+        shareSums.add(shareSum);
+      }
+    }
+    Shamir shamir = new Shamir(spec.getModulus(), Roster.KEY_THRESHOLD);
+    List<int[]> candidates = new ArrayList<>();
+    for (int subset = 0; subset < 1 << points.size(); subset++) {
+      if (Integer.bitCount(subset) == Roster.KEY_THRESHOLD) {
+        int[] keySum =
+            shamir.interpolate(
+                getSetBits(subset).map(points::get).toArray(),
+                getSetBits(subset).mapToObj(shareSums::get).toArray(int[][]::new));
+        if (candidates.stream().noneMatch(candidate -> Arrays.equals(candidate, keySum))) {
+          candidates.add(keySum);
+        }
+      }
+    }
+    return candidates;
+  }
+
+  private static IntStream getSetBits(int bits) {
+    return IntStream.range(0, Integer.SIZE).filter(index -> ((bits >>> index) & 1) != 0);
+  }
+}
