@@ -1,0 +1,109 @@
+package org.nareva.keyholder;
+
+import io.grpc.stub.StreamObserver;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.v1.ApproveRequest;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.RoundKeyRequest;
+import org.nareva.protocol.v1.ShareDelivery;
+import org.nareva.protocol.v1.ShareDeliveryReply;
+import org.nareva.protocol.v1.ShareSum;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.UnmaskRequest;
+import org.nareva.transport.Callers;
+
+/** Authorizes each call, passes it to the state machine and reports the outcome. */
+final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
+  private static final Set<Role> ROUND_CALLERS = EnumSet.of(Role.NATIONAL);
+  private static final Set<Role> STATUS_CALLERS = EnumSet.of(Role.NATIONAL, Role.OPERATOR);
+
+  private final KeyHolderState state;
+  private final Consumer<KeyHolderEvent> listener;
+
+  KeyHolderService(KeyHolderState state, Consumer<KeyHolderEvent> listener) {
+    this.state = state;
+    this.listener = listener;
+  }
+
+  @Override
+  public void getRoundKey(RoundKeyRequest request, StreamObserver<Signed> response) {
+    handleCall(
+        "GetRoundKey",
+        ROUND_CALLERS,
+        response,
+        () -> {
+          Signed key = state.getRoundKey(request.getRound());
+          listener.accept(new KeyHolderEvent.RoundKeyIssued(request.getRound()));
+          return key;
+        });
+  }
+
+  @Override
+  public void deliverShares(ShareDelivery request, StreamObserver<ShareDeliveryReply> response) {
+    handleCall(
+        "DeliverShares",
+        ROUND_CALLERS,
+        response,
+        () -> {
+          ShareDeliveryReply reply = state.deliverShares(request);
+          listener.accept(
+              new KeyHolderEvent.SharesDelivered(
+                  request.getHeadersCount(), reply.getUnopenableSitesList()));
+          return reply;
+        });
+  }
+
+  @Override
+  public void approve(ApproveRequest request, StreamObserver<Signed> response) {
+    handleCall(
+        "Approve",
+        ROUND_CALLERS,
+        response,
+        () -> {
+          Signed approval = state.approve(request.getManifest());
+          listener.accept(
+              new KeyHolderEvent.ManifestApproved(Hashes.compute(request.getManifest())));
+          return approval;
+        });
+  }
+
+  @Override
+  public void unmask(UnmaskRequest request, StreamObserver<ShareSum> response) {
+    handleCall(
+        "Unmask",
+        ROUND_CALLERS,
+        response,
+        () -> {
+          ShareSum sum = state.unmask(request.getManifestHash(), request.getApprovals());
+          listener.accept(new KeyHolderEvent.ShareSumReleased(request.getManifestHash()));
+          return sum;
+        });
+  }
+
+  @Override
+  public void getStatus(KeyHolderStatusRequest request, StreamObserver<KeyHolderStatus> response) {
+    handleCall("GetStatus", STATUS_CALLERS, response, state::getStatus);
+  }
+
+  private <T> void handleCall(
+      String method, Set<Role> allowedRoles, StreamObserver<T> response, Supplier<T> handler) {
+    T reply;
+    try {
+      Callers.require(caller -> allowedRoles.contains(caller.role()));
+      reply = handler.get();
+    } catch (RefusedException e) {
+      listener.accept(new KeyHolderEvent.Refused(method, e.getRefusal()));
+      throw e;
+    }
+    response.onNext(reply);
+    response.onCompleted();
+  }
+}

@@ -1,0 +1,5 @@
+/** The key holder role: it returns one share of one key sum in each round, and stores nothing. */
+@NullMarked
+package org.nareva.keyholder;
+
+import org.jspecify.annotations.NullMarked;
