@@ -16,7 +16,7 @@ import org.nareva.protocol.v1.Signed;
 
 /** Key holders' signatures on a manifest. The manifest's hash covers its spec and round keys. */
 public final class ManifestApprovals {
-  private static final String DOMAIN = "approval";
+  private static final String DOMAIN = "nareva.approval.v1";
 
   private ManifestApprovals() {}
 
@@ -42,11 +42,11 @@ public final class ManifestApprovals {
    */
   public static void verify(Approvals approvals, ByteString manifestHash, RoundSpec spec) {
     require(
-        approvals.getApprovalsCount() <= RoundSpec.MAX_HOLDER_COUNT,
+        approvals.getApprovalsCount() <= Roster.KEY_HOLDER_COUNT,
         Reason.MALFORMED,
         "there are %d approvals; the limit is %d",
         approvals.getApprovalsCount(),
-        RoundSpec.MAX_HOLDER_COUNT);
+        Roster.KEY_HOLDER_COUNT);
     Set<String> holderIds = new HashSet<>();
     for (Signed signed : approvals.getApprovalsList()) {
       Approval approval = Documents.parseBody(Approval.parser(), signed, "approval");

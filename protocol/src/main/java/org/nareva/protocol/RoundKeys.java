@@ -13,7 +13,7 @@ import org.nareva.protocol.v1.Signed;
 
 /** A key holder's signed public key for one round. */
 public final class RoundKeys {
-  private static final String DOMAIN = "round-key";
+  private static final String DOMAIN = "nareva.round-key.v1";
 
   private RoundKeys() {}
 

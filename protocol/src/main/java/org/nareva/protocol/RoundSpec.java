@@ -29,10 +29,7 @@ import org.nareva.protocol.v1.Spec;
  * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
  */
 public final class RoundSpec {
-  /** Two sets of 5 out of at most 7 share 3 holders: one more than may be dishonest. */
-  static final int MAX_HOLDER_COUNT = 7;
-
-  static final int MAX_SIZE = (MAX_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
+  static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
 
   /** An upper bound on the tag and length prefix of a protobuf field. */
   static final int FIELD_OVERHEAD = 6;
@@ -57,10 +54,7 @@ public final class RoundSpec {
     this.modulus = Modulus.of(calibration.modulus());
     this.holderKeys = terms.holderKeys();
     this.maxSiteIdSize =
-        roster.getSites().stream()
-            .mapToInt(site -> ByteString.copyFromUtf8(site.id()).size())
-            .max()
-            .orElse(0);
+        roster.getSites().stream().mapToInt(site -> site.id().length()).max().orElse(0);
   }
 
   /** Returns a serialized spec that {@link #verify} accepts. The keys may be in any order. */
@@ -123,12 +117,6 @@ public final class RoundSpec {
         "the spec has %d round keys; at least %d are required",
         roundKeys.size(),
         Roster.KEY_THRESHOLD);
-    require(
-        roundKeys.size() <= MAX_HOLDER_COUNT,
-        Reason.INVALID_SPEC,
-        "the spec has %d round keys; the limit is %d",
-        roundKeys.size(),
-        MAX_HOLDER_COUNT);
 
     List<Member> holders = roster.getKeyHolders();
     List<String> holderIds = holders.stream().map(Member::id).toList();
@@ -171,12 +159,14 @@ public final class RoundSpec {
         rosterSize);
     Settings settings = roster.getSettings();
     try {
-      int floor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
+      int floor =
+          Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
       return Calibration.compute(
           settings.dimension(), rosterSize, floor, settings.budget().getAllowance());
     } catch (IllegalArgumentException e) {
       throw new RefusedException(
-          Reason.INVALID_SPEC, "no calibration for checked_in " + checkedIn + ": " + e.getMessage());
+          Reason.INVALID_SPEC,
+          "no calibration for checked_in " + checkedIn + ": " + e.getMessage());
     }
   }
 

@@ -25,7 +25,7 @@ import org.nareva.protocol.config.Roster;
  * another spec or site. Anyone can seal: only the hash in the signed header authenticates a share.
  */
 public final class ShareSealing {
-  private static final byte[] INFO = "nareva/v1/key-share".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] INFO = "nareva.key-share.v1".getBytes(StandardCharsets.US_ASCII);
   private static final int PUBLIC_KEY_SIZE = 1216;
   private static final int ENCAPSULATION_SIZE = 1120;
   private static final int TAG_SIZE = 16;
@@ -77,12 +77,14 @@ public final class ShareSealing {
           shamir.interpolate(
               Arrays.copyOfRange(points, start, end), Arrays.copyOfRange(shares, start, end));
       if (!Arrays.equals(interpolated, key)) {
-        throw new IllegalStateException("the shares of " + siteId + " do not interpolate to its key");
+        throw new IllegalStateException(
+            "the shares of " + siteId + " do not interpolate to its key");
       }
     }
     List<ByteString> sealedShares = new ArrayList<>();
     for (int index = 0; index < shares.length; index++) {
-      sealedShares.add(seal(spec, siteId, holderKeys.get(index).publicKey(), shares[index], random));
+      sealedShares.add(
+          seal(spec, siteId, holderKeys.get(index).publicKey(), shares[index], random));
       Arrays.fill(shares[index], 0);
     }
     return List.copyOf(sealedShares);

@@ -22,7 +22,7 @@ import org.nareva.protocol.v1.Signed;
 
 /** A site's signed statement of one release. */
 public final class SiteHeader {
-  private static final String DOMAIN = "header";
+  private static final String DOMAIN = "nareva.header.v1";
 
   private SiteHeader() {}
 

@@ -1,0 +1,107 @@
+package org.nareva.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.protocol.testing.TestFederation.MODEL_HASH;
+import static org.nareva.protocol.testing.TestFederation.assertRefused;
+import static org.nareva.protocol.testing.TestFederation.createKeyPair;
+import static org.nareva.protocol.testing.TestFederation.createRandom;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.masking.Shamir;
+import org.nareva.protocol.testing.TestFederation;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
+
+class ShareSealingTest {
+  private static final String SITE_ID = "region-0-site-0";
+  private static final ShareSealing.KeyPair KEY_PAIR = createKeyPair(0, 1);
+
+  private static TestFederation federation;
+  private static RoundSpec spec;
+  private static int[] share;
+  private static ByteString sealedShare;
+
+  @BeforeAll
+  static void sealShare(@TempDir Path directory) {
+    federation = new TestFederation(directory, 100, 8, List.of(8));
+    spec = federation.createSpec(1, MODEL_HASH, federation.createRoundKeys(1));
+    share = spec.createMask().sampleKey(createRandom("share"));
+    sealedShare =
+        ShareSealing.seal(spec, SITE_ID, KEY_PAIR.getPublicKey(), share, createRandom("seal"));
+  }
+
+  @Test
+  void opensOnlyWithTheSameKeySpecAndSite() {
+    RoundSpec otherSpec =
+        federation.createSpec(1, Hashes.compute(MODEL_HASH), federation.createRoundKeys(1));
+
+    assertThat(ShareSealing.open(spec, SITE_ID, KEY_PAIR, sealedShare)).contains(share);
+    assertThat(ShareSealing.open(spec, SITE_ID, createKeyPair(1, 1), sealedShare)).isEmpty();
+    assertThat(ShareSealing.open(otherSpec, SITE_ID, KEY_PAIR, sealedShare)).isEmpty();
+    assertThat(ShareSealing.open(spec, "region-0-site-1", KEY_PAIR, sealedShare)).isEmpty();
+  }
+
+  @Test
+  void derivesBothEncapsulationsFromTheInjectedRandomness() {
+    ByteString publicKey = KEY_PAIR.getPublicKey();
+    ByteString same = ShareSealing.seal(spec, SITE_ID, publicKey, share, createRandom("seal"));
+    ByteString other = ShareSealing.seal(spec, SITE_ID, publicKey, share, createRandom("other"));
+
+    assertThat(same).isEqualTo(sealedShare);
+    assertThat(other.substring(0, 1088)).isNotEqualTo(same.substring(0, 1088));
+    assertThat(other.substring(1088, 1120)).isNotEqualTo(same.substring(1088, 1120));
+  }
+
+  @Test
+  void rejectsCorruptTruncatedAndLowOrderCiphertexts() {
+    for (int index = 0; index < sealedShare.size(); index += 37) {
+      byte[] corrupt = sealedShare.toByteArray();
+      corrupt[index] ^= 1;
+      assertThat(ShareSealing.open(spec, SITE_ID, KEY_PAIR, ByteString.copyFrom(corrupt)))
+          .isEmpty();
+      assertThat(ShareSealing.open(spec, SITE_ID, KEY_PAIR, sealedShare.substring(0, index)))
+          .isEmpty();
+    }
+    ByteString zeros = ByteString.copyFrom(new byte[sealedShare.size()]);
+    assertThat(ShareSealing.open(spec, SITE_ID, KEY_PAIR, zeros)).isEmpty();
+  }
+
+  @Test
+  void sealsSharesAtRosterPointsWhenHoldersAreAbsent() {
+    List<Signed> keys = federation.createRoundKeys(1).subList(2, 7);
+    RoundSpec fiveKeySpec = federation.createSpec(1, MODEL_HASH, keys);
+    var contribution = federation.createContribution(fiveKeySpec, SITE_ID, 0);
+
+    int[][] shares = new int[5][];
+    for (int index = 0; index < 5; index++) {
+      ByteString sealed = contribution.shares().getSealedShares(index);
+      shares[index] =
+          ShareSealing.open(fiveKeySpec, SITE_ID, createKeyPair(index + 2, 1), sealed)
+              .orElseThrow();
+    }
+
+    assertThat(new Shamir(spec.getModulus(), 5).interpolate(new int[] {3, 4, 5, 6, 7}, shares))
+        .isEqualTo(contribution.key());
+  }
+
+  @Test
+  void refusesSignedPublicKeysThatNoSiteCouldSealTo() {
+    byte[] lowOrderPoint = KEY_PAIR.getPublicKey().toByteArray();
+    Arrays.fill(lowOrderPoint, 1184, 1216, (byte) 0);
+    byte[] unreducedCoefficients = KEY_PAIR.getPublicKey().toByteArray();
+    Arrays.fill(unreducedCoefficients, 0, 12, (byte) 0xff);
+
+    for (byte[] publicKey : List.of(lowOrderPoint, unreducedCoefficients, new byte[32])) {
+      Signed signed =
+          RoundKeys.sign(
+              federation.getHolder(0), federation.getRoster(), 1, ByteString.copyFrom(publicKey));
+      assertRefused(Reason.INVALID_SPEC, () -> RoundKeys.verify(signed, federation.getRoster(), 1));
+    }
+  }
+}
