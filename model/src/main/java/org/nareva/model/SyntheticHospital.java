@@ -10,7 +10,7 @@ import static org.nareva.model.FeatureHash.combine;
  * the effects of their admission attributes.
  */
 final class SyntheticHospital {
-  private static final double BASE_LOGIT = -2.6;
+  private static final double BASE_LOGIT = -2.8;
   private static final double BASE_LOGIT_DEVIATION = 0.25;
   private static final double LOCAL_EFFECT_DEVIATION = 0.05;
 
@@ -18,14 +18,14 @@ final class SyntheticHospital {
   private static final int[] LEVEL_COUNTS = {8, 5, 6, 4, 5, 2};
 
   /** Log-odds between the first and last level of each attribute. */
-  private static final double[] LEVEL_SPANS = {0.8, 1.2, 0.6, 0.4, 0.7, 0.1};
+  private static final double[] LEVEL_SPANS = {1.0, 1.5, 0.7, 0.5, 0.9, 0.1};
 
   private static final int DIAGNOSIS_OCTAVES = 16;
   private static final int MEDICATION_OCTAVES = 12;
   private static final int SPECIALTY_OCTAVES = 8;
   private static final int SPECIALTY_COUNT = 24;
-  private static final double DIAGNOSIS_EFFECT_DEVIATION = 0.30;
-  private static final double MEDICATION_EFFECT_DEVIATION = 0.18;
+  private static final double DIAGNOSIS_EFFECT_DEVIATION = 0.36;
+  private static final double MEDICATION_EFFECT_DEVIATION = 0.22;
   private static final long DIAGNOSES = combine(0, "diagnosis");
   private static final long MEDICATIONS = combine(0, "medication");
   private static final long SPECIALTIES = combine(0, "specialty");
