@@ -11,6 +11,7 @@ public final class FineTuning {
   public static final double DEFAULT_PRIOR_DEVIATION = 0.1;
 
   private static final int MAX_PASS_COUNT = 50;
+  private static final double FIRST_RATE = 0.5;
 
   private FineTuning() {}
 
@@ -29,8 +30,7 @@ public final class FineTuning {
     LogisticObjective objective =
         new LogisticObjective(
             model, records, recordCount -> 1 / (priorDeviation * priorDeviation * recordCount));
-    float[] weights =
-        Lbfgs.minimize(objective, TrainingSettings.DEFAULT.learningRate(), MAX_PASS_COUNT);
+    float[] weights = Lbfgs.minimize(objective, FIRST_RATE, MAX_PASS_COUNT);
     for (int i = 0; i < weights.length; i++) {
       weights[i] += model[i];
     }

@@ -20,6 +20,7 @@ public final class ServerOptimizer {
   private static final String NOISE_VARIANCE = "noise_variance";
   private static final String THRESHOLD_DEVIATIONS = "threshold_deviations";
   private static final double READMISSION_THRESHOLD_DEVIATIONS = 1;
+  private static final double MAX_DEFAULT_RATE = 2;
 
   /**
    * One round's result.
@@ -54,6 +55,15 @@ public final class ServerOptimizer {
   public ServerOptimizer(double serverRate) {
     requirePositive("serverRate", serverRate);
     this.serverRate = serverRate;
+  }
+
+  /**
+   * Returns the server rate for a federation that sets none. Under a fixed budget, the noise in the
+   * last version is proportional to {@code clipNorm * serverRate * plannedRounds}, so the rate must
+   * fall as rounds are added. Above the maximum, unclipped Newton steps overshoot.
+   */
+  public static double computeDefaultRate(double clipNorm, int siteCount, long plannedRounds) {
+    return Math.min(MAX_DEFAULT_RATE, Math.sqrt(siteCount) / (2 * clipNorm * plannedRounds));
   }
 
   /** Writes the first version of the readmission model: all zeros. */

@@ -17,7 +17,7 @@ public record TrainingSettings(
     @JsonProperty("learning_rate") double learningRate,
     @JsonProperty("local_epochs") int localEpochs,
     @JsonProperty("regularization") double regularization) {
-  public static final TrainingSettings DEFAULT = new TrainingSettings(0.5, 1, 0.01);
+  public static final TrainingSettings DEFAULT = new TrainingSettings(1, 1, 0.01);
 
   private static final int MAX_EPOCHS = 1000;
 
