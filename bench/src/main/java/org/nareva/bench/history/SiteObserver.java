@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
+import org.nareva.bench.history.HistoryEvent.ObserverFailed;
 import org.nareva.bench.history.HistoryEvent.OfferReserved;
 import org.nareva.bench.history.HistoryEvent.OfferSent;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
@@ -101,15 +102,14 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
   }
 
   private synchronized void recordRequest(ObservedCall<?, ?> call, Object request)
-      throws IOException, SQLException {
+      throws IOException {
     if (request instanceof Offer offer) {
       call.header = offer.getHeaders(0);
       // A retry at another replica shows nothing new.
       if (!call.header.equals(lastOffered)) {
         lastOffered = call.header;
         HeaderInfo header = Documents.parseHeader(call.header);
-        recorder.append(
-            new OfferSent(site, offer.getRound(), header, ledger.contains(call.header)));
+        recorder.append(new OfferSent(site, offer.getRound(), header, isInLedger(call.header)));
       }
     } else if (request instanceof UploadChunk chunk) {
       if (!call.uploading) {
@@ -119,7 +119,7 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
     }
   }
 
-  private void startUpload(ObservedCall<?, ?> call, UploadChunk chunk) throws SQLException {
+  private void startUpload(ObservedCall<?, ?> call, UploadChunk chunk) {
     // The previous call's onClose may run after its retry has started.
     interruptUpload(openUpload);
     openUpload = call;
@@ -132,7 +132,17 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
             chunk.getRound(),
             header == null ? "" : Documents.computeHash(header.getBody()),
             chunk.getOffset(),
-            header != null && ledger.contains(header)));
+            header != null && isInLedger(header)));
+  }
+
+  /** An unreadable ledger makes the history incomplete; it is no evidence against the site. */
+  private boolean isInLedger(Signed header) {
+    try {
+      return ledger.contains(header);
+    } catch (SQLException e) {
+      recorder.appendOnce(new ObserverFailed(site, e.toString()));
+      return true;
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")

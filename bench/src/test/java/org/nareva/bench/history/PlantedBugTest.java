@@ -1,0 +1,64 @@
+package org.nareva.bench.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nareva.bench.checker.HistoryChecker;
+import org.nareva.bench.checker.Violation;
+
+class PlantedBugTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource
+  void reportsExactlyTheExpectedRules(Scenario scenario) throws Exception {
+    List<HistoryEntry> history = runScenario(scenario);
+
+    List<Violation> violations = HistoryChecker.check(history);
+
+    assertThat(violations.stream().map(Violation::rule).distinct())
+        .as("%s", violations)
+        .containsExactlyInAnyOrderElementsOf(scenario.expectedRules);
+    assertThat(HistoryChecker.check(spreadOverSkewedMachines(history)))
+        .extracting(Violation::rule)
+        .containsExactlyInAnyOrderElementsOf(violations.stream().map(Violation::rule).toList());
+  }
+
+  @Test
+  void reportsResentBytes() throws Exception {
+    assertThat(HistoryChecker.computeMaxResentBytes(runScenario(Scenario.UPLOAD_RESUMED)))
+        .isEqualTo(2 << 20);
+  }
+
+  private List<HistoryEntry> runScenario(Scenario scenario) throws Exception {
+    try (var federation = new MockFederation(directory)) {
+      return federation.run(scenario);
+    }
+  }
+
+  /** Moves each site, and each other kind of event, to a process with its own clock offset. */
+  private static List<HistoryEntry> spreadOverSkewedMachines(List<HistoryEntry> history) {
+    List<HistoryEntry> entries = new ArrayList<>();
+    for (HistoryEntry entry : history) {
+      String process =
+          switch (entry.event()) {
+            case HistoryEvent.SiteObservation observation -> observation.site();
+            case HistoryEvent.FaultStarted _, HistoryEvent.FaultEnded _ -> "runner";
+            case HistoryEvent event -> event.getClass().getSimpleName();
+          };
+      entries.add(
+          new HistoryEntry(
+              process, entry.sequence(), entry.timeMillis() + process.hashCode(), entry.event()));
+    }
+    Collections.shuffle(entries, new Random(1));
+    return entries;
+  }
+}
