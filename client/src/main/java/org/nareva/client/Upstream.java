@@ -42,8 +42,8 @@ public interface Upstream extends AutoCloseable {
   Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException;
 
   /**
-   * Passes each byte of {@code blob} from {@code offset} on to {@code sink} exactly once. The caller
-   * checks the hash.
+   * Passes each byte of {@code blob} from {@code offset} on to {@code sink} exactly once. The
+   * caller checks the hash.
    *
    * @throws IOException if {@code sink} throws it
    */

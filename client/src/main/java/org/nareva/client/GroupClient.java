@@ -1,0 +1,225 @@
+package org.nareva.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientInterceptors;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.StatusException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.nareva.client.ReplicaCall.Target;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInReply;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.PollRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.Reservation;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.VersionRequest;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Channels;
+
+/**
+ * The gRPC client of one aggregator group. After {@link #close}, calls fail with {@link
+ * UnavailableException}.
+ */
+public final class GroupClient implements Upstream {
+  private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
+  private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
+  private static final int MAX_UPLOADS_AFTER_HASH_MISMATCH = 2;
+
+  private final String groupId;
+  private final String selfId;
+  private final List<ManagedChannel> channels = new ArrayList<>();
+  private final LeaderTracker tracker;
+
+  /** Also the longest delay between attempts, so that an outage never looks like silence. */
+  private final Duration pollWait;
+
+  private volatile boolean closed;
+
+  public GroupClient(NodeConfig config, String groupId, List<ClientInterceptor> interceptors) {
+    this.groupId = groupId;
+    this.selfId = config.getSelf().id();
+    List<Replica> replicas = new ArrayList<>();
+    for (Member member : config.getRoster().getReplicas(groupId)) {
+      ManagedChannel channel = Channels.open(config, member);
+      channels.add(channel);
+      replicas.add(new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors)));
+    }
+    if (replicas.isEmpty()) {
+      throw new IllegalArgumentException("the roster has no replica in group " + groupId);
+    }
+    tracker = new LeaderTracker(replicas);
+    Duration interval = config.getRoster().getSettings().schedule().siteTimeout().dividedBy(3);
+    pollWait = interval.compareTo(MAX_POLL_WAIT) < 0 ? interval : MAX_POLL_WAIT;
+  }
+
+  @Override
+  public RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException {
+    PollRequest request =
+        PollRequest.newBuilder()
+            .setKnownRound(knownRound)
+            .setKnownPhase(knownPhase)
+            .setWaitMillis((int) pollWait.toMillis())
+            .build();
+    return callLeader(AggregatorGrpc.getPollMethod(), request, pollWait, Operation.NO_TIMEOUT);
+  }
+
+  @Override
+  public CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
+    return callLeader(
+        AggregatorGrpc.getCheckInMethod(), request, Duration.ZERO, Operation.NO_TIMEOUT);
+  }
+
+  @Override
+  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
+    for (int mismatchCount = 0; ; mismatchCount++) {
+      try {
+        Operation operation = createOperation("Upload", Operation.NO_TIMEOUT);
+        return operation.callLeader(target -> reserveAndUpload(operation, target, offer, payload));
+      } catch (RefusedException refusal) {
+        if (refusal.getReason() != Reason.HASH_MISMATCH
+            || mismatchCount == MAX_UPLOADS_AFTER_HASH_MISMATCH) {
+          throw refusal;
+        }
+        // If the file is intact, the group's copy was damaged, and the group has discarded it.
+        BlobRef expected = offer.getPayload();
+        if (!BlobId.compute(payload)
+            .equals(BlobId.of(expected.getHash().toByteArray(), expected.getSize()))) {
+          throw new IOException(payload + " does not have the offered hash", refusal);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void download(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
+    if (offset < 0 || offset > blob.getSize()) {
+      throw new IllegalArgumentException(
+          "offset %d is outside [0, %d]".formatted(offset, blob.getSize()));
+    }
+    Operation operation = createOperation("Download", Operation.NO_TIMEOUT);
+    var nextOffset = new AtomicLong(offset);
+    Sink countingSink =
+        data -> {
+          nextOffset.addAndGet(data.remaining());
+          sink.accept(data);
+          operation.recordProgress();
+        };
+    operation.callAnyReplica(
+        target -> {
+          if (nextOffset.get() < blob.getSize()) {
+            Transfers.downloadBlob(target, blob, nextOffset.get(), countingSink);
+          }
+          return blob;
+        });
+  }
+
+  /**
+   * Returns the serialized Version with this {@code number}, or the latest if it is empty.
+   *
+   * @throws UnavailableException if no replica answers within {@code timeout}
+   */
+  public ByteString getVersion(OptionalLong number, Duration timeout) throws InterruptedException {
+    VersionRequest.Builder builder = VersionRequest.newBuilder();
+    number.ifPresent(builder::setNumber);
+    VersionRequest request = builder.build();
+    Operation operation = createOperation("GetVersion", timeout);
+    return operation
+        .callAnyReplica(
+            target ->
+                ReplicaCall.callUnary(
+                    target,
+                    AggregatorGrpc.getGetVersionMethod(),
+                    request,
+                    Duration.ZERO,
+                    operation.limitTimeout(UNARY_TIMEOUT)))
+        .getVersion();
+  }
+
+  /**
+   * Sends an operator's command to the leader.
+   *
+   * @throws UnavailableException if it is not confirmed within {@code timeout}
+   */
+  public void control(ControlRequest request, Duration timeout) throws InterruptedException {
+    callLeader(AggregatorGrpc.getControlMethod(), request, Duration.ZERO, timeout);
+  }
+
+  /** Asks all replicas at once. The map is in roster order, with empty for one that failed. */
+  public Map<String, Optional<ReplicaStatus>> getStatuses(Duration timeout)
+      throws InterruptedException {
+    Map<String, CompletableFuture<ReplicaStatus>> requests = new LinkedHashMap<>();
+    tracker.getReplicas().forEach(each -> requests.put(each.id(), each.requestStatus(timeout)));
+    Map<String, Optional<ReplicaStatus>> statuses = new LinkedHashMap<>();
+    for (var request : requests.entrySet()) {
+      try {
+        statuses.put(request.getKey(), Optional.of(request.getValue().get()));
+      } catch (ExecutionException _) {
+        statuses.put(request.getKey(), Optional.empty());
+      }
+    }
+    return statuses;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    channels.forEach(ManagedChannel::shutdownNow);
+  }
+
+  private Receipt reserveAndUpload(Operation operation, Target target, Offer offer, Path payload)
+      throws IOException, StatusException, InterruptedException {
+    Reservation reservation =
+        ReplicaCall.callUnary(
+            target, AggregatorGrpc.getReserveMethod(), offer, Duration.ZERO, UNARY_TIMEOUT);
+    Receipt receipt =
+        reservation.hasReceipt()
+            ? reservation.getReceipt()
+            : Transfers.uploadPayload(
+                target, offer, payload, reservation.getOffset(), operation::recordProgress);
+    if (receipt.getRound() != offer.getRound()
+        || !receipt.getPayload().equals(offer.getPayload())) {
+      throw new RefusedException(
+          Reason.MALFORMED, "the receipt does not match the offer of round " + offer.getRound());
+    }
+    return receipt;
+  }
+
+  private <Q, R> R callLeader(
+      MethodDescriptor<Q, R> method, Q request, Duration expectedDelay, Duration timeout)
+      throws InterruptedException {
+    Operation operation = createOperation(String.valueOf(method.getBareMethodName()), timeout);
+    return operation.callLeader(
+        target ->
+            ReplicaCall.callUnary(
+                target, method, request, expectedDelay, operation.limitTimeout(UNARY_TIMEOUT)));
+  }
+
+  private Operation createOperation(String methodName, Duration timeout) {
+    String name = methodName + " from " + selfId + " to group " + groupId;
+    return new Operation(name, tracker, () -> closed, pollWait, timeout);
+  }
+}

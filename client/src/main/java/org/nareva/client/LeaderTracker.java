@@ -1,0 +1,144 @@
+package org.nareva.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the leader of a group: the replica that claims leadership with the highest term.
+ *
+ * <p>It owns no thread. Callers start probes, which never block, and each answer takes effect as it
+ * arrives, so an unresponsive replica delays nobody.
+ */
+final class LeaderTracker {
+  /** A claim of leadership. */
+  record Leader(Replica replica, long term) {}
+
+  static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final List<Replica> replicas;
+  private final AtomicReference<@Nullable Leader> leader = new AtomicReference<>();
+  private final Set<Replica> probesInFlight = ConcurrentHashMap.newKeySet();
+  private final Set<Thread> waitingThreads = ConcurrentHashMap.newKeySet();
+
+  /** When the leader last showed progress, or its peers were last probed for a successor. */
+  private final AtomicLong lastActivityNanos = new AtomicLong(System.nanoTime());
+
+  private volatile @Nullable Throwable lastProbeFailure;
+
+  LeaderTracker(List<Replica> replicas) {
+    this.replicas = List.copyOf(replicas);
+  }
+
+  List<Replica> getReplicas() {
+    return replicas;
+  }
+
+  @Nullable Leader getLeader() {
+    return leader.get();
+  }
+
+  @Nullable Throwable getLastProbeFailure() {
+    return lastProbeFailure;
+  }
+
+  boolean isLeader(Replica replica) {
+    Leader current = leader.get();
+    return current != null && current.replica().equals(replica);
+  }
+
+  /** Returns whether a replica other than {@code replica} leads with a term above {@code term}. */
+  boolean hasSuccessor(Replica replica, long term) {
+    Leader current = leader.get();
+    return current != null && current.term() > term && !current.replica().equals(replica);
+  }
+
+  /** Returns the known leader, or probes and waits up to {@code timeout} for one. */
+  @Nullable Leader discoverLeader(Duration timeout) throws InterruptedException {
+    if (leader.get() == null) {
+      replicas.forEach(this::startProbe);
+      waitUntil(() -> leader.get() != null, timeout);
+    }
+    return leader.get();
+  }
+
+  /** Makes the next call discover the leader again. Calls in flight continue. */
+  void invalidateLeader(Replica replica) {
+    leader.updateAndGet(known -> known != null && known.replica().equals(replica) ? null : known);
+  }
+
+  /** Records that {@code replica} answered or consumed data, which makes probing unnecessary. */
+  void recordProgress(Replica replica) {
+    if (isLeader(replica)) {
+      lastActivityNanos.set(System.nanoTime());
+    }
+  }
+
+  /** Probes the peers of a slow {@code replica}, at most once in each {@link #PROBE_INTERVAL}. */
+  void probeForSuccessor(Replica replica) {
+    long now = System.nanoTime();
+    long last = lastActivityNanos.get();
+    if (now - last >= PROBE_INTERVAL.toNanos() && lastActivityNanos.compareAndSet(last, now)) {
+      replicas.stream().filter(peer -> !peer.equals(replica)).forEach(this::startProbe);
+    }
+  }
+
+  /**
+   * Parks until {@code condition} holds or {@code timeout} passes. The condition is evaluated again
+   * when the leader changes or the thread is unparked.
+   */
+  boolean waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    waitingThreads.add(Thread.currentThread());
+    try {
+      while (!Thread.interrupted()) {
+        if (condition.getAsBoolean()) {
+          return true;
+        }
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (remainingNanos <= 0) {
+          return false;
+        }
+        LockSupport.parkNanos(this, remainingNanos);
+      }
+      throw new InterruptedException();
+    } finally {
+      waitingThreads.remove(Thread.currentThread());
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+  private void startProbe(Replica replica) {
+    if (!probesInFlight.add(replica)) {
+      return;
+    }
+    try {
+      replica
+          .requestStatus(PROBE_TIMEOUT)
+          .whenComplete(
+              (status, failure) -> {
+                if (failure != null) {
+                  lastProbeFailure = failure;
+                } else if (status.getLeader()) {
+                  acceptClaim(new Leader(replica, status.getTerm()));
+                }
+                probesInFlight.remove(replica);
+              });
+    } catch (RuntimeException failure) {
+      probesInFlight.remove(replica);
+      throw failure;
+    }
+  }
+
+  private void acceptClaim(Leader claim) {
+    leader.updateAndGet(known -> known == null || claim.term() > known.term() ? claim : known);
+    waitingThreads.forEach(LockSupport::unpark);
+  }
+}

@@ -1,0 +1,181 @@
+package org.nareva.client;
+
+import io.grpc.Status;
+import io.grpc.StatusException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.LeaderTracker.Leader;
+import org.nareva.client.ReplicaCall.Target;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.transport.Refusals;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The retry loop of one request to a group: selects a replica for each attempt. Used once. */
+final class Operation {
+  /** One attempt at one replica. A {@link StatusException} may be retried; {@code E} never is. */
+  @FunctionalInterface
+  interface Attempt<T, E extends Exception> {
+    T call(Target target) throws E, StatusException, InterruptedException;
+  }
+
+  static final Duration NO_TIMEOUT = Duration.ofDays(100 * 365);
+
+  /** Long enough for a full flow-control window of 1 MiB to drain at 0.4 Mbit/s. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * Reads can go elsewhere, so their timeout starts short, and doubles in case the link is slow.
+   */
+  private static final Duration INITIAL_READ_STALL_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Operation.class);
+
+  private final String name;
+  private final LeaderTracker tracker;
+  private final BooleanSupplier isClosed;
+  private final Duration maxDelay;
+  private final Duration timeout;
+  private final long startNanos = System.nanoTime();
+  private long lastProgressNanos = startNanos;
+  private @Nullable Throwable lastFailure;
+  private boolean outageLogged;
+
+  Operation(
+      String name,
+      LeaderTracker tracker,
+      BooleanSupplier isClosed,
+      Duration maxDelay,
+      Duration timeout) {
+    this.name = name;
+    this.tracker = tracker;
+    this.isClosed = isClosed;
+    this.maxDelay = maxDelay;
+    this.timeout = timeout;
+  }
+
+  /** Returns {@code limit}, or the time that the operation has left if that is shorter. */
+  Duration limitTimeout(Duration limit) {
+    return selectShorter(limit, timeout.minusNanos(System.nanoTime() - startNanos));
+  }
+
+  /** Restarts the backoff, so that a long transfer does not count as an outage. */
+  void recordProgress() {
+    lastProgressNanos = System.nanoTime();
+  }
+
+  /** Repeats {@code attempt} at the leader. */
+  <T, E extends Exception> T callLeader(Attempt<T, E> attempt) throws E, InterruptedException {
+    while (true) {
+      Leader leader = tracker.discoverLeader(computeDelay());
+      if (leader == null) {
+        continue;
+      }
+      Replica replica = leader.replica();
+      try {
+        return attempt.call(
+            new Target(tracker, replica, leader.term(), Duration.ZERO, STALL_TIMEOUT));
+      } catch (StatusException failure) {
+        Optional<RefusedException> refusal = Refusals.find(failure);
+        if (refusal.isPresent() && !refusal.get().isRetryable()) {
+          throw refusal.get();
+        }
+        lastFailure = failure;
+        if (refusal.isEmpty() || refusal.get().getReason() == Reason.NOT_LEADER) {
+          tracker.invalidateLeader(replica);
+        }
+        tracker.waitUntil(() -> tracker.hasSuccessor(replica, leader.term()), computeDelay());
+      }
+    }
+  }
+
+  /**
+   * Repeats {@code attempt} at each replica in turn, preferring the leader, which is known to be
+   * alive and has everything committed. {@code NOT_FOUND} is final only from the leader.
+   */
+  <T, E extends Exception> T callAnyReplica(Attempt<T, E> attempt) throws E, InterruptedException {
+    Set<Replica> failedReplicas = new HashSet<>();
+    Duration stallTimeout = INITIAL_READ_STALL_TIMEOUT;
+    while (true) {
+      if (failedReplicas.size() == tracker.getReplicas().size()) {
+        failedReplicas.clear();
+        Thread.sleep(computeDelay());
+      }
+      Duration delay = computeDelay();
+      Leader leader = tracker.discoverLeader(failedReplicas.isEmpty() ? delay : Duration.ZERO);
+      Replica replica =
+          tracker.getReplicas().stream()
+              .filter(candidate -> !failedReplicas.contains(candidate))
+              .max(Comparator.comparing(tracker::isLeader))
+              .orElseThrow();
+      long term = leader == null ? -1 : leader.term();
+      try {
+        return attempt.call(
+            new Target(tracker, replica, term, stallTimeout.dividedBy(8), stallTimeout));
+      } catch (StatusException failure) {
+        Optional<RefusedException> refusal = Refusals.find(failure);
+        if (refusal.isPresent() && isFinalForRead(refusal.get(), replica)) {
+          throw refusal.get();
+        }
+        lastFailure = failure;
+        failedReplicas.add(replica);
+        if (failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+          stallTimeout = selectShorter(stallTimeout.multipliedBy(2), STALL_TIMEOUT);
+        }
+        if (refusal.isEmpty() || refusal.get().getReason() == Reason.NOT_LEADER) {
+          tracker.invalidateLeader(replica);
+        }
+      }
+    }
+  }
+
+  private boolean isFinalForRead(RefusedException refusal, Replica replica) {
+    return refusal.getReason() == Reason.NOT_FOUND
+        ? tracker.isLeader(replica)
+        : !refusal.isRetryable();
+  }
+
+  /** Returns the next delay, or throws if the operation may not continue. */
+  private Duration computeDelay() {
+    if (isClosed.getAsBoolean()) {
+      throw new UnavailableException(name + " failed: the client is closed", null);
+    }
+    Duration failureDuration = Duration.ofNanos(System.nanoTime() - lastProgressNanos);
+    Duration delay = limitTimeout(Backoff.computeDelay(failureDuration, maxDelay));
+    if (!delay.isPositive()) {
+      throw new UnavailableException(
+          "%s got no answer within %d ms: %s"
+              .formatted(name, timeout.toMillis(), describeFailure()),
+          lastFailure);
+    }
+    if (Backoff.isOutage(failureDuration) && !outageLogged) {
+      outageLogged = true;
+      LOGGER.warn(
+          "{} is still retrying after {} s: {}",
+          name,
+          failureDuration.toSeconds(),
+          describeFailure());
+    }
+    return delay;
+  }
+
+  private String describeFailure() {
+    if (lastFailure != null) {
+      return String.valueOf(lastFailure.getMessage());
+    }
+    Throwable probeFailure = tracker.getLastProbeFailure();
+    return probeFailure == null
+        ? "no replica is the leader"
+        : "no leader was found; last probe failure: " + probeFailure.getMessage();
+  }
+
+  private static Duration selectShorter(Duration first, Duration second) {
+    return first.compareTo(second) <= 0 ? first : second;
+  }
+}

@@ -1,0 +1,170 @@
+package org.nareva.client;
+
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One gRPC call to one replica, driven by the thread that started it, under flow control in both
+ * directions.
+ *
+ * <p>A slow replica is not a failed one: an upload can delay any answer on its connection by
+ * seconds. So a wait that is overdue only starts probes. It fails when another replica leads with a
+ * higher term, or after {@link Target#stallTimeout} without progress.
+ */
+final class ReplicaCall<Q, R> implements AutoCloseable {
+  /**
+   * Where an attempt goes, and when to give it up.
+   *
+   * @param term the leader's term when the attempt started
+   * @param successorGrace how long a wait may last before a successor cancels the call
+   * @param stallTimeout how long a wait may last in any case
+   */
+  record Target(
+      LeaderTracker tracker,
+      Replica replica,
+      long term,
+      Duration successorGrace,
+      Duration stallTimeout) {}
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(110);
+  private static final int BUFFERED_RESPONSE_COUNT = 2;
+
+  private final Target target;
+  private final ClientCall<Q, R> call;
+  private final Thread owner = Thread.currentThread();
+  private final Queue<R> responses = new ConcurrentLinkedQueue<>();
+  private volatile @Nullable Completion completion;
+
+  private record Completion(Status status, Metadata trailers) {}
+
+  /** Starts a call that ends after {@code timeout} at the latest. */
+  ReplicaCall(Target target, MethodDescriptor<Q, R> method, Duration timeout) {
+    this.target = target;
+    this.call = target.replica().createCall(method, timeout);
+    call.start(new Listener(), new Metadata());
+    call.request(BUFFERED_RESPONSE_COUNT);
+  }
+
+  /** Makes a unary call whose answer is overdue after {@code expectedDelay}. */
+  static <Q, R> R callUnary(
+      Target target,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      Duration expectedDelay,
+      Duration timeout)
+      throws StatusException, InterruptedException {
+    try (var call = new ReplicaCall<>(target, method, timeout)) {
+      call.sendOnlyRequest(request);
+      return call.receiveOnlyResponse(expectedDelay);
+    }
+  }
+
+  void sendOnlyRequest(Q request) {
+    call.sendMessage(request);
+    call.halfClose();
+  }
+
+  /** Sends {@code request} once flow control allows. Returns false if the call has ended. */
+  boolean sendRequest(Q request) throws StatusException, InterruptedException {
+    waitUntil(() -> completion != null || call.isReady(), Duration.ZERO);
+    if (completion != null) {
+      return false;
+    }
+    call.sendMessage(request);
+    return true;
+  }
+
+  void finishRequests() {
+    call.halfClose();
+  }
+
+  /** Returns the next response of a stream, or null at its successful end. */
+  @Nullable R receiveResponse() throws StatusException, InterruptedException {
+    waitUntil(() -> completion != null || !responses.isEmpty(), Duration.ZERO);
+    R response = responses.poll();
+    if (response == null) {
+      checkCompletion();
+    } else {
+      call.request(1);
+    }
+    return response;
+  }
+
+  R receiveOnlyResponse(Duration expectedDelay) throws StatusException, InterruptedException {
+    waitUntil(() -> completion != null, expectedDelay);
+    checkCompletion();
+    R response = responses.poll();
+    if (response == null) {
+      throw Status.INTERNAL.withDescription("the call ended without a response").asException();
+    }
+    return response;
+  }
+
+  @Override
+  public void close() {
+    if (completion == null) {
+      call.cancel("the client abandoned the call", null);
+    }
+  }
+
+  private void checkCompletion() throws StatusException {
+    Completion result = completion;
+    if (result != null && !result.status().isOk()) {
+      throw result.status().asException(result.trailers());
+    }
+  }
+
+  private void waitUntil(BooleanSupplier condition, Duration expectedDelay)
+      throws StatusException, InterruptedException {
+    LeaderTracker tracker = target.tracker();
+    long startNanos = System.nanoTime();
+    BooleanSupplier isSuperseded =
+        () ->
+            tracker.hasSuccessor(target.replica(), target.term())
+                && System.nanoTime() - startNanos >= target.successorGrace().toNanos();
+    Duration timeout = expectedDelay.plus(LeaderTracker.PROBE_INTERVAL);
+    while (!tracker.waitUntil(
+        () -> condition.getAsBoolean() || isSuperseded.getAsBoolean(), timeout)) {
+      if (System.nanoTime() - startNanos > target.stallTimeout().toNanos()) {
+        throw Status.DEADLINE_EXCEEDED
+            .withDescription("no progress for " + target.stallTimeout().toMillis() + " ms")
+            .asException();
+      }
+      tracker.probeForSuccessor(target.replica());
+      timeout = CHECK_INTERVAL;
+    }
+    if (!condition.getAsBoolean() && isSuperseded.getAsBoolean()) {
+      throw Status.ABORTED.withDescription("another replica leads a higher term").asException();
+    }
+  }
+
+  private final class Listener extends ClientCall.Listener<R> {
+    @Override
+    public void onMessage(R response) {
+      responses.add(response);
+      target.tracker().recordProgress(target.replica());
+      LockSupport.unpark(owner);
+    }
+
+    @Override
+    public void onReady() {
+      target.tracker().recordProgress(target.replica());
+      LockSupport.unpark(owner);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      completion = new Completion(status, trailers);
+      LockSupport.unpark(owner);
+    }
+  }
+}

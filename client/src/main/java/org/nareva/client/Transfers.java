@@ -1,0 +1,97 @@
+package org.nareva.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.nareva.client.ReplicaCall.Target;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.DownloadChunk;
+import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.UploadChunk;
+
+/** Single attempts at streaming a file to or from one replica, in bounded memory. */
+final class Transfers {
+  private static final int CHUNK_SIZE = 128 * 1024;
+
+  /** A transfer that is still progressing at this deadline resumes in a new call. */
+  private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(30);
+
+  private Transfers() {}
+
+  /**
+   * Uploads {@code payload} from {@code startOffset}, running {@code onProgress} for each chunk.
+   */
+  static Receipt uploadPayload(
+      Target target, Offer offer, Path payload, long startOffset, Runnable onProgress)
+      throws IOException, StatusException, InterruptedException {
+    long size = offer.getPayload().getSize();
+    if (startOffset < 0 || startOffset > size) {
+      throw createProtocolError("offset %d is outside [0, %d]".formatted(startOffset, size));
+    }
+    try (var file = new RandomAccessFile(payload.toFile(), "r")) {
+      if (file.length() != size) {
+        throw new IOException(
+            "%s has %d bytes, expected %d".formatted(payload, file.length(), size));
+      }
+      file.seek(startOffset);
+      try (var call = new ReplicaCall<>(target, AggregatorGrpc.getUploadMethod(), STREAM_TIMEOUT)) {
+        boolean open;
+        do {
+          open = call.sendRequest(readChunk(file, offer));
+          if (open) {
+            onProgress.run();
+          }
+        } while (open && file.getFilePointer() < size);
+        call.finishRequests();
+        return call.receiveOnlyResponse(Duration.ZERO);
+      }
+    }
+  }
+
+  /** Passes {@code blob} from {@code startOffset} to its end to {@code sink}. */
+  static void downloadBlob(Target target, BlobRef blob, long startOffset, Upstream.Sink sink)
+      throws IOException, StatusException, InterruptedException {
+    try (var call = new ReplicaCall<>(target, AggregatorGrpc.getDownloadMethod(), STREAM_TIMEOUT)) {
+      call.sendOnlyRequest(
+          DownloadRequest.newBuilder().setBlob(blob).setOffset(startOffset).build());
+      long offset = startOffset;
+      for (DownloadChunk chunk; (chunk = call.receiveResponse()) != null; ) {
+        ByteString data = chunk.getData();
+        offset += data.size();
+        if (offset > blob.getSize()) {
+          throw createProtocolError("the stream exceeds the size of " + blob.getSize());
+        }
+        sink.accept(data.asReadOnlyByteBuffer());
+      }
+      if (offset < blob.getSize()) {
+        throw createProtocolError("the stream ended at %d of %d".formatted(offset, blob.getSize()));
+      }
+    }
+  }
+
+  /**
+   * Each chunk gets its own array, because a message is immutable and an interceptor may keep it.
+   */
+  private static UploadChunk readChunk(RandomAccessFile file, Offer offer) throws IOException {
+    long offset = file.getFilePointer();
+    byte[] data = new byte[(int) Math.min(CHUNK_SIZE, offer.getPayload().getSize() - offset)];
+    file.readFully(data);
+    return UploadChunk.newBuilder()
+        .setRound(offer.getRound())
+        .setOffset(offset)
+        .setData(UnsafeByteOperations.unsafeWrap(data))
+        .build();
+  }
+
+  private static StatusException createProtocolError(String description) {
+    return Status.DATA_LOSS.withDescription(description).asException();
+  }
+}
