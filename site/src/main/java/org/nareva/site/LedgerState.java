@@ -1,0 +1,40 @@
+package org.nareva.site;
+
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.Header;
+
+/**
+ * What a site's decisions need from its ledger. Neither the total nor the last round ever falls.
+ *
+ * @param totalSpent the highest total of any entry, in units of 1e-12 rho
+ * @param lastEntry the newest entry of the highest round
+ */
+public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry) {
+  public static final LedgerState EMPTY = new LedgerState(0, null);
+
+  /** Returns the highest round with a release, or 0. */
+  public long getLastRound() {
+    return lastEntry == null ? 0 : lastEntry.getHeader().getRound();
+  }
+
+  /** Returns whether {@code header} shows a spend or a round beyond this ledger. */
+  public boolean isBehind(Header header) {
+    return header.getTotalSpent() > totalSpent || header.getRound() > getLastRound();
+  }
+
+  /** Returns whether a new release with {@code header} continues this ledger within {@code cap}. */
+  public boolean canRecord(Header header, long cap) {
+    return header.getRound() > getLastRound()
+        && header.getCost() > 0
+        && header.getCost() <= cap - totalSpent
+        && header.getTotalSpent() == totalSpent + header.getCost();
+  }
+
+  /** Returns the state after {@code entry} is added, or replaced by a copy with a receipt. */
+  public LedgerState withEntry(LedgerEntry entry) {
+    Header header = entry.getHeader();
+    return new LedgerState(
+        Math.max(totalSpent, header.getTotalSpent()),
+        header.getRound() >= getLastRound() ? entry : lastEntry);
+  }
+}

@@ -1,0 +1,79 @@
+package org.nareva.site;
+
+import com.google.protobuf.ByteString;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Header;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+
+/**
+ * The payloads that await delivery, one file for each round. A file counts only if the ledger has
+ * its hash, so it needs no atomic rename: one that a crash left behind is never sent.
+ */
+final class Outbox {
+  private static final String SUFFIX = ".payload";
+  private static final int BUFFER_SIZE = 64 * 1024;
+
+  private final Path directory;
+
+  Outbox(Path dataDirectory) throws IOException {
+    directory = dataDirectory.resolve("outbox");
+    DurableFiles.createDirectories(directory);
+  }
+
+  Path getPath(long round) {
+    return directory.resolve(round + SUFFIX);
+  }
+
+  /** Writes a payload, which is durable only after {@link #syncPayload}. */
+  BlobRef writePayload(long round, DurableFiles.Writer writer) throws IOException {
+    MessageDigest digest = BlobId.createDigest();
+    try (var output =
+        new BufferedOutputStream(
+            new DigestOutputStream(Files.newOutputStream(getPath(round)), digest), BUFFER_SIZE)) {
+      writer.writeTo(output);
+    }
+    return BlobRef.newBuilder()
+        .setHash(ByteString.copyFrom(digest.digest()))
+        .setSize(Files.size(getPath(round)))
+        .build();
+  }
+
+  void syncPayload(long round) throws IOException {
+    try (FileChannel channel = FileChannel.open(getPath(round), StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
+    DurableFiles.syncDirectory(directory);
+  }
+
+  /** Deletes the payload of the header's round unless it has the header's hash. */
+  void deleteIfCorrupt(Header header) throws IOException {
+    Path file = getPath(header.getRound());
+    BlobRef payload = header.getPayload();
+    BlobId expected = BlobId.of(payload.getHash().toByteArray(), payload.getSize());
+    if (Files.exists(file) && !BlobId.compute(file).equals(expected)) {
+      Files.delete(file);
+    }
+  }
+
+  /** Deletes the payloads of {@code lastRound} and of all earlier rounds. */
+  void deletePayloads(long lastRound) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path file : files) {
+        String round = file.getFileName().toString().replace(SUFFIX, "");
+        if (round.matches("[0-9]{1,18}") && Long.parseLong(round) <= lastRound) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

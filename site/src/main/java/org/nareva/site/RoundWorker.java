@@ -1,0 +1,255 @@
+package org.nareva.site;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Performs the actions of {@link SiteStateMachine} for one round, until it finishes or its thread
+ * is interrupted. Any failure ends in a decline, whose text is never that of a local exception.
+ */
+final class RoundWorker implements Runnable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoundWorker.class);
+
+  private final SiteContext site;
+  private final Settings settings;
+  private final SiteStateMachine stateMachine;
+  private final long round;
+  private final long startNanos = System.nanoTime();
+  private RoundProgress progress;
+  private boolean payloadVerified;
+  private boolean outcomeReported;
+  private volatile boolean delivering;
+
+  RoundWorker(SiteContext site, long round) {
+    this.site = site;
+    NodeConfig config = site.config();
+    this.settings = config.getRoster().getSettings();
+    this.stateMachine =
+        new SiteStateMachine(config.getSelf().id(), config.getRoster(), config.getPolicy());
+    this.round = round;
+    this.progress = RoundProgress.start(round);
+  }
+
+  /** Returns whether a receipt may be in transit. */
+  boolean isDelivering() {
+    return delivering;
+  }
+
+  @Override
+  public void run() {
+    try {
+      try {
+        performActions();
+      } catch (RefusedException refusal) {
+        declineRound(refusal.getRefusal());
+      } catch (IOException failure) {
+        handleFailure(failure, Reason.STORAGE_FAILURE, "the site cannot use its data directory");
+      } catch (RuntimeException failure) {
+        handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error");
+      }
+    } catch (InterruptedException _) {
+      // The round has closed or the node is stopping. This thread ends in either case.
+    }
+    RoundView view = site.heartbeat().getView();
+    if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
+      reportRefusal(
+          view.getRound() == round && view.hasRefusal()
+              ? view.getRefusal()
+              : RefusedException.createRefusal(
+                  Reason.ROUND_CLOSED, "round " + round + " closed before a receipt arrived"));
+    }
+  }
+
+  private void performActions() throws IOException, InterruptedException {
+    emitEvent(new SiteEvent.RoundOpened(round));
+    try (var workspace = new Workspace(site.config().getDataDirectory(), settings.dimension())) {
+      while (true) {
+        checkInterrupt();
+        RoundView view = site.heartbeat().getView();
+        switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
+          case SiteAction.CheckIn _ -> checkIn();
+          case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
+          case SiteAction.Download download -> downloadModel(download.model());
+          case SiteAction.Train train -> trainModel(train.model(), workspace);
+          case SiteAction.AwaitSpec _ -> awaitLaterView(view, workspace);
+          case SiteAction.Draw draw -> recordRelease(draw, workspace);
+          case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
+          case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
+          case SiteAction.Finish _ -> {
+            outcomeReported |= !SiteStateMachine.isClosed(round, view);
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  private void checkIn() throws InterruptedException {
+    CheckInRequest request = CheckInRequest.newBuilder().setRound(round).build();
+    try {
+      progress = progress.withCheckIn(site.upstream().checkIn(request));
+    } catch (RefusedException refusal) {
+      reportRefusal(refusal.getRefusal());
+      throw refusal;
+    }
+    emitEvent(new SiteEvent.CheckedIn(round));
+  }
+
+  private void adoptHeader(Signed header) throws IOException {
+    PlatformTask.run(() -> site.ledger().adoptHeader(header));
+    emitEvent(new SiteEvent.TotalAdopted(round, site.ledger().getState().totalSpent(), header));
+  }
+
+  private void downloadModel(BlobRef model) throws IOException, InterruptedException {
+    site.models().fetchModel(model, site.upstream());
+    progress = progress.withModel(model);
+    emitEvent(new SiteEvent.ModelDownloaded(round));
+  }
+
+  private void trainModel(BlobRef modelRef, Workspace workspace)
+      throws IOException, InterruptedException {
+    workspace.acquirePermit();
+    float[] model =
+        PlatformTask.call(() -> site.training().readModel(site.models().getPath(modelRef)));
+    Duration timeout =
+        Training.computeTimeout(
+            settings.schedule().deadline(), Duration.ofNanos(System.nanoTime() - startNanos));
+    SiteEvent outcome;
+    try {
+      workspace.putUpdate(site.training().computeUpdate(model, round, timeout));
+      outcome = new SiteEvent.Trained(round);
+    } catch (ExecutionException failure) {
+      workspace.putUpdate(new float[settings.dimension()]);
+      outcome =
+          new SiteEvent.TrainingFailed(
+              round, Objects.requireNonNullElse(failure.getCause(), failure));
+    }
+    progress = progress.withUpdate();
+    emitEvent(outcome);
+  }
+
+  private void awaitLaterView(RoundView view, Workspace workspace)
+      throws IOException, InterruptedException {
+    PlatformTask.run(workspace::spillUpdate);
+    site.heartbeat().awaitView(next -> SiteStateMachine.isLater(next, view));
+  }
+
+  private void recordRelease(SiteAction.Draw draw, Workspace workspace)
+      throws IOException, InterruptedException {
+    workspace.acquirePermit();
+    if (isRoundClosed()) {
+      return;
+    }
+    Signed header = buildPayload(draw, workspace);
+    workspace.releasePermit();
+    PlatformTask.run(() -> site.outbox().syncPayload(round));
+    checkInterrupt();
+    if (isRoundClosed()) {
+      return;
+    }
+    PlatformTask.run(() -> site.ledger().recordRelease(header, stateMachine.getCap()));
+    payloadVerified = true;
+    emitEvent(new SiteEvent.Recorded(round, header));
+  }
+
+  /** A method of its own, so that the release is unreachable while the payload is fsynced. */
+  private Signed buildPayload(SiteAction.Draw draw, Workspace workspace) throws IOException {
+    var builder = new ReleaseBuilder(site.config(), site.outbox());
+    int[] release =
+        PlatformTask.call(() -> builder.drawRelease(workspace.takeUpdate(), draw.spec()));
+    emitEvent(new SiteEvent.ReleaseDrawn(round, release));
+    return PlatformTask.call(() -> builder.writePayload(release, draw.spec(), draw.totalSpent()));
+  }
+
+  private void deliverRelease(LedgerEntry entry) throws IOException, InterruptedException {
+    if (!payloadVerified) {
+      PlatformTask.run(() -> site.outbox().deleteIfCorrupt(entry.getHeader()));
+    }
+    Receipt receipt;
+    delivering = true;
+    try {
+      receipt = site.upstream().deliver(entry.createOffer(), site.outbox().getPath(round));
+    } catch (RefusedException refusal) {
+      reportRefusal(refusal.getRefusal());
+      throw refusal;
+    } catch (IOException failure) {
+      checkInterrupt();
+      LOGGER.warn("{} lost its payload of round {}: {}", getSiteId(), round, failure.toString());
+      throw new RefusedException(
+          Reason.PAYLOAD_LOST, "the payload of round " + round + " is missing or corrupt");
+    } finally {
+      delivering = false;
+    }
+    outcomeReported = true;
+    try {
+      // First the event: after a crash between the two, it is repeated instead of lost.
+      emitEvent(new SiteEvent.Delivered(receipt));
+    } finally {
+      PlatformTask.run(
+          () -> {
+            site.ledger().recordReceipt(entry, receipt);
+            site.outbox().deletePayloads(round);
+          });
+    }
+  }
+
+  private void handleFailure(Exception failure, Reason reason, String detail)
+      throws InterruptedException {
+    checkInterrupt(); // An interrupt closes file channels, which is no storage failure.
+    LOGGER.error("{} failed in round {}", getSiteId(), round, failure);
+    if (!outcomeReported) {
+      declineRound(RefusedException.createRefusal(reason, detail));
+    }
+  }
+
+  private void declineRound(Refusal refusal) throws InterruptedException {
+    if (refusal.getReason() == Reason.ROUND_CLOSED || isRoundClosed()) {
+      return;
+    }
+    outcomeReported = true;
+    emitEvent(new SiteEvent.Declined(round, refusal));
+    try {
+      site.upstream()
+          .checkIn(CheckInRequest.newBuilder().setRound(round).setRefusal(refusal).build());
+    } catch (RefusedException failure) {
+      LOGGER.debug("{} could not decline round {}: {}", getSiteId(), round, failure.getMessage());
+    }
+  }
+
+  private void reportRefusal(Refusal refusal) {
+    outcomeReported = true;
+    emitEvent(new SiteEvent.Refused(round, refusal));
+  }
+
+  private boolean isRoundClosed() {
+    return SiteStateMachine.isClosed(round, site.heartbeat().getView());
+  }
+
+  private void emitEvent(SiteEvent event) {
+    site.listener().accept(event);
+  }
+
+  private String getSiteId() {
+    return site.config().getSelf().id();
+  }
+
+  private static void checkInterrupt() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+  }
+}

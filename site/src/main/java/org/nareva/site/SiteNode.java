@@ -1,0 +1,168 @@
+package org.nareva.site;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.nareva.client.Upstream;
+import org.nareva.model.CsvRecords;
+import org.nareva.model.ReadmissionTrainer;
+import org.nareva.model.RecordSource;
+import org.nareva.model.SyntheticRecords;
+import org.nareva.model.Trainer;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.storage.DirectoryLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running site. It has three virtual threads: the heartbeat, a worker for the open round, and a
+ * supervisor that ends each worker before it deletes that round's payload and starts the next.
+ */
+public final class SiteNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
+
+  /**
+   * The last acceptance seals a round, so the view can show the seal before the receipt arrives.
+   */
+  private static final Duration RECEIPT_GRACE = Duration.ofSeconds(1);
+
+  private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
+
+  private final SiteContext site;
+  private final String siteId;
+  private final DirectoryLock lock;
+  private final Thread heartbeatThread;
+  private final Thread supervisorThread;
+
+  private SiteNode(SiteContext site, DirectoryLock lock) {
+    this.site = site;
+    this.siteId = site.config().getSelf().id();
+    this.lock = lock;
+    heartbeatThread = Thread.ofVirtual().name(siteId + "-heartbeat").unstarted(site.heartbeat());
+    supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
+  }
+
+  /**
+   * Starts a site on its data directory. The caller closes {@code upstream}, after the node.
+   *
+   * @throws IOException if the data directory is in use, or its ledger is unreadable
+   */
+  public static SiteNode start(
+      NodeConfig config, Trainer trainer, Upstream upstream, Consumer<SiteEvent> listener)
+      throws IOException {
+    String siteId = config.getSelf().id();
+    Path directory = config.getDataDirectory();
+    DirectoryLock lock = DirectoryLock.acquire(directory);
+    try {
+      var outbox = new Outbox(directory);
+      var models = new ModelCache(directory);
+      var site =
+          new SiteContext(
+              config,
+              Ledger.open(directory, siteId),
+              outbox,
+              models,
+              new Training(trainer, config.getRoster().getSettings().dimension()),
+              upstream,
+              new Heartbeat(siteId, upstream),
+              listener);
+      var node = new SiteNode(site, lock);
+      node.heartbeatThread.start();
+      node.supervisorThread.start();
+      return node;
+    } catch (IOException | RuntimeException failure) {
+      lock.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Returns the readmission trainer on the site's configured records.
+   *
+   * @throws IOException if the site's CSV file is invalid. It is read now, because a failure during
+   *     a round would cost budget.
+   */
+  public static Trainer createTrainer(NodeConfig config) throws IOException {
+    Settings settings = config.getRoster().getSettings();
+    RecordSource records =
+        switch (config.getRecords()) {
+          case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
+              new SyntheticRecords(seed, hospitalIndex, recordCount, settings.dimension());
+          case RecordsConfig.Csv(Path path) -> {
+            var csv =
+                new CsvRecords(
+                    path, Objects.requireNonNull(settings.records()), settings.dimension());
+            LOGGER.info("{} has {} records", config.getSelf().id(), csv.countRecords());
+            yield csv;
+          }
+        };
+    return new ReadmissionTrainer(records, settings.training());
+  }
+
+  /** Stops the site. A recorded release stays in the outbox for the next start. */
+  @Override
+  public void close() {
+    stopThread(supervisorThread);
+    stopThread(heartbeatThread);
+    try (lock) {
+      site.ledger().close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void superviseRounds() {
+    long closedRound = 0;
+    try {
+      while (true) {
+        long previousRound = closedRound;
+        RoundView view = site.heartbeat().awaitView(next -> next.getRound() > previousRound);
+        closedRound = view.getRound();
+        if (!SiteStateMachine.isClosed(view.getRound(), view)) {
+          deletePayloads(view.getRound() - 1);
+          runRound(view.getRound());
+        }
+        deletePayloads(closedRound);
+      }
+    } catch (InterruptedException _) {
+      LOGGER.debug("{} stopped", siteId);
+    }
+  }
+
+  /** Returns once the round has closed and its worker has ended. */
+  private void runRound(long round) throws InterruptedException {
+    var worker = new RoundWorker(site, round);
+    Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
+    try {
+      site.heartbeat().awaitView(view -> SiteStateMachine.isClosed(round, view));
+      if (worker.isDelivering()) {
+        thread.join(RECEIPT_GRACE);
+      }
+    } finally {
+      stopThread(thread);
+    }
+  }
+
+  private void deletePayloads(long lastRound) {
+    try {
+      PlatformTask.run(() -> site.outbox().deletePayloads(lastRound));
+    } catch (IOException failure) {
+      LOGGER.warn("{} cannot delete the payloads up to round {}", siteId, lastRound, failure);
+    }
+  }
+
+  /** Interrupts {@code thread} until it ends, in case a listener swallows an interrupt. */
+  private static void stopThread(Thread thread) {
+    while (thread.isAlive()) {
+      thread.interrupt();
+      Uninterruptibles.joinUninterruptibly(thread, INTERRUPT_INTERVAL);
+    }
+  }
+}

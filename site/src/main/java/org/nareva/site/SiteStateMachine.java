@@ -1,0 +1,174 @@
+package org.nareva.site;
+
+import com.google.protobuf.ByteString;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.SitePolicy;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInReply;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+
+/**
+ * A site's decisions, as a pure function of its ledger, its region's view and its progress.
+ *
+ * <p>The view and the check-in reply are untrusted. Whatever they say, {@link SiteAction.Draw} is
+ * returned only for an open round above every round in the ledger, after the region's highest
+ * header is adopted, for a valid spec within the site's own policy and cap. {@link
+ * SiteAction.Deliver} is returned only for a ledger entry, so nothing is sent before its spend is
+ * durable.
+ */
+public final class SiteStateMachine {
+  private static final int HASH_SIZE = 32;
+
+  /** Space for a safetensors header, beyond 4 bytes for each value. */
+  private static final long MAX_MODEL_OVERHEAD = 16L << 20;
+
+  private final String siteId;
+  private final Roster roster;
+  private final int minSites;
+  private final long cap;
+
+  /** The most that this site would pay for a valid spec. */
+  private final long maxCost;
+
+  public SiteStateMachine(String siteId, Roster roster, SitePolicy policy) {
+    this.siteId = siteId;
+    this.roster = roster;
+    this.minSites = policy.minSites();
+    this.cap = policy.budget().getCap();
+    this.maxCost =
+        Math.min(policy.budget().getAllowance(), roster.getSettings().budget().getAllowance());
+  }
+
+  public long getCap() {
+    return cap;
+  }
+
+  /** Returns whether {@code view} shows that {@code round} no longer accepts releases. */
+  public static boolean isClosed(long round, RoundView view) {
+    return view.getRound() > round
+        || (view.getRound() == round
+            && (view.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE || view.hasRefusal()));
+  }
+
+  /** Returns whether {@code view} follows {@code previous}. Any other view is a repeat or stale. */
+  public static boolean isLater(RoundView view, RoundView previous) {
+    return view.getRound() != previous.getRound()
+        ? view.getRound() > previous.getRound()
+        : view.getPhaseValue() > previous.getPhaseValue()
+            || (view.hasRefusal() && !previous.hasRefusal());
+  }
+
+  /** Returns the next step. {@code view} is the latest, of the progress's round or a later one. */
+  public SiteAction decideAction(LedgerState ledger, RoundView view, RoundProgress progress) {
+    if (view.getRound() != progress.round() || isClosed(progress.round(), view)) {
+      return new SiteAction.Finish();
+    }
+    LedgerEntry lastEntry = ledger.lastEntry();
+    if (lastEntry != null && ledger.getLastRound() == progress.round()) {
+      return lastEntry.receipt() == null
+          ? new SiteAction.Deliver(lastEntry)
+          : new SiteAction.Finish();
+    }
+    try {
+      return decideNewRelease(ledger, view, progress);
+    } catch (RefusedException refusal) {
+      return new SiteAction.Decline(refusal.getRefusal());
+    }
+  }
+
+  private SiteAction decideNewRelease(LedgerState ledger, RoundView view, RoundProgress progress) {
+    checkEligibility(ledger, view);
+    CheckInReply reply = progress.checkInReply();
+    if (reply == null) {
+      return new SiteAction.CheckIn();
+    }
+    if (reply.hasHighestHeader() && ledger.isBehind(verifyOwnHeader(reply.getHighestHeader()))) {
+      return new SiteAction.Adopt(reply.getHighestHeader());
+    }
+    BlobRef model = progress.model();
+    if (model == null) {
+      checkModel(view.getModel());
+      return new SiteAction.Download(view.getModel());
+    }
+    if (!progress.hasUpdate()) {
+      return new SiteAction.Train(model);
+    }
+    if (view.getPhase() != Phase.PHASE_COLLECTING) {
+      return new SiteAction.AwaitSpec();
+    }
+    RoundSpec spec = verifySpec(view.getSpec(), progress.round(), model);
+    return new SiteAction.Draw(spec, ledger.totalSpent() + spec.getCost());
+  }
+
+  private void checkEligibility(LedgerState ledger, RoundView view) {
+    if (view.getRound() <= ledger.getLastRound()) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION,
+          "round %d is not above the recorded round %d"
+              .formatted(view.getRound(), ledger.getLastRound()));
+    }
+    if (view.getBarredSitesList().contains(siteId)) {
+      throw new RefusedException(Reason.SITE_BARRED, siteId + " is barred");
+    }
+    // The cost is unknown before the spec. A site that joins must be able to pay any valid one.
+    if (maxCost > cap - ledger.totalSpent()) {
+      throw new RefusedException(
+          Reason.BUDGET_EXHAUSTED,
+          "total %d plus a cost of up to %d exceeds the cap %d"
+              .formatted(ledger.totalSpent(), maxCost, cap));
+    }
+  }
+
+  private Header verifyOwnHeader(Signed signedHeader) {
+    Header header = SiteHeader.verifySignature(signedHeader, roster);
+    if (!header.getSiteId().equals(siteId)) {
+      throw new RefusedException(
+          Reason.INVALID_HEADER,
+          "the highest header is from %s, not from %s".formatted(header.getSiteId(), siteId));
+    }
+    return header;
+  }
+
+  private void checkModel(BlobRef model) {
+    long maxSize = (long) Float.BYTES * roster.getSettings().dimension() + MAX_MODEL_OVERHEAD;
+    if (model.getHash().size() != HASH_SIZE || model.getSize() <= 0 || model.getSize() > maxSize) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "the model needs a SHA-256 hash and a size in [1, %d], but its size is %d"
+              .formatted(maxSize, model.getSize()));
+    }
+  }
+
+  private RoundSpec verifySpec(ByteString bytes, long round, BlobRef model) {
+    RoundSpec spec = RoundSpec.verify(bytes, roster);
+    if (spec.getRound() != round) {
+      throw new RefusedException(
+          Reason.INVALID_SPEC,
+          "the spec is for round %d, expected %d".formatted(spec.getRound(), round));
+    }
+    if (!spec.getMessage().getModelHash().equals(model.getHash())) {
+      throw new RefusedException(
+          Reason.INVALID_SPEC, "the spec's model_hash is not that of the downloaded model");
+    }
+    Calibration calibration = spec.getCalibration();
+    if (calibration.floor() < minSites) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION,
+          "floor %d is below the site's min_sites %d".formatted(calibration.floor(), minSites));
+    }
+    if (calibration.getCost() > maxCost) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION,
+          "cost %d exceeds the site's allowance %d".formatted(calibration.getCost(), maxCost));
+    }
+    return spec;
+  }
+}
