@@ -1,0 +1,46 @@
+package org.nareva.masking;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
+
+/** The keystream of docs/masking.md, one AES block at a time. */
+final class ReferenceStream {
+  private final Cipher cipher;
+  private ByteBuffer block = ByteBuffer.allocate(0);
+  private long counter;
+
+  @SuppressWarnings("InsecureCryptoUsage") // ECB is the raw block cipher under the counter mode.
+  ReferenceStream(byte[] seed, String label) throws GeneralSecurityException {
+    byte[] labelBytes = label.getBytes(UTF_8);
+    ByteBuffer input = ByteBuffer.allocate(4 + labelBytes.length + seed.length);
+    input.putInt(labelBytes.length).put(labelBytes).put(seed);
+    byte[] key = MessageDigest.getInstance("SHA-256").digest(input.array());
+    cipher = Cipher.getInstance("AES/ECB/NoPadding");
+    cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));
+  }
+
+  long readWord() {
+    if (!block.hasRemaining()) {
+      byte[] counterBlock = ByteBuffer.allocate(16).putLong(8, counter++).array();
+      block = ByteBuffer.wrap(cipher.update(counterBlock)).order(ByteOrder.LITTLE_ENDIAN);
+    }
+    return Integer.toUnsignedLong(block.getInt());
+  }
+
+  int[] readResidues(int q, int count) {
+    int[] residues = new int[count];
+    for (int i = 0; i < count; ) {
+      long product = readWord() * q;
+      if (product % (1L << 32) >= (1L << 32) % q) {
+        residues[i++] = (int) (product / (1L << 32));
+      }
+    }
+    return residues;
+  }
+}
