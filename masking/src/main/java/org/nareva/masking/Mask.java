@@ -6,11 +6,14 @@ package org.nareva.masking;
  * unmasked by the sum of their keys. Keys are held in the NTT domain.
  *
  * <p>Only a vector that already holds discrete Gaussian noise is hidden, and a key must mask one
- * vector only. Thread-safe; a call allocates about 4 MiB at most.
+ * vector only. Thread-safe; a call allocates about 2 MiB at most.
  */
 public final class Mask {
   /** Blocks in a group. Part of the wire format: it fixes the order in which a is expanded. */
-  private static final int GROUP_SIZE = 256;
+  private static final int GROUP_SIZE = 128;
+
+  /** Lanes transposed together: the doubles in one cache line. */
+  private static final int TILE_SIZE = 8;
 
   private final Modulus modulus;
   private final byte[] specHash;
@@ -49,10 +52,10 @@ public final class Mask {
     }
     modulus.checkResidues(key, 0, key.length);
     Keystream publicStream = Keystream.fromSeed(specHash, "nareva/mask/v1");
-    int maxLaneCount = Math.min(blockCount, GROUP_SIZE);
+    int maxLaneCount = Math.min(Math.ceilDiv(blockCount, TILE_SIZE) * TILE_SIZE, GROUP_SIZE);
     double[][] rows = new double[Ring.DEGREE][maxLaneCount];
     int[] publicRow = new int[maxLaneCount];
-    double[] block = new double[Ring.DEGREE];
+    double[][] blocks = new double[TILE_SIZE][Ring.DEGREE];
     for (int firstBlock = 0; firstBlock < blockCount; firstBlock += GROUP_SIZE) {
       int laneCount = Math.min(GROUP_SIZE, blockCount - firstBlock);
       for (int i = 0; i < Ring.DEGREE; i++) {
@@ -61,15 +64,21 @@ public final class Mask {
       }
       ntt.transformRows(rows);
       for (int lane = 0; lane < laneCount; lane++) {
-        copyLane(rows, lane, block);
+        if (lane % TILE_SIZE == 0) {
+          transposeTile(rows, lane, blocks);
+        }
+        double[] block = blocks[lane % TILE_SIZE];
         addCentered(values, (firstBlock + lane) * Ring.DEGREE, block, modulus.getValue());
       }
     }
   }
 
-  private static void copyLane(double[][] rows, int lane, double[] block) {
-    for (int i = 0; i < block.length; i++) {
-      block[i] = rows[i][lane];
+  private static void transposeTile(double[][] rows, int firstLane, double[][] blocks) {
+    for (int i = 0; i < Ring.DEGREE; i++) {
+      double[] row = rows[i];
+      for (int lane = 0; lane < TILE_SIZE; lane++) {
+        blocks[lane][i] = row[firstLane + lane];
+      }
     }
   }
 

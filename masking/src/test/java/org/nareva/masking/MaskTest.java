@@ -19,13 +19,13 @@ class MaskTest {
     int q = modulus.getValue();
     Mask mask = new Mask(modulus, Fixtures.SPEC_HASH);
     int[] key = mask.sampleKey(random);
-    int[] masked = new int[259 * DEGREE];
+    int[] masked = new int[131 * DEGREE];
     mask.apply(masked, key);
 
     ReferenceStream stream = new ReferenceStream(Fixtures.SPEC_HASH, "nareva/mask/v1");
     int[] keyCoefficients = interpolateCoefficients(key, q);
     int firstBlock = 0;
-    for (int groupSize : new int[] {256, 3}) {
+    for (int groupSize : new int[] {128, 3}) {
       int[] group = stream.readResidues(q, groupSize * DEGREE);
       for (int lane : new int[] {0, groupSize - 1}) {
         int[] evaluations = new int[DEGREE];

@@ -65,14 +65,17 @@ final class DiscreteGaussian {
   /**
    * Returns the index after the last value that received noise. Of a proposal's two words, the
    * first selects the bucket; the second holds the sign (bit 31), the trial prefix (bits 20 to 29)
-   * and the offset (low bits).
+   * and the offset (low bits). Each first word is overwritten by its bucket.
    */
   int addAcceptedProposals(
       int[] words, int proposalCount, int[] values, int startIndex, RandomGenerator random) {
+    for (int i = 0; i < proposalCount; i++) {
+      words[2 * i] = buckets.sampleOutcome(words[2 * i], random);
+    }
     int index = startIndex;
     int offsetMask = (1 << offsetBits) - 1;
     for (int i = 0; i < proposalCount; i++) {
-      int start = buckets.sampleOutcome(words[2 * i], random) << offsetBits;
+      int start = words[2 * i] << offsetBits;
       int word = words[2 * i + 1];
       int offset = word & offsetMask;
       int magnitude = start + offset;

@@ -1,5 +1,6 @@
 package org.nareva.privacy;
 
+import java.util.Arrays;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Ring;
 
@@ -54,12 +55,17 @@ public final class Release {
     return rounded;
   }
 
+  /** Independent partial sums let C2 vectorize; it may not reorder a single sum of doubles. */
   private static double computeSquaredNorm(float[] update) {
-    double sum = 0;
-    for (float value : update) {
-      sum += (double) value * value;
+    double[] sums = new double[CHUNK_LENGTH];
+    for (int start = 0; start < update.length; start += CHUNK_LENGTH) {
+      int length = Math.min(CHUNK_LENGTH, update.length - start);
+      for (int i = 0; i < length; i++) {
+        double value = update[start + i];
+        sums[i] += value * value;
+      }
     }
-    return sum;
+    return Arrays.stream(sums).sum();
   }
 
   /** Returns the exact squared norm of {@code rounded}. */
