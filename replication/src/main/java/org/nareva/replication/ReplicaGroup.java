@@ -12,7 +12,7 @@ import org.nareva.storage.BlobId;
 public interface ReplicaGroup extends AutoCloseable {
   /** Locks the data directory and starts listening. Does not wait for the peers. */
   static ReplicaGroup start(GroupConfig config, ReplicatedState state) throws IOException {
-    throw new IOException("the Raft replica is not implemented yet");
+    return RaftReplica.open(config, state);
   }
 
   /**

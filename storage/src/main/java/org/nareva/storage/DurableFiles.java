@@ -106,6 +106,15 @@ public final class DurableFiles {
     syncDirectory(getParent(root));
   }
 
+  /** Fsyncs every file and directory under {@code root}, for files that a library has written. */
+  public static void syncRecursively(Path root) throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.toList()) {
+        syncDirectory(path);
+      }
+    }
+  }
+
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);

@@ -1,0 +1,280 @@
+package org.nareva.replication;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One payload on this disk: absent, a prefix, or complete. Uploads, pushes and fetches all append
+ * at explicit offsets, so they may overlap or repeat.
+ *
+ * <p>Invariants: a prefix reaches the full size only if its hash matches, and a payload is complete
+ * only after its file and directory are fsynced.
+ */
+final class Blob {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Blob.class);
+
+  private final BlobId id;
+  private final Path prefixFile;
+  private final Path completeFile;
+  private final Consumer<IOException> writeFailureHandler;
+
+  /** Held across fsyncs and whole-file hashing, so that this object's monitor is not. */
+  private final Object fileLock = new Object();
+
+  /** Lets one thread at a time fetch this payload. */
+  final ReentrantLock fetchLock = new ReentrantLock();
+
+  private volatile long length;
+  private volatile boolean complete;
+  private volatile long lastAppendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+
+  /** Set after a hash mismatch: the peers' prefixes came from the same bytes. */
+  private volatile boolean peerPrefixSuspect;
+
+  /** The hash of the prefix; null if the prefix file predates this process. */
+  private @Nullable MessageDigest digest;
+
+  /** The complete file's modification time when it last matched its hash. */
+  private volatile @Nullable FileTime verifiedTime;
+
+  Blob(BlobId id, Path prefixFile, Path completeFile, Consumer<IOException> writeFailureHandler) {
+    this.id = id;
+    this.prefixFile = prefixFile;
+    this.completeFile = completeFile;
+    this.writeFailureHandler = writeFailureHandler;
+    complete = Files.exists(completeFile);
+    // An old prefix of the full size loses its last byte, whose append then checks the hash.
+    length =
+        complete ? id.size() : Math.min(prefixFile.toFile().length(), Math.max(0, id.size() - 1));
+  }
+
+  BlobId getId() {
+    return id;
+  }
+
+  Path getFile() {
+    return completeFile;
+  }
+
+  long getLength() {
+    return length;
+  }
+
+  boolean isComplete() {
+    return complete;
+  }
+
+  boolean isVerified() {
+    return verifiedTime != null;
+  }
+
+  boolean isPeerPrefixSuspect() {
+    return peerPrefixSuspect;
+  }
+
+  /**
+   * Appends the part of {@code data} that lies past the prefix; nothing if {@code offset} leaves a
+   * gap. Returns the prefix's length. Does not move {@code data}'s position.
+   *
+   * @throws CorruptPayloadException if the content does not match the id; the prefix is deleted
+   */
+  synchronized long append(long offset, ByteBuffer data) throws IOException {
+    long end = offset + data.remaining();
+    if (offset < 0 || end > id.size()) {
+      throw new CorruptPayloadException("bytes " + offset + " to " + end + " lie outside " + id);
+    }
+    if (offset > length || end <= length) {
+      return length;
+    }
+    ByteBuffer newData = data.duplicate().position(data.position() + (int) (length - offset));
+    MessageDigest prefixDigest;
+    try (FileChannel channel = FileChannel.open(prefixFile, CREATE, WRITE)) {
+      if (channel.size() < length) {
+        deletePrefix();
+        return 0;
+      }
+      prefixDigest = digest != null ? digest : hashPrefix(channel);
+      channel.position(length);
+      for (ByteBuffer remaining = newData.duplicate(); remaining.hasRemaining(); ) {
+        channel.write(remaining);
+      }
+    } catch (IOException e) {
+      throw reportWriteFailure(e);
+    }
+    prefixDigest.update(newData);
+    digest = prefixDigest;
+    if (end == id.size()) {
+      checkHash(prefixDigest);
+    }
+    length = end;
+    lastAppendNanos = System.nanoTime();
+    notifyAll();
+    return end;
+  }
+
+  private MessageDigest hashPrefix(FileChannel channel) throws IOException {
+    channel.truncate(length);
+    MessageDigest prefixDigest = BlobId.createDigest();
+    BlobId.updateDigest(prefixDigest, prefixFile);
+    return prefixDigest;
+  }
+
+  private void checkHash(MessageDigest contentDigest) throws IOException {
+    if (!MessageDigest.isEqual(contentDigest.digest(), id.getHashBytes())) {
+      rejectPrefix();
+      throw new CorruptPayloadException("the content does not match " + id);
+    }
+  }
+
+  /** Makes a prefix of the full size durable, and returns whether the payload is complete. */
+  boolean seal() throws IOException {
+    synchronized (fileLock) {
+      if (complete || length < id.size()) {
+        return complete;
+      }
+      if (id.size() == 0) {
+        checkHash(BlobId.createDigest());
+      }
+      try (FileChannel channel = FileChannel.open(prefixFile, CREATE, WRITE)) {
+        if (channel.size() != id.size()) {
+          deletePrefix();
+          return false;
+        }
+        channel.force(true);
+        adoptFile(prefixFile);
+        return true;
+      } catch (ClosedByInterruptException e) {
+        throw e;
+      } catch (IOException e) {
+        // After a failed fsync the kernel may report the lost pages as clean, so none is kept.
+        deletePrefix();
+        throw reportWriteFailure(e);
+      }
+    }
+  }
+
+  /** Takes over an fsynced file whose hash the caller has computed. */
+  void adoptFile(Path file) throws IOException {
+    synchronized (fileLock) {
+      FileTime modified = Files.getLastModifiedTime(file);
+      DurableFiles.move(file, completeFile);
+      synchronized (this) {
+        Files.deleteIfExists(prefixFile);
+        verifiedTime = modified;
+        digest = null;
+        length = id.size();
+        complete = true;
+        notifyAll();
+      }
+    }
+  }
+
+  /**
+   * Returns whether the complete file is intact, and deletes it if it is corrupt. Unless {@code
+   * rehash} is set, a verified file with unchanged size and modification time is not read again.
+   */
+  boolean verify(boolean rehash) throws IOException {
+    if (!complete) {
+      return false;
+    }
+    synchronized (fileLock) {
+      if (!complete) {
+        return false;
+      }
+      try {
+        BasicFileAttributes file = Files.readAttributes(completeFile, BasicFileAttributes.class);
+        boolean unchanged =
+            file.size() == id.size() && file.lastModifiedTime().equals(verifiedTime);
+        if ((unchanged && !rehash) || BlobId.compute(completeFile).equals(id)) {
+          verifiedTime = file.lastModifiedTime();
+          return true;
+        }
+        LOGGER.warn("{} is corrupt", completeFile);
+      } catch (NoSuchFileException e) {
+        LOGGER.warn("{} is missing", completeFile);
+      }
+      deleteFiles();
+      return false;
+    }
+  }
+
+  /** Fills {@code target} from {@code offset}, which the caller has checked against the length. */
+  void read(long offset, ByteBuffer target) throws IOException {
+    try (FileChannel channel = openForReading()) {
+      channel.position(offset);
+      while (target.hasRemaining()) {
+        if (channel.read(target) < 0) {
+          throw new EOFException(id + " ends at offset " + channel.position());
+        }
+      }
+    }
+  }
+
+  private FileChannel openForReading() throws IOException {
+    try {
+      return FileChannel.open(complete ? completeFile : prefixFile, READ);
+    } catch (NoSuchFileException e) {
+      return FileChannel.open(completeFile, READ); // A concurrent seal has renamed it.
+    }
+  }
+
+  /** Returns once the prefix has {@code minimum} bytes, or after {@code timeout}. */
+  synchronized void awaitLength(long minimum, Duration timeout) throws InterruptedException {
+    Monitors.waitUntil(this, () -> length >= minimum, timeout);
+  }
+
+  /** Returns whether a byte has arrived within the last {@code interval}. */
+  boolean isGrowing(Duration interval) {
+    return length < id.size() && System.nanoTime() - lastAppendNanos < interval.toNanos();
+  }
+
+  /** Deletes a prefix that is short of the full size, and stops resuming from the peers' copies. */
+  synchronized void rejectPrefix() throws IOException {
+    peerPrefixSuspect = true;
+    if (length < id.size()) {
+      deletePrefix();
+    }
+  }
+
+  private synchronized void deletePrefix() throws IOException {
+    length = 0;
+    digest = null;
+    Files.deleteIfExists(prefixFile);
+  }
+
+  synchronized void deleteFiles() throws IOException {
+    complete = false;
+    verifiedTime = null;
+    deletePrefix();
+    Files.deleteIfExists(completeFile);
+  }
+
+  private IOException reportWriteFailure(IOException failure) {
+    if (!Thread.currentThread().isInterrupted()) {
+      writeFailureHandler.accept(failure);
+    }
+    return failure;
+  }
+}

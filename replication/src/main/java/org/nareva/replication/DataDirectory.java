@@ -1,0 +1,29 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.nareva.storage.DurableFiles;
+
+/** The format marker of a replica's data directory, as docs/storage.md describes it. */
+final class DataDirectory {
+  private static final int FORMAT_VERSION = 1;
+
+  private DataDirectory() {}
+
+  /** Marks a new directory as {@code config}'s, and refuses one that is marked otherwise. */
+  static void checkFormat(GroupConfig config) throws IOException {
+    Path file = config.dataDirectory().resolve("format");
+    String expected =
+        "nareva-replica " + FORMAT_VERSION + " " + config.groupId() + " " + config.selfId();
+    if (Files.notExists(file)) {
+      DurableFiles.write(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+    String actual = Files.readString(file).strip();
+    if (!actual.equals(expected)) {
+      throw new IOException(
+          file + " says \"" + actual + "\", but \"" + expected + "\" is expected");
+    }
+  }
+}

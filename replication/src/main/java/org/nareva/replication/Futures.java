@@ -1,0 +1,51 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** Bounded waits that report every failure as an {@link IOException}. */
+final class Futures {
+  private Futures() {}
+
+  static <T> T await(Future<T> future, Duration timeout) throws IOException {
+    try {
+      return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException("no result within " + timeout.toMillis() + " ms", e);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    }
+  }
+
+  /** Sets the thread's interrupt status again, and returns the exception to throw. */
+  static InterruptedIOException restoreInterrupt(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    InterruptedIOException exception = new InterruptedIOException("interrupted");
+    exception.initCause(cause);
+    return exception;
+  }
+
+  /** Runs {@code task} on a virtual thread, which also runs the future's callbacks. */
+  static <T extends @Nullable Object> CompletableFuture<T> startTask(Callable<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            result.complete(task.call());
+          } catch (Throwable e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+}

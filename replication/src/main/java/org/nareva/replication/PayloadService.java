@@ -1,0 +1,99 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.nareva.storage.BlobId;
+
+/** Both ends of the three payload calls. Each request is a payload id, an offset and any data. */
+final class PayloadService {
+  static final int CHUNK_SIZE = 256 * 1024;
+  static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final int HEADER_SIZE = EntryFormat.BLOB_ID_SIZE + Long.BYTES;
+
+  /** How much of a payload a replica has. Complete means verified and fsynced. */
+  record PayloadStatus(long length, boolean complete) {
+    private byte[] encode() {
+      return ByteBuffer.allocate(Long.BYTES + 1)
+          .putLong(length)
+          .put((byte) (complete ? 1 : 0))
+          .array();
+    }
+
+    private static PayloadStatus decode(byte[] message) {
+      ByteBuffer buffer = ByteBuffer.wrap(message);
+      return new PayloadStatus(buffer.getLong(), buffer.get() != 0);
+    }
+  }
+
+  private final BlobStore store;
+
+  PayloadService(BlobStore store) {
+    this.store = store;
+  }
+
+  static CompletableFuture<PayloadStatus> requestStatus(PeerClient peer, BlobId id) {
+    return peer.startCall(
+            PeerMethod.GET_PAYLOAD_STATUS, createRequest(id, 0, 0).array(), STATUS_TIMEOUT)
+        .thenApply(PayloadStatus::decode);
+  }
+
+  byte[] handleStatus(byte[] request) throws IOException {
+    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(ByteBuffer.wrap(request)))) {
+      boolean complete = pin.getBlob().verify(false);
+      return new PayloadStatus(pin.getBlob().getLength(), complete).encode();
+    }
+  }
+
+  /** Sends up to {@code maxSize} local bytes from {@code offset}. The last chunk is fsynced. */
+  static PayloadStatus pushChunk(PeerClient peer, Blob blob, long offset, int maxSize)
+      throws IOException {
+    return PayloadStatus.decode(
+        peer.callBulk(
+            PeerMethod.PUSH_PAYLOAD,
+            () -> {
+              int size = Math.clamp(blob.getLength() - offset, 0, maxSize);
+              ByteBuffer request = createRequest(blob.getId(), offset, size);
+              if (size > 0) {
+                blob.read(offset, request);
+              }
+              return request.array();
+            }));
+  }
+
+  byte[] handlePush(byte[] request) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(request);
+    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(buffer))) {
+      Blob blob = pin.getBlob();
+      if (blob.verify(false)) {
+        return new PayloadStatus(blob.getLength(), true).encode();
+      }
+      pin.extendLease(BlobStore.TRANSFER_LEASE);
+      blob.append(buffer.getLong(), buffer);
+      boolean complete = blob.seal();
+      return new PayloadStatus(blob.getLength(), complete).encode();
+    }
+  }
+
+  /** Returns the peer's next chunk from {@code offset}, which is empty where its prefix ends. */
+  static byte[] readChunk(PeerClient peer, BlobId id, long offset) throws IOException {
+    return peer.callBulk(PeerMethod.READ_PAYLOAD, () -> createRequest(id, offset, 0).array());
+  }
+
+  byte[] handleRead(byte[] request) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(request);
+    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(buffer))) {
+      long offset = buffer.getLong();
+      byte[] chunk = new byte[Math.clamp(pin.getBlob().getLength() - offset, 0, CHUNK_SIZE)];
+      if (chunk.length > 0) {
+        pin.getBlob().read(offset, ByteBuffer.wrap(chunk));
+      }
+      return chunk;
+    }
+  }
+
+  private static ByteBuffer createRequest(BlobId id, long offset, int dataSize) {
+    return EntryFormat.writeBlobId(ByteBuffer.allocate(HEADER_SIZE + dataSize), id).putLong(offset);
+  }
+}

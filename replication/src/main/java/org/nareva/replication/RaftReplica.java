@@ -1,0 +1,328 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DirectoryLock;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires one replica together, and owns its threads and its life cycle. */
+final class RaftReplica implements ReplicaGroup {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
+  private static final Duration MONITOR_INTERVAL = Duration.ofMillis(200);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_SILENT_CANDIDATE_CHECKS = 150;
+  private static final int ENTRY_OVERHEAD = 1024;
+
+  private final GroupConfig config;
+  private final ReplicatedState application;
+  private final Deque<AutoCloseable> resources;
+  private final BlobStore store;
+  private final PeerNetwork network;
+  private final FenceProber prober;
+  private final RatisTransport transport;
+  private final ReplicatedPayloads payloads;
+  private final StateAdapter state;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final RaftClientCalls calls;
+
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final AtomicBoolean stopping = new AtomicBoolean();
+  private final AtomicBoolean payloadWriteFailed = new AtomicBoolean();
+  private final Semaphore changeSignals = new Semaphore(0);
+  private volatile boolean ready;
+
+  // Used by the monitor thread alone.
+  private long reportedLeaderTerm = -1;
+  private boolean reportedReady;
+  private long seenVoteRequestCount;
+  private int silentCandidateChecks;
+
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  static ReplicaGroup open(GroupConfig config, ReplicatedState application) throws IOException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      RaftReplica replica = new RaftReplica(config, application, resources);
+      replica.startServices();
+      return replica;
+    } catch (IOException | RuntimeException e) {
+      closeAll(resources);
+      throw e instanceof IOException failure
+          ? failure
+          : new IOException("cannot open the replica in " + config.dataDirectory() + ": " + e, e);
+    }
+  }
+
+  private RaftReplica(
+      GroupConfig config, ReplicatedState application, Deque<AutoCloseable> resources)
+      throws IOException {
+    this.config = config;
+    this.application = application;
+    this.resources = resources;
+    resources.push(DirectoryLock.acquire(config.dataDirectory()));
+    DataDirectory.checkFormat(config);
+    Path raftDirectory = config.dataDirectory().resolve("raft");
+    DurableFiles.createDirectories(raftDirectory);
+    store = new BlobStore(config.dataDirectory(), this::handlePayloadWriteFailure);
+    network = new PeerNetwork(config);
+    resources.push(network);
+    prober = new FenceProber(config, network.getPeers());
+    QuorumTracker quorum = new QuorumTracker(config.getMajority());
+    transport = new RatisTransport(config, network, prober::getFence, quorum);
+    payloads = new ReplicatedPayloads(store, network, config.getMajority(), this::isLeader);
+    resources.push(payloads::close);
+    state = new StateAdapter(application, store, this::handleFatalError, changeSignals::release);
+    RaftGroup group = RaftSettings.createGroup(config);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(config.selfId()))
+            .setGroup(group)
+            .setStateMachine(state)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RaftSettings.createProperties(raftDirectory.toAbsolutePath()))
+            .setParameters(transport.createParameters())
+            .build();
+    resources.push(server);
+    resources.push(network); // Again, so that no call reaches Ratis while it closes.
+    division = server.getDivision(group.getGroupId());
+    calls = new RaftClientCalls(division, state, quorum, network);
+  }
+
+  private void startServices() throws IOException {
+    server.start();
+    RaftReceiver receiver =
+        new RaftReceiver(division, state, prober::getFence, payloads, this::handleFatalError);
+    PayloadService payloadService = new PayloadService(store);
+    network.startServer(
+        Map.of(
+            PeerMethod.REQUEST_VOTE, receiver::handleVote,
+            PeerMethod.APPEND_ENTRIES, receiver::handleAppend,
+            PeerMethod.INSTALL_SNAPSHOT, receiver::handleSnapshot,
+            PeerMethod.GET_LOG_POSITION,
+                request -> prober.answerRequest(request, receiver::getLogPosition),
+            PeerMethod.COMMIT_START_ENTRY,
+                request -> prober.answerRequest(request, calls::commitStartEntry),
+            PeerMethod.GET_READ_INDEX, request -> calls.handleReadIndex(),
+            PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus,
+            PeerMethod.PUSH_PAYLOAD, payloadService::handlePush,
+            PeerMethod.READ_PAYLOAD, payloadService::handleRead));
+    if (config.overrideFence()) {
+      LOGGER.warn(
+          "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
+    }
+    startThread(Thread.ofPlatform().daemon(), "fence", this::runFence);
+    startThread(Thread.ofPlatform().daemon(), "monitor", this::runMonitor);
+    PayloadMaintenance maintenance =
+        new PayloadMaintenance(store, network.getPeers(), state, division.getRaftLog());
+    startMaintenance("deletion", maintenance::deleteUnused);
+    startMaintenance("repair", maintenance::repairPayloads);
+    startMaintenance("scrub", maintenance::scrubPayloads);
+  }
+
+  /** Probes until this replica has applied its mark. From then on, its own log enforces it. */
+  private void runFence() throws InterruptedException {
+    while (!prober.getFence().isAtOrAfterMark(state.getLastAppliedTermIndex())) {
+      prober.runStep(division.getInfo().getLeaderId() != null);
+      Thread.sleep(PROBE_INTERVAL);
+    }
+    ready = true;
+    changeSignals.release();
+  }
+
+  private void runMonitor() throws IOException, InterruptedException {
+    while (!stopping.get()) {
+      if (changeSignals.tryAcquire(MONITOR_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+        changeSignals.drainPermits();
+      }
+      checkRatisHealth();
+      if (payloadWriteFailed.getAndSet(false) && isLeader() && config.peerIds().size() > 1) {
+        calls.requestStepDown(); // A peer's disk may still work.
+      }
+      long leaderTerm = isLeader() ? getTerm() : -1;
+      if (leaderTerm != reportedLeaderTerm || isReady() != reportedReady) {
+        reportedLeaderTerm = leaderTerm;
+        reportedReady = isReady();
+        application.handleLeadershipChange();
+      }
+    }
+  }
+
+  /** After some failures, Ratis closes a part of itself and tells nobody. */
+  private void checkRatisHealth() throws IOException {
+    if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
+      throw new IOException("the Raft server has closed itself after an error");
+    }
+    long voteRequestCount = transport.getVoteRequestCount();
+    boolean silent = division.getInfo().isCandidate() && voteRequestCount == seenVoteRequestCount;
+    seenVoteRequestCount = voteRequestCount;
+    silentCandidateChecks = silent ? silentCandidateChecks + 1 : 0;
+    if (silentCandidateChecks > MAX_SILENT_CANDIDATE_CHECKS) {
+      throw new IOException("the election has stopped, because the term cannot be written");
+    }
+  }
+
+  private void startMaintenance(String name, Step step) {
+    startThread(
+        Thread.ofVirtual(),
+        name,
+        () -> {
+          while (!stopping.get()) {
+            Thread.sleep(MAINTENANCE_INTERVAL);
+            try {
+              if (isReady()) {
+                step.run();
+              }
+            } catch (IOException e) {
+              LOGGER.warn("{}: payload {} failed: {}", config.selfId(), name, e.toString());
+            }
+          }
+        });
+  }
+
+  private void startThread(Thread.Builder builder, String name, Step body) {
+    Thread thread =
+        builder
+            .name(config.selfId() + "-" + name)
+            .start(
+                () -> {
+                  try {
+                    body.run();
+                  } catch (Throwable e) {
+                    handleFatalError(e);
+                  }
+                });
+    resources.push(
+        () -> {
+          thread.interrupt();
+          thread.join(Duration.ofSeconds(2));
+        });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> propose(byte[] command, List<BlobId> payloadIds) {
+    List<BlobId> ids = List.copyOf(payloadIds);
+    ByteString data = EntryFormat.encode(command, ids);
+    if (data.size() > RaftSettings.MAX_ENTRY_SIZE - ENTRY_OVERHEAD) {
+      return CompletableFuture.failedFuture(
+          new IOException("an entry of " + data.size() + " bytes exceeds the limit of 4 MiB"));
+    }
+    long term = getTerm();
+    if (!isLeader()) {
+      return CompletableFuture.failedFuture(
+          new NotLeaderException(config.selfId() + " is not the leader"));
+    }
+    BlobStore.Pins pins = store.acquirePins(ids);
+    return Futures.startTask(
+        () -> {
+          try (pins) {
+            payloads.replicateToMajority(pins);
+            return calls.commitEntry(data, term).getMessage().getContent().toByteArray();
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> awaitLinearizable() {
+    return Futures.<@Nullable Void>startTask(
+        () -> {
+          if (!isReady()) {
+            throw new NotLeaderException(config.selfId() + " has not caught up with its group");
+          }
+          calls.awaitLinearizable();
+          return null;
+        });
+  }
+
+  @Override
+  public boolean isLeader() {
+    return isReady() && calls.isLeading();
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready && !stopping.get();
+  }
+
+  @Override
+  public long getTerm() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return state.getAppliedIndex();
+  }
+
+  @Override
+  public Payloads getPayloads() {
+    return payloads;
+  }
+
+  @Override
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination;
+  }
+
+  private void handlePayloadWriteFailure(IOException failure) {
+    if (!payloadWriteFailed.getAndSet(true)) {
+      LOGGER.error("{}: cannot store a payload: {}", config.selfId(), failure.toString());
+    }
+  }
+
+  /** May be called on any of Ratis's threads, which cannot close Ratis themselves. */
+  private void handleFatalError(Throwable cause) {
+    if (stopping.compareAndSet(false, true)) {
+      LOGGER.error("{}: stopping after an unrecoverable error", config.selfId(), cause);
+      Thread.startVirtualThread(() -> termination.completeExceptionally(cause));
+      Thread.ofPlatform().daemon().start(() -> closeAll(resources));
+    }
+  }
+
+  @Override
+  public void close() {
+    boolean first = stopping.compareAndSet(false, true);
+    closeAll(resources);
+    if (first) {
+      termination.complete(null);
+    }
+  }
+
+  private static void closeAll(Deque<AutoCloseable> resources) {
+    boolean interrupted = Thread.interrupted();
+    synchronized (resources) {
+      while (!resources.isEmpty()) {
+        try {
+          resources.pop().close();
+        } catch (Exception e) {
+          LOGGER.warn("cannot close a part of the replica", e);
+        }
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package org.nareva.replication;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis configuration. Log fsync, log metadata and pre-vote keep their default: on. */
+final class RaftSettings {
+  static final int MAX_ENTRY_SIZE = 4 << 20;
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  static final int SNAPSHOT_INTERVAL = 2048;
+
+  private RaftSettings() {}
+
+  static RaftProperties createProperties(Path directory) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+    // A follower notices a dead leader after one to two of these timeouts.
+    Rpc.setTimeoutMin(properties, toMillis(1000));
+    Rpc.setTimeoutMax(properties, toMillis(1400));
+    Rpc.setFirstElectionTimeoutMin(properties, toMillis(300));
+    Rpc.setFirstElectionTimeoutMax(properties, toMillis(700));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(2000));
+    // By default, a process that was paused for a minute closes its Raft server.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toMillis(15_000));
+
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE + 8L));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    // RaftReceiver passes one append at a time.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL);
+    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    Snapshot.setRetentionFileNum(properties, 2);
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, SNAPSHOT_INTERVAL / 4);
+    Log.setPurgeGap(properties, 1);
+    return properties;
+  }
+
+  /** Returns the group with ids alone: each replica has its own addresses for its peers. */
+  static RaftGroup createGroup(GroupConfig config) {
+    UUID uuid = UUID.nameUUIDFromBytes(config.groupId().getBytes(StandardCharsets.UTF_8));
+    return RaftGroup.valueOf(
+        RaftGroupId.valueOf(uuid),
+        config.peerIds().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList());
+  }
+
+  private static TimeDuration toMillis(long milliseconds) {
+    return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,142 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/** Connects Ratis's outgoing side to {@link PeerNetwork}, and fences this replica's candidacy. */
+final class RatisTransport implements ServerFactory, RaftServerRpc {
+  private static final String PARAMETER_KEY = "nareva.transport";
+  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Ratis instantiates this class by name. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(PARAMETER_KEY, RatisTransport.class);
+    }
+  }
+
+  private final GroupConfig config;
+  private final PeerNetwork network;
+  private final Supplier<Fence> fence;
+  private final QuorumTracker quorum;
+  private final AtomicLong voteRequestCount = new AtomicLong();
+
+  RatisTransport(
+      GroupConfig config, PeerNetwork network, Supplier<Fence> fence, QuorumTracker quorum) {
+    this.config = config;
+    this.network = network;
+    this.fence = fence;
+    this.quorum = quorum;
+  }
+
+  Parameters createParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(PARAMETER_KEY, this, RatisTransport.class);
+    return parameters;
+  }
+
+  long getVoteRequestCount() {
+    return voteRequestCount.get();
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    voteRequestCount.incrementAndGet();
+    // A candidate has voted for itself, so the rule for its vote applies.
+    if (!fence.get().allowsVote(request)) {
+      throw new IOException(config.selfId() + " may not stand for election: " + fence.get());
+    }
+    byte[] reply =
+        network
+            .getPeer(request.getServerRequest().getReplyId().toStringUtf8())
+            .call(PeerMethod.REQUEST_VOTE, request.toByteArray(), VOTE_TIMEOUT);
+    // Ratis ignores a voter that shows an empty log. The fence has already judged that voter.
+    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    try {
+      PeerClient peer = network.getPeer(follower.getId().toString());
+      return new FollowerAppender(division, leader, follower, peer, quorum);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("FollowerAppender sends entries itself");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("FollowerAppender sends snapshots itself");
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    throw new UnsupportedOperationException("leadership is never transferred to a named peer");
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return config.listenAddress();
+  }
+
+  // RaftReplica starts and closes the network, and PeerClient reconnects by itself.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+}

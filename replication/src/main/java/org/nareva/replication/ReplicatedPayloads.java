@@ -1,0 +1,285 @@
+package org.nareva.replication;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
+import org.nareva.replication.PayloadService.PayloadStatus;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The {@link Payloads} of one replica, and the payload steps of proposals and appends. */
+final class ReplicatedPayloads implements Payloads {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedPayloads.class);
+  private static final long MAX_MAJORITY_LAG = 512 * 1024;
+  private static final int MAX_PARALLEL_FETCHES = 8;
+  private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(2);
+
+  private final BlobStore store;
+  private final PeerNetwork network;
+  private final List<PeerClient> peers;
+  private final int majority;
+  private final BooleanSupplier isLeader;
+  private final Map<Blob, PayloadPush> pushes = new ConcurrentHashMap<>();
+  private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  ReplicatedPayloads(BlobStore store, PeerNetwork network, int majority, BooleanSupplier isLeader) {
+    this.store = store;
+    this.network = network;
+    this.peers = network.getPeers();
+    this.majority = majority;
+    this.isLeader = isLeader;
+  }
+
+  @Override
+  public PayloadWriter openWriter(BlobId id) throws IOException {
+    checkOpen();
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      Blob blob = pin.getBlob();
+      pin.extendLease(BlobStore.TRANSFER_LEASE);
+      Optional<PayloadFetcher.Answer> source = findLongerPrefix(blob);
+      try {
+        if (source.isPresent()) {
+          PayloadFetcher.fetchPrefix(blob, source.get().peer(), source.get().getLength());
+        }
+      } catch (IOException e) {
+        LOGGER.info("resuming {} at offset {}: {}", id, blob.getLength(), e.toString());
+      }
+      Upload upload = new Upload(store.acquirePin(id));
+      Upload earlier = uploads.put(id, upload);
+      if (earlier != null) {
+        earlier.close();
+      }
+      return upload;
+    }
+  }
+
+  @Override
+  public long getResumeOffset(BlobId id) throws IOException {
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      return findLongerPrefix(pin.getBlob())
+          .map(PayloadFetcher.Answer::getLength)
+          .orElse(pin.getBlob().getLength());
+    }
+  }
+
+  private Optional<PayloadFetcher.Answer> findLongerPrefix(Blob blob) throws IOException {
+    if (blob.verify(false) || blob.isPeerPrefixSuspect()) {
+      return Optional.empty();
+    }
+    return PayloadFetcher.findLongestPrefix(blob.getId(), peers, majority)
+        .filter(answer -> answer.getLength() > blob.getLength());
+  }
+
+  @Override
+  public BlobId put(DurableFiles.Writer writer) throws IOException {
+    checkOpen();
+    return store.put(writer);
+  }
+
+  @Override
+  public Path getVerified(BlobId id) throws IOException {
+    checkOpen();
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      if (!PayloadFetcher.ensureComplete(pin.getBlob(), peers)) {
+        throw new NoSuchFileException(id.hash(), null, "no replica has an intact copy");
+      }
+      return pin.getBlob().getFile();
+    }
+  }
+
+  @Override
+  public boolean contains(BlobId id) {
+    return store.contains(id);
+  }
+
+  @Override
+  public void discard(BlobId id) {
+    try {
+      store.discard(id);
+    } catch (IOException e) {
+      LOGGER.warn("cannot delete the rejected upload {}", id, e);
+    }
+  }
+
+  /** Returns once the pinned payloads are durable here and on enough peers for a majority. */
+  void replicateToMajority(BlobStore.Pins pins) throws IOException {
+    List<PayloadPush> started = new ArrayList<>();
+    try {
+      for (Blob blob : pins.getBlobs()) {
+        getVerified(blob.getId());
+        started.add(joinPush(blob));
+      }
+      for (PayloadPush push : started) {
+        push.awaitMajority(PayloadStatus::complete, isLeader);
+      }
+    } finally {
+      started.forEach(PayloadPush::removeUser);
+    }
+  }
+
+  /** Makes the payloads of {@code request}'s entries durable here, and returns their pins. */
+  BlobStore.Pins acquireForAppend(AppendEntriesRequestProto request) throws IOException {
+    PeerClient leader = network.getPeer(request.getServerRequest().getRequestorId().toStringUtf8());
+    Map<BlobId, Boolean> committedById = new LinkedHashMap<>();
+    for (LogEntryProto entry : request.getEntriesList()) {
+      for (BlobId id : EntryFormat.readPayloads(entry)) {
+        committedById.put(id, entry.getIndex() <= request.getLeaderCommit());
+      }
+    }
+    BlobStore.Pins pins = store.acquirePins(committedById.keySet());
+    Deque<Future<Boolean>> fetches = new ArrayDeque<>();
+    try {
+      for (BlobStore.Pin pin : pins.pins()) {
+        if (pin.getBlob().verify(false)) {
+          continue;
+        }
+        pin.extendLease(BlobStore.TRANSFER_LEASE); // A retry of this append resumes the fetch.
+        boolean committed = Objects.requireNonNull(committedById.get(pin.getBlob().getId()));
+        fetches.add(Futures.startTask(() -> fetchForEntry(pin.getBlob(), committed, leader)));
+        if (fetches.size() == MAX_PARALLEL_FETCHES) {
+          Futures.await(fetches.remove(), FETCH_TIMEOUT);
+        }
+      }
+      for (Future<Boolean> fetch : fetches) {
+        Futures.await(fetch, FETCH_TIMEOUT);
+      }
+      return pins;
+    } catch (IOException | RuntimeException e) {
+      pins.close();
+      throw e;
+    }
+  }
+
+  /** Returns whether the payload is here. False means that waiting for it has no purpose. */
+  private boolean fetchForEntry(Blob blob, boolean committed, PeerClient leader)
+      throws IOException {
+    if (committed) {
+      // A leader deletes a committed payload only after a committed cleanup. If it has lost the
+      // file instead, both replicas repair it in the background.
+      return PayloadFetcher.ensureComplete(blob, List.of(leader));
+    }
+    if (PayloadFetcher.ensureComplete(blob, peers)) {
+      return true;
+    }
+    // A leader cannot withdraw an entry, so refusing this one would stop the group forever.
+    LOGGER.error("every replica has lost {}; appending its entry without it", blob.getId());
+    return false;
+  }
+
+  private PayloadPush joinPush(Blob blob) {
+    return pushes.compute(
+        blob,
+        (key, existing) -> {
+          PayloadPush push =
+              existing != null
+                  ? existing
+                  : new PayloadPush(blob, peers, majority, () -> removeIdlePush(blob));
+          push.addUser();
+          return push;
+        });
+  }
+
+  private void removeIdlePush(Blob blob) {
+    pushes.computeIfPresent(blob, (key, push) -> push.isIdle() ? null : push);
+  }
+
+  void close() {
+    closed = true;
+    uploads.values().forEach(Upload::close);
+  }
+
+  private void checkOpen() throws IOException {
+    if (closed) {
+      throw new IOException("the replica is closed");
+    }
+  }
+
+  private final class Upload implements PayloadWriter {
+    private final BlobStore.Pin pin;
+    private final Blob blob;
+    private final PayloadPush push;
+    private final AtomicBoolean ended = new AtomicBoolean();
+    private long offset;
+    private @Nullable CorruptPayloadException mismatch;
+
+    Upload(BlobStore.Pin pin) {
+      this.pin = pin;
+      blob = pin.getBlob();
+      offset = blob.getLength();
+      push = joinPush(blob);
+    }
+
+    @Override
+    public long getOffset() {
+      return offset;
+    }
+
+    @Override
+    public void write(ByteBuffer data) throws IOException {
+      checkCurrent();
+      long end = offset + data.remaining();
+      if (end > blob.getId().size()) {
+        throw new CorruptPayloadException(end + " bytes exceed the size of " + blob.getId());
+      }
+      try {
+        if (blob.append(offset, data) < end) {
+          throw new IOException("the prefix of " + blob.getId() + " was deleted during the upload");
+        }
+        push.awaitMajority(status -> status.length() >= end - MAX_MAJORITY_LAG, isLeader);
+      } catch (CorruptPayloadException e) {
+        mismatch = e;
+      }
+      offset = end;
+      data.position(data.limit());
+    }
+
+    @Override
+    public Path finish() throws IOException {
+      checkCurrent();
+      if (mismatch != null) {
+        throw mismatch;
+      }
+      if (!blob.seal()) {
+        throw new EOFException(blob.getId() + " has only " + blob.getLength() + " bytes");
+      }
+      pin.extendLease(BlobStore.TRANSFER_LEASE);
+      return blob.getFile();
+    }
+
+    private void checkCurrent() throws IOException {
+      if (ended.get()) {
+        throw new IOException("this writer of " + blob.getId() + " is closed or superseded");
+      }
+    }
+
+    @Override
+    public void close() {
+      if (ended.compareAndSet(false, true)) {
+        uploads.remove(blob.getId(), this);
+        push.removeUser();
+        pin.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package org.nareva.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+
+/** An in-process group with real sockets, TLS and disks, and a proxy on each directed pair. */
+final class TestCluster implements AutoCloseable {
+  static final TestCredentials CREDENTIALS = TestCredentials.create();
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Long enough for an election that must not succeed to have been tried. */
+  static final Duration ELECTION_WINDOW = Duration.ofSeconds(5);
+
+  final List<Node> nodes = new ArrayList<>();
+  private final Path directory;
+
+  final class Node {
+    final String id;
+    final Map<String, TestLink> links = new HashMap<>();
+    volatile ReplicaGroup group;
+    volatile TestState state;
+    TestCredentials credentials = CREDENTIALS;
+    private volatile int port;
+
+    private Node(String id) {
+      this.id = id;
+    }
+
+    Path getDirectory() {
+      return directory.resolve(id);
+    }
+
+    Path getPayloadFile(BlobId payload) {
+      return getDirectory().resolve("payloads").resolve(payload.hash() + "-" + payload.size());
+    }
+
+    Path getUploadFile(BlobId payload) {
+      return getDirectory().resolve("uploads").resolve(getPayloadFile(payload).getFileName());
+    }
+
+    Payloads getPayloads() {
+      return group.getPayloads();
+    }
+
+    void start() throws IOException {
+      start(false);
+    }
+
+    /** Starts on a new port each time, so no stored address could work. */
+    void start(boolean overrideFence) throws IOException {
+      int freePort;
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        freePort = socket.getLocalPort();
+      }
+      state = new TestState();
+      group =
+          ReplicaGroup.start(
+              new GroupConfig(
+                  "test",
+                  id,
+                  nodes.stream().map(node -> node.id).toList(),
+                  new InetSocketAddress(InetAddress.getLoopbackAddress(), freePort),
+                  peerId -> links.get(peerId).getAddress(),
+                  getDirectory(),
+                  credentials.keyManager(),
+                  credentials.trustManager(),
+                  overrideFence),
+              state);
+      port = freePort;
+    }
+
+    void stop() {
+      port = 0;
+      if (group != null) {
+        group.close();
+      }
+    }
+
+    void wipeDisk() throws IOException {
+      stop();
+      DurableFiles.deleteRecursively(getDirectory());
+    }
+
+    /** Stops this replica, copies its disk, and starts it again. */
+    void backUpDisk() throws Exception {
+      stop();
+      copyDirectory(getDirectory(), directory.resolve(id + ".backup"));
+      start();
+      waitUntil(group::isReady);
+    }
+
+    void rollBackDisk() throws IOException {
+      wipeDisk();
+      copyDirectory(directory.resolve(id + ".backup"), getDirectory());
+    }
+
+    void setIsolated(boolean isolated) {
+      for (Node other : getOthers(this)) {
+        setCut(this, other, isolated);
+      }
+    }
+
+    CompletableFuture<byte[]> propose(String command, BlobId... payloads) {
+      return group.propose(command.getBytes(UTF_8), List.of(payloads));
+    }
+
+    void awaitCommand(String command) throws InterruptedException {
+      waitUntil(() -> state.getCommands().contains(command));
+    }
+  }
+
+  TestCluster(Path directory, int size) throws IOException {
+    this.directory = directory;
+    for (int index = 0; index < size; index++) {
+      nodes.add(new Node("replica-" + index));
+    }
+    for (Node node : nodes) {
+      for (Node target : getOthers(node)) {
+        node.links.put(target.id, new TestLink(() -> target.port));
+      }
+    }
+  }
+
+  static TestCluster start(Path directory, int size) throws Exception {
+    TestCluster cluster = new TestCluster(directory, size);
+    for (Node node : cluster.nodes) {
+      node.start();
+    }
+    cluster.commit("started");
+    for (Node node : cluster.nodes) {
+      node.awaitCommand("started");
+      waitUntil(node.group::isReady);
+    }
+    return cluster;
+  }
+
+  List<Node> getOthers(Node... excluded) {
+    return nodes.stream().filter(node -> !List.of(excluded).contains(node)).toList();
+  }
+
+  static void setCut(Node first, Node second, boolean cut) {
+    first.links.get(second.id).setCut(cut);
+    second.links.get(first.id).setCut(cut);
+  }
+
+  Optional<Node> findLeader(Node... excluded) {
+    return getOthers(excluded).stream()
+        .filter(node -> node.group != null && node.group.isLeader())
+        .max(Comparator.comparingLong(node -> node.group.getTerm()));
+  }
+
+  Node awaitLeader(Node... excluded) throws InterruptedException {
+    AtomicReference<Node> leader = new AtomicReference<>();
+    waitUntil(() -> findLeader(excluded).map(node -> leader.compareAndSet(null, node)).isPresent());
+    return leader.get();
+  }
+
+  /** Commits {@code command} at least once, and returns the leader that confirmed it. */
+  Node commit(String command, BlobId... payloads) throws Exception {
+    for (int attempt = 1; ; attempt++) {
+      Node leader = awaitLeader();
+      try {
+        leader.propose(command, payloads).get();
+        return leader;
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof NotLeaderException) || attempt == 10) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Stores {@code content} on the leader, and commits a command that uses it. */
+  BlobId commitPayload(byte[] content) throws Exception {
+    BlobId id = awaitLeader().getPayloads().put(output -> output.write(content));
+    commit(TestState.formatCommand("use", id), id);
+    return id;
+  }
+
+  static byte[] createContent(long seed, int size) {
+    byte[] content = new byte[size];
+    new SplittableRandom(seed).nextBytes(content);
+    return content;
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadline).as("condition within %s", TIMEOUT).isNegative();
+      Thread.sleep(10);
+    }
+  }
+
+  static void assertRemainsTrue(BooleanSupplier condition, Duration duration)
+      throws InterruptedException {
+    long deadline = System.nanoTime() + duration.toNanos();
+    while (System.nanoTime() - deadline < 0) {
+      assertThat(condition.getAsBoolean()).isTrue();
+      Thread.sleep(10);
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    DurableFiles.deleteRecursively(target);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    nodes.forEach(Node::stop);
+    for (Node node : nodes) {
+      for (TestLink link : node.links.values()) {
+        link.close();
+      }
+    }
+  }
+}

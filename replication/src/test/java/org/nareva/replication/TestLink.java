@@ -1,0 +1,89 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
+
+/** A loopback proxy for one directed pair of replicas. While it is cut, it forwards nothing. */
+final class TestLink implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final IntSupplier targetPort;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private boolean cut;
+
+  TestLink(IntSupplier targetPort) throws IOException {
+    this.targetPort = targetPort;
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  InetSocketAddress getAddress() {
+    return InetSocketAddress.createUnresolved("localhost", listener.getLocalPort());
+  }
+
+  synchronized void setCut(boolean cut) {
+    this.cut = cut;
+    notifyAll();
+  }
+
+  private void acceptConnections() {
+    while (!listener.isClosed()) {
+      try {
+        Socket client = listener.accept();
+        Thread.startVirtualThread(() -> serveConnection(client));
+      } catch (IOException e) {
+        return;
+      }
+    }
+  }
+
+  private void serveConnection(Socket client) {
+    sockets.add(client);
+    try (client;
+        Socket server = new Socket()) {
+      int port = targetPort.getAsInt();
+      if (port != 0) {
+        server.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+        client.setTcpNoDelay(true);
+        server.setTcpNoDelay(true);
+        Thread.startVirtualThread(() -> forwardBytes(server, client));
+        forwardBytes(client, server);
+      }
+    } catch (IOException expected) {
+      // The target has just stopped, and the client sees a closed connection.
+    } finally {
+      sockets.remove(client);
+    }
+  }
+
+  private void forwardBytes(Socket source, Socket target) {
+    byte[] buffer = new byte[64 * 1024];
+    try (target) {
+      for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+        awaitHealed();
+        target.getOutputStream().write(buffer, 0, count);
+      }
+    } catch (IOException | InterruptedException expected) {
+      // Either side has closed the connection.
+    }
+  }
+
+  private synchronized void awaitHealed() throws InterruptedException {
+    while (cut) {
+      wait();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    setCut(false);
+  }
+}

@@ -1,0 +1,78 @@
+package org.nareva.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.nareva.storage.BlobId;
+
+/**
+ * Records its commands. "use HASH SIZE", "reserve HASH SIZE" and "drop HASH SIZE" also change the
+ * payload sets, and "fail" throws.
+ */
+final class TestState implements ReplicatedState {
+  final AtomicInteger restoreCount = new AtomicInteger();
+  final AtomicInteger leadershipChangeCount = new AtomicInteger();
+  private final List<String> commands = new ArrayList<>();
+  private final Set<BlobId> inUse = new HashSet<>();
+  private final Set<BlobId> reserved = new HashSet<>();
+
+  static String formatCommand(String verb, BlobId id) {
+    return verb + " " + id.hash() + " " + id.size();
+  }
+
+  synchronized List<String> getCommands() {
+    return List.copyOf(commands);
+  }
+
+  @Override
+  public synchronized byte[] apply(byte[] command) {
+    String text = new String(command, UTF_8);
+    if (text.equals("fail")) {
+      throw new IllegalStateException("planted failure");
+    }
+    String[] words = text.split(" ", -1);
+    if (words.length == 3) {
+      BlobId id = new BlobId(words[1], Long.parseLong(words[2]));
+      inUse.remove(id);
+      reserved.remove(id);
+      if (!words[0].equals("drop")) {
+        (words[0].equals("use") ? inUse : reserved).add(id);
+      }
+    }
+    commands.add(text);
+    return Integer.toString(commands.size()).getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized byte[] createSnapshot() {
+    return String.join("\n", commands).getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized void restoreSnapshot(byte[] snapshot) {
+    commands.clear();
+    inUse.clear();
+    reserved.clear();
+    new String(snapshot, UTF_8).lines().forEach(line -> apply(line.getBytes(UTF_8)));
+    restoreCount.incrementAndGet();
+  }
+
+  @Override
+  public synchronized Set<BlobId> getPayloadsInUse() {
+    return Set.copyOf(inUse);
+  }
+
+  @Override
+  public synchronized Set<BlobId> getPayloadsReserved() {
+    return Set.copyOf(reserved);
+  }
+
+  @Override
+  public void handleLeadershipChange() {
+    leadershipChangeCount.incrementAndGet();
+  }
+}
