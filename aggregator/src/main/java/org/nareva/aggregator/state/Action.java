@@ -1,0 +1,41 @@
+package org.nareva.aggregator.state;
+
+import org.nareva.aggregator.v1.Command;
+import org.nareva.protocol.v1.CheckInRequest;
+
+/**
+ * Work that a leader's policy requires now. Actions are values: one runs while the policy keeps
+ * returning an equal action, is retried if it fails, and is cancelled once it is no longer
+ * returned. Every action is safe to repeat, also by another leader.
+ */
+public sealed interface Action {
+  /** Commits a command. */
+  record Propose(Command command) implements Action {}
+
+  /** Adds each accepted payload to the leader's running sum. */
+  record Accumulate(long round) implements Action {}
+
+  /** Work of the regional tier alone. */
+  sealed interface Regional extends Action {}
+
+  /** Work of the national tier alone. */
+  sealed interface National extends Action {}
+
+  /** Downloads the model that {@code open} names, then commits {@code open}. */
+  record FetchModelAndOpen(Command open) implements Regional {}
+
+  /** Sends the region's counts or its refusal to the national tier. */
+  record Report(CheckInRequest request) implements Regional {}
+
+  /** Uploads the sealed round's summary, then commits the outcome. */
+  record DeliverSummary(long round) implements Regional {}
+
+  /** Saves version 0. */
+  record Initialize() implements National {}
+
+  /** Keeps asking the key holders for their keys for the round. */
+  record CollectKeys(long round) implements National {}
+
+  /** Has the manifest approved, unmasks the total, and saves the version or refuses the round. */
+  record Publish(long round) implements National {}
+}

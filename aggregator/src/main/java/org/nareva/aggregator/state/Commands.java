@@ -1,0 +1,76 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Marker;
+import org.nareva.aggregator.v1.Open;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+
+/** Builds log commands. */
+public final class Commands {
+  /** The version of the command and snapshot formats. */
+  public static final int FORMAT_VERSION = 1;
+
+  public static final Marker MARKER = Marker.getDefaultInstance();
+
+  private Commands() {}
+
+  public static Command.Builder forRound(long round) {
+    return Command.newBuilder().setFormatVersion(FORMAT_VERSION).setRound(round);
+  }
+
+  public static Command.Builder forChild(long round, String childId) {
+    return forRound(round).setChildId(childId);
+  }
+
+  public static Command createRefusal(long round, Reason reason, String detail) {
+    return forRound(round).setRefuse(RefusedException.createRefusal(reason, detail)).build();
+  }
+
+  public static Command createSpec(long round, ByteString spec) {
+    return forRound(round).setSetSpec(spec).build();
+  }
+
+  public static Command createSeal(long round) {
+    return forRound(round).setSeal(MARKER).build();
+  }
+
+  /** Opens a national round for every region of {@code roster}. */
+  public static Command createNationalOpen(
+      long round, Roster roster, BlobRef model, List<String> barredSites) {
+    Open.Builder open = createOpen(roster.getVersion(), model, barredSites);
+    for (String regionId : roster.getRegionIds()) {
+      open.addChildren(createChild(regionId, roster.getSites(regionId).size()));
+    }
+    return forRound(round).setOpen(open).build();
+  }
+
+  /** Opens the round of {@code nationalView} for the sites of {@code regionId}. */
+  public static Command createRegionalOpen(RoundView nationalView, Roster roster, String regionId) {
+    Open.Builder open =
+        createOpen(
+            nationalView.getRosterVersion(),
+            nationalView.getModel(),
+            nationalView.getBarredSitesList());
+    roster.getSites(regionId).forEach(site -> open.addChildren(createChild(site.id(), 1)));
+    return forRound(nationalView.getRound()).setOpen(open).build();
+  }
+
+  private static Open.Builder createOpen(
+      long rosterVersion, BlobRef model, List<String> barredSites) {
+    return Open.newBuilder()
+        .setRosterVersion(rosterVersion)
+        .setModel(model)
+        .addAllBarredSites(barredSites);
+  }
+
+  private static Child createChild(String id, int rosterSiteCount) {
+    return Child.newBuilder().setId(id).setRosterSiteCount(rosterSiteCount).build();
+  }
+}

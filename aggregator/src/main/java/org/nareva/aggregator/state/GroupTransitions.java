@@ -1,0 +1,257 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Initialize;
+import org.nareva.aggregator.v1.Open;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.Version;
+
+/**
+ * The replicated state machine of both tiers: a deterministic function from a state and a command
+ * to the next state.
+ *
+ * <p>Safety rests on the guards here, not on the leader that proposes. A command from a deposed
+ * leader, or one that arrives twice, is refused or changes nothing: (round, phase) only increases,
+ * a round has one spec and one list, and a version must extend the hash chain.
+ */
+public final class GroupTransitions {
+  public static final GroupState INITIAL_STATE =
+      GroupState.newBuilder().setFormatVersion(Commands.FORMAT_VERSION).build();
+
+  private static final int RECENT_ROUND_COUNT = 32;
+  private static final int INTEGRITY_WINDOW_ROUNDS = 10;
+  private static final int INTEGRITY_FAILURE_LIMIT = 2;
+
+  private GroupTransitions() {}
+
+  /**
+   * Returns the state after {@code command}.
+   *
+   * @throws RefusedException if the command is not valid in {@code state}, which then stands
+   */
+  public static GroupState apply(Tier tier, GroupState state, Command command) {
+    requireFormatVersion(command.getFormatVersion());
+    long round = command.getRound();
+    return switch (command.getKindCase()) {
+      case START_TERM -> state;
+      case INITIALIZE -> initialize(state, command.getInitialize());
+      case OPEN -> open(tier, state, round, command.getOpen());
+      case CHECK_IN -> ChildTransitions.checkIn(tier, state, command);
+      case SET_SPEC -> setSpec(state, round, command.getSetSpec());
+      case RESERVE -> ChildTransitions.reserve(tier, state, command);
+      case ACCEPT -> ChildTransitions.accept(state, command);
+      case REJECT -> ChildTransitions.reject(state, command);
+      case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
+      case SEAL -> seal(tier, state, round);
+      case CONFIRM_DELIVERY -> confirmDelivery(state, round);
+      case SAVE -> save(state, round, command.getSave());
+      case REFUSE -> refuse(tier, state, round, command.getRefuse());
+      case BAR_SITE -> barSite(state, command.getBarSite());
+      case CONTROL -> control(state, command.getControl());
+      case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
+    };
+  }
+
+  /** Stops a replica that would otherwise misread data written by a newer release. */
+  public static void requireFormatVersion(int formatVersion) {
+    if (formatVersion != Commands.FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "aggregator log has format_version=%d; this release reads %d"
+              .formatted(formatVersion, Commands.FORMAT_VERSION));
+    }
+  }
+
+  private static GroupState initialize(GroupState state, Initialize initialize) {
+    if (state.getVersionsCount() > 0) {
+      return state;
+    }
+    return state.toBuilder()
+        .addVersions(initialize.getVersion())
+        .setPauseCause(initialize.getPaused() ? "start_paused is set" : "")
+        .build();
+  }
+
+  private static GroupState open(Tier tier, GroupState state, long number, Open open) {
+    Round previous = state.getRound();
+    if (number <= previous.getNumber()) {
+      throw new RefusedException(Reason.ROUND_CLOSED, "round " + number + " has already opened");
+    }
+    boolean inProgress = previous.getNumber() > 0 && previous.getPhase() != Phase.PHASE_ENDED;
+    if (tier == Tier.NATIONAL && (inProgress || !state.getPauseCause().isEmpty())) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "training is paused, or the previous round has not ended");
+    }
+    GroupState base = inProgress ? supersede(state, number) : state;
+    Round.Builder round =
+        Round.newBuilder()
+            .setNumber(number)
+            .setPhase(Phase.PHASE_OPEN)
+            .setRosterVersion(open.getRosterVersion())
+            .setModel(open.getModel())
+            .addAllBarredSites(open.getBarredSitesList());
+    for (Child child : open.getChildrenList()) {
+      Child.Builder entry = child.toBuilder();
+      if (open.getBarredSitesList().contains(child.getId())) {
+        entry
+            .setAnswered(true)
+            .setRefusal(
+                RefusedException.createRefusal(
+                    Reason.SITE_BARRED, child.getId() + " is barred until an operator readmits it"));
+      }
+      round.addChildren(entry);
+    }
+    return base.toBuilder().setRound(round).build();
+  }
+
+  /** Ends a regional round that the national tier has moved past. */
+  private static GroupState supersede(GroupState state, long nextRound) {
+    boolean sealed = state.getRound().getPhase() == Phase.PHASE_SEALED;
+    return endRound(
+        state,
+        0,
+        sealed
+            ? null
+            : RefusedException.createRefusal(
+                Reason.DEADLINE_MISSED, "round " + nextRound + " opened before the seal"));
+  }
+
+  private static GroupState setSpec(GroupState state, long number, ByteString spec) {
+    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_OPEN, Phase.PHASE_OPEN);
+    return state.toBuilder()
+        .setRound(state.getRound().toBuilder().setSpec(spec).setPhase(Phase.PHASE_COLLECTING))
+        .build();
+  }
+
+  private static GroupState announceDeadline(GroupState state, long number) {
+    Rounds.requireCollecting(state.getRound(), number);
+    return setPhase(state, Phase.PHASE_DEADLINE_PASSED);
+  }
+
+  private static GroupState seal(Tier tier, GroupState state, long number) {
+    Round round = state.getRound();
+    Rounds.requireCollecting(round, number);
+    int siteCount = Rounds.countAcceptedSites(round);
+    int required =
+        tier == Tier.NATIONAL ? Rounds.parseSpec(round).getFloor() : Roster.MIN_REGION_SITES;
+    if (siteCount >= required) {
+      return setPhase(state, Phase.PHASE_SEALED);
+    }
+    return endRound(
+        state,
+        0,
+        RefusedException.createRefusal(
+            tier == Tier.NATIONAL ? Reason.BELOW_FLOOR : Reason.REGION_TOO_SMALL,
+            "%d sites delivered; %d are required".formatted(siteCount, required)));
+  }
+
+  private static GroupState confirmDelivery(GroupState state, long number) {
+    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    return endRound(state, 0, null);
+  }
+
+  private static GroupState save(GroupState state, long number, ByteString bytes) {
+    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    Version version = Rounds.parseVersion(bytes);
+    if (version.getNumber() != state.getVersionsCount()
+        || version.getRound() != number
+        || !version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()))) {
+      throw new RefusedException(
+          Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
+    }
+    return endRound(state.toBuilder().addVersions(bytes).build(), version.getNumber(), null);
+  }
+
+  private static GroupState refuse(Tier tier, GroupState state, long number, Refusal refusal) {
+    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_OPEN, Phase.PHASE_SEALED);
+    GroupState ended = endRound(state, 0, refusal);
+    long windowStart = Math.max(number - INTEGRITY_WINDOW_ROUNDS, state.getResumedAfterRound());
+    List<Long> failedRounds =
+        ended.getRecentRoundsList().stream()
+            .filter(result -> result.getRound() > windowStart)
+            .filter(result -> result.getRefusal().getReason() == Reason.INTEGRITY_FAILURE)
+            .map(RoundResult::getRound)
+            .toList();
+    if (tier == Tier.REGIONAL || failedRounds.size() < INTEGRITY_FAILURE_LIMIT) {
+      return ended;
+    }
+    return ended.toBuilder()
+        .setPauseCause("rounds " + failedRounds + " failed their integrity checks")
+        .build();
+  }
+
+  private static GroupState barSite(GroupState state, String siteId) {
+    return state.getBarredSitesList().contains(siteId)
+        ? state
+        : state.toBuilder().addBarredSites(siteId).build();
+  }
+
+  private static GroupState control(GroupState state, ControlRequest request) {
+    if (state.getVersionsCount() == 0) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, "version 0 is not saved yet");
+    }
+    GroupState.Builder next = state.toBuilder();
+    switch (request.getActionCase()) {
+      case SET_PAUSED -> {
+        if (request.getSetPaused()) {
+          next.setPauseCause("paused by an operator");
+        } else if (!state.getPauseCause().isEmpty()) {
+          next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
+        }
+      }
+      case READMIT_SITE ->
+          next.clearBarredSites()
+              .addAllBarredSites(
+                  state.getBarredSitesList().stream()
+                      .filter(siteId -> !siteId.equals(request.getReadmitSite()))
+                      .toList());
+      case ACTION_NOT_SET ->
+          throw new RefusedException(Reason.MALFORMED, "control request has no action");
+    }
+    return next.build();
+  }
+
+  private static GroupState setPhase(GroupState state, Phase phase) {
+    return state.toBuilder().setRound(state.getRound().toBuilder().setPhase(phase)).build();
+  }
+
+  private static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
+    Round.Builder round = state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED);
+    RoundResult.Builder result =
+        RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);
+    if (refusal == null) {
+      result.setSiteCount(Rounds.countAcceptedSites(state.getRound()));
+    } else {
+      round.setRefusal(refusal);
+      result.setRefusal(refusal);
+    }
+    for (Child child : round.getChildrenList()) {
+      if (child.hasRefusal()) {
+        result.putRefusedChildren(child.getId(), child.getRefusal());
+      } else if (!child.getAccepted() && refusal == null) {
+        result.putRefusedChildren(
+            child.getId(),
+            RefusedException.createRefusal(
+                Reason.DEADLINE_MISSED,
+                child.getAnswered() ? "did not deliver before the seal" : "did not check in"));
+      }
+    }
+    GroupState.Builder next = state.toBuilder().setRound(round).addRecentRounds(result);
+    if (next.getRecentRoundsCount() > RECENT_ROUND_COUNT) {
+      next.removeRecentRounds(0);
+    }
+    return next.build();
+  }
+}

@@ -1,0 +1,184 @@
+package org.nareva.aggregator.state;
+
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
+
+/** Decides what the national leader does next. It affects progress only, never safety. */
+public final class NationalPolicy {
+  /**
+   * What the leader knows beyond the replicated state.
+   *
+   * @param roundKeys the verified keys for the current round, in roster order
+   * @param sinceOpening the time since this replica applied the round's opening
+   * @param inPhase the time that this leader has held a quorum in the round's current phase
+   */
+  public record Inputs(
+      Roster roster, List<Signed> roundKeys, Duration sinceOpening, Duration inPhase) {
+    Schedule getSchedule() {
+      return roster.getSettings().schedule();
+    }
+  }
+
+  private NationalPolicy() {}
+
+  public static Set<Action> decide(GroupState state, Inputs inputs) {
+    if (state.getVersionsCount() == 0) {
+      return Set.of(new Action.Initialize());
+    }
+    Round round = state.getRound();
+    Set<Action> actions = new LinkedHashSet<>();
+    Optional<Command> command;
+    switch (round.getPhase()) {
+      case PHASE_OPEN -> {
+        actions.add(new Action.CollectKeys(round.getNumber()));
+        command = decideSpec(round, inputs);
+      }
+      case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
+        actions.add(new Action.Accumulate(round.getNumber()));
+        command = decideSeal(round, inputs);
+      }
+      case PHASE_SEALED -> {
+        actions.add(new Action.Accumulate(round.getNumber()));
+        actions.add(new Action.Publish(round.getNumber()));
+        command = decideAbandonment(round, inputs);
+      }
+      default -> command = decideOpening(state, inputs);
+    }
+    command.map(Action.Propose::new).ifPresent(actions::add);
+    return actions;
+  }
+
+  private static Optional<Command> decideOpening(GroupState state, Inputs inputs) {
+    Schedule schedule = inputs.getSchedule();
+    long previous = state.getRound().getNumber();
+    if (!state.getPauseCause().isEmpty()
+        || (schedule.maxRounds() > 0 && previous >= schedule.maxRounds())
+        || (previous > 0 && !hasElapsed(inputs.sinceOpening(), schedule.period()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Commands.createNationalOpen(
+            previous + 1,
+            inputs.roster(),
+            Rounds.getLatestVersion(state).getWeights(),
+            state.getBarredSitesList()));
+  }
+
+  private static Optional<Command> decideSpec(Round round, Inputs inputs) {
+    long number = round.getNumber();
+    Schedule schedule = inputs.getSchedule();
+    Settings settings = inputs.roster().getSettings();
+    int checkedIn = Rounds.countCheckedInSites(round);
+    int floor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
+    boolean allAnswered = round.getChildrenList().stream().allMatch(Child::getAnswered);
+    boolean deadlinePassed = hasElapsed(inputs.sinceOpening(), schedule.deadline());
+    if (checkedIn < floor) {
+      return allAnswered || deadlinePassed || countReachableSites(round) < floor
+          ? Optional.of(refuseCheckIn(round, checkedIn, floor))
+          : Optional.empty();
+    }
+    int keyCount = inputs.roundKeys().size();
+    if (deadlinePassed) {
+      return Optional.of(
+          Commands.createRefusal(
+              number,
+              keyCount < Roster.KEY_THRESHOLD ? Reason.TOO_FEW_KEY_HOLDERS : Reason.DEADLINE_MISSED,
+              "no spec by the deadline; %d key holders answered and %d are required"
+                  .formatted(keyCount, Roster.KEY_THRESHOLD)));
+    }
+    if (keyCount < Roster.KEY_THRESHOLD
+        || !(allAnswered || hasElapsed(inputs.sinceOpening(), schedule.checkInWindow()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Commands.createSpec(
+            number,
+            RoundSpec.create(
+                inputs.roster(), number, round.getModel().getHash(), checkedIn, inputs.roundKeys())));
+  }
+
+  private static Command refuseCheckIn(Round round, int checkedIn, int floor) {
+    int exhausted = Rounds.sumChildren(round, Child::getExhaustedSiteCount);
+    if (exhausted > 0 && checkedIn == 0) {
+      return Commands.createRefusal(
+          round.getNumber(),
+          Reason.BUDGET_EXHAUSTED,
+          "training has finished: too few sites can pay for a release to reach the floor of "
+              + floor);
+    }
+    return Commands.createRefusal(
+        round.getNumber(),
+        Reason.BELOW_FLOOR,
+        "%d sites checked in and %d cannot pay; the floor is %d"
+            .formatted(checkedIn, exhausted, floor));
+  }
+
+  private static Optional<Command> decideSeal(Round round, Inputs inputs) {
+    long number = round.getNumber();
+    Schedule schedule = inputs.getSchedule();
+    int reachable = countReachableSites(round);
+    int floor = Rounds.parseSpec(round).getFloor();
+    if (reachable < floor) {
+      return Optional.of(
+          Commands.createRefusal(
+              number,
+              Reason.BELOW_FLOOR,
+              "at most %d sites can deliver; the floor is %d".formatted(reachable, floor)));
+    }
+    boolean announced = round.getPhase() == Phase.PHASE_DEADLINE_PASSED;
+    if (round.getChildrenList().stream().noneMatch(Rounds::isUndecided)
+        || (announced && hasElapsed(inputs.inPhase(), schedule.grace()))) {
+      return Optional.of(Commands.createSeal(number));
+    }
+    if (!announced && hasElapsed(inputs.sinceOpening(), schedule.deadline())) {
+      return Optional.of(Commands.forRound(number).setAnnounceDeadline(Commands.MARKER).build());
+    }
+    return Optional.empty();
+  }
+
+  /** Ends a round whose publication keeps failing for a cause other than the key holders. */
+  private static Optional<Command> decideAbandonment(Round round, Inputs inputs) {
+    Schedule schedule = inputs.getSchedule();
+    Duration limit = schedule.deadline().plus(schedule.grace().multipliedBy(2));
+    return hasElapsed(inputs.inPhase(), limit)
+        ? Optional.of(
+            Commands.createRefusal(
+                round.getNumber(),
+                Reason.DEADLINE_MISSED,
+                "the version was not saved within " + limit.toSeconds() + " s of the manifest"))
+        : Optional.empty();
+  }
+
+  /** Returns an upper bound on the number of sites that the round can still list. */
+  private static int countReachableSites(Round round) {
+    return Rounds.sumChildren(
+        round,
+        region -> {
+          if (region.hasRefusal()) {
+            return 0;
+          }
+          return region.hasOffer()
+              ? region.getOffer().getHeadersCount()
+              : region.getRosterSiteCount();
+        });
+  }
+
+  private static boolean hasElapsed(Duration elapsed, Duration limit) {
+    return elapsed.compareTo(limit) >= 0;
+  }
+}

@@ -1,0 +1,157 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Manifest;
+import org.nareva.protocol.v1.ManifestRegion;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Spec;
+import org.nareva.protocol.v1.Version;
+
+/** Queries on a group's state. */
+public final class Rounds {
+  private Rounds() {}
+
+  public static RoundView createView(Round round) {
+    RoundView.Builder view =
+        RoundView.newBuilder()
+            .setRound(round.getNumber())
+            .setPhase(round.getPhase())
+            .setModel(round.getModel())
+            .setSpec(round.getSpec())
+            .setRosterVersion(round.getRosterVersion())
+            .addAllBarredSites(round.getBarredSitesList());
+    if (round.hasRefusal()) {
+      view.setRefusal(round.getRefusal());
+    }
+    return view.build();
+  }
+
+  public static boolean isAtLeast(Phase phase, Phase threshold) {
+    return phase.getNumber() >= threshold.getNumber();
+  }
+
+  /** Throws unless {@code round} is round {@code number}, in a phase from first to last. */
+  public static void requirePhase(Round round, long number, Phase first, Phase last) {
+    if (number > round.getNumber()
+        || (number == round.getNumber() && !isAtLeast(round.getPhase(), first))) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, describeMismatch(round, number));
+    }
+    if (number < round.getNumber() || !isAtLeast(last, round.getPhase())) {
+      throw new RefusedException(Reason.ROUND_CLOSED, describeMismatch(round, number));
+    }
+  }
+
+  /** Throws unless round {@code number} has a spec and its list is not sealed. */
+  public static void requireCollecting(Round round, long number) {
+    requirePhase(round, number, Phase.PHASE_COLLECTING, Phase.PHASE_DEADLINE_PASSED);
+  }
+
+  public static int getChildIndex(Round round, String childId) {
+    for (int index = 0; index < round.getChildrenCount(); index++) {
+      if (round.getChildren(index).getId().equals(childId)) {
+        return index;
+      }
+    }
+    throw new RefusedException(
+        Reason.UNAUTHORIZED, childId + " is not a member of round " + round.getNumber());
+  }
+
+  public static Child getChild(Round round, String childId) {
+    return round.getChildren(getChildIndex(round, childId));
+  }
+
+  /** Returns whether the child has neither delivered nor dropped out of the round. */
+  public static boolean isUndecided(Child child) {
+    return !child.getAccepted() && !child.hasRefusal();
+  }
+
+  /** Returns the accepted children in roster order. Once sealed, this is the round's list. */
+  public static List<Child> getAcceptedChildren(Round round) {
+    return round.getChildrenList().stream().filter(Child::getAccepted).toList();
+  }
+
+  public static List<Signed> getAcceptedHeaders(Round round) {
+    List<Signed> headers = new ArrayList<>();
+    getAcceptedChildren(round).forEach(child -> headers.addAll(child.getOffer().getHeadersList()));
+    return headers;
+  }
+
+  public static int countAcceptedSites(Round round) {
+    return sumChildren(
+        round, child -> child.getAccepted() ? child.getOffer().getHeadersCount() : 0);
+  }
+
+  /** Counts the sites that joined, leaving out the children that dropped out since. */
+  public static int countCheckedInSites(Round round) {
+    return sumChildren(round, child -> child.hasRefusal() ? 0 : child.getCheckedInSiteCount());
+  }
+
+  public static int sumChildren(Round round, ToIntFunction<Child> function) {
+    return round.getChildrenList().stream().mapToInt(function).sum();
+  }
+
+  public static Spec parseSpec(Round round) {
+    return parseCommitted(Spec.parser(), round.getSpec());
+  }
+
+  /** Returns the manifest of a sealed national round. Every replica derives the same bytes. */
+  public static ByteString createManifest(Round round) {
+    Manifest.Builder manifest = Manifest.newBuilder().setSpec(round.getSpec());
+    for (Child region : getAcceptedChildren(round)) {
+      manifest.addRegions(
+          ManifestRegion.newBuilder()
+              .setRegionId(region.getId())
+              .addAllHeaders(region.getOffer().getHeadersList()));
+    }
+    return manifest.build().toByteString();
+  }
+
+  public static Version parseVersion(ByteString version) {
+    return parseCommitted(Version.parser(), version);
+  }
+
+  public static Version getLatestVersion(GroupState state) {
+    return parseVersion(state.getVersionsList().getLast());
+  }
+
+  /** Returns the files of {@code version}. Version 0 has only two. */
+  public static List<BlobRef> getArtifacts(Version version) {
+    return List.of(
+            version.getWeights(),
+            version.getOptimizerState(),
+            version.getAggregate(),
+            version.getKeySum(),
+            version.getManifest(),
+            version.getApprovals())
+        .stream()
+        .filter(artifact -> !artifact.getHash().isEmpty())
+        .toList();
+  }
+
+  /** Parses bytes that a leader of this federation serialized, so a failure is a bug. */
+  public static <T> T parseCommitted(Parser<T> parser, ByteString bytes) {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("committed bytes cannot be parsed", e);
+    }
+  }
+
+  private static String describeMismatch(Round round, long number) {
+    return "requested round %d, but round %d is in %s"
+        .formatted(number, round.getNumber(), round.getPhase());
+  }
+}
