@@ -1,0 +1,68 @@
+package org.nareva.aggregator;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.nareva.aggregator.http.ReadApi;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.transport.RpcServer;
+
+/** A running replica of a regional or the national aggregator group. */
+public final class AggregatorNode implements AutoCloseable {
+  /** In closing order. */
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  private final Replica replica;
+
+  private AggregatorNode(Replica replica) {
+    this.replica = replica;
+    closers.push(replica::close);
+  }
+
+  /** Starts the replica that {@code config} describes. Does not wait for its peers. */
+  public static AggregatorNode start(NodeConfig config, AggregatorOptions options)
+      throws IOException {
+    AggregatorNode node = new AggregatorNode(new Replica(config, options));
+    try {
+      node.startServices(options);
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+    return node;
+  }
+
+  /**
+   * Completes when the replica stops, exceptionally after a failure that needs a restart. The
+   * process must then exit with a non-zero status.
+   */
+  public CompletableFuture<Void> getTermination() {
+    return replica.group.getTermination();
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+
+  private void startServices(AggregatorOptions options) throws IOException {
+    Presence presence = new Presence();
+    RunningSum sum = new RunningSum(replica);
+    TierDuties duties =
+        replica.tier == Tier.NATIONAL
+            ? new NationalDuties(replica, sum)
+            : new RegionalDuties(replica, presence, sum);
+    closers.push(duties::close);
+    Intake intake = new Intake(replica, duties);
+    Uploads uploads = new Uploads(replica, intake, presence);
+    AggregatorService service = new AggregatorService(replica, duties, presence, intake, uploads);
+    closers.push(RpcServer.start(replica.config, List.of(service), options.interceptors())::close);
+    closers.push(ReadApi.start(replica.config.getHttp(), duties)::close);
+    closers.push(new LeaderLoop(replica, duties, sum, uploads)::close);
+  }
+}

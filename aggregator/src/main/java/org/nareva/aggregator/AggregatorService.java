@@ -1,0 +1,210 @@
+package org.nareva.aggregator;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.CheckInReply;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ControlReply;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.DownloadChunk;
+import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.PollRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.Reservation;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.StatusRequest;
+import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.protocol.v1.VersionReply;
+import org.nareva.protocol.v1.VersionRequest;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.transport.Callers;
+
+/** The gRPC service of both tiers. It authorizes each call and delegates it. */
+final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
+  private static final int MAX_POLL_MILLIS = 1000;
+
+  /** Bounds what a child can write to the log and to operators' screens. */
+  private static final int MAX_CHECK_IN_SIZE = 4096;
+
+  @FunctionalInterface
+  private interface Handler<T> {
+    T handle() throws IOException, InterruptedException;
+  }
+
+  private final Replica replica;
+  private final TierDuties duties;
+  private final Presence presence;
+  private final Intake intake;
+  private final Uploads uploads;
+  private final Downloads downloads;
+
+  AggregatorService(
+      Replica replica, TierDuties duties, Presence presence, Intake intake, Uploads uploads) {
+    this.replica = replica;
+    this.duties = duties;
+    this.presence = presence;
+    this.intake = intake;
+    this.uploads = uploads;
+    downloads = new Downloads(replica);
+  }
+
+  @Override
+  public void getStatus(StatusRequest request, StreamObserver<ReplicaStatus> response) {
+    boolean isOperator = requireReader().role() == Role.OPERATOR;
+    respond(response, () -> isOperator ? createStatus() : createLeaderStatus().build());
+  }
+
+  @Override
+  public void poll(PollRequest request, StreamObserver<RoundView> response) {
+    String childId = requireChildAtLeader();
+    respond(
+        response,
+        () -> {
+          Signal.Subscription change = replica.applied.viewChanged.subscribe();
+          Round round = replica.getRound();
+          if (round.getNumber() == request.getKnownRound()
+              && round.getPhase() == request.getKnownPhase()) {
+            change.await(Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_POLL_MILLIS)));
+            replica.requireLeader();
+            presence.recordActivity(childId);
+          }
+          return Rounds.createView(replica.getRound());
+        });
+  }
+
+  @Override
+  public void checkIn(CheckInRequest request, StreamObserver<CheckInReply> response) {
+    String childId = requireChildAtLeader();
+    if (request.getSerializedSize() > MAX_CHECK_IN_SIZE) {
+      throw new RefusedException(Reason.MALFORMED, "check-in exceeds " + MAX_CHECK_IN_SIZE + " bytes");
+    }
+    respond(
+        response,
+        () -> {
+          // Committing even a repeated check-in makes the read of the highest header linearizable.
+          replica.commit(Commands.forChild(request.getRound(), childId).setCheckIn(request).build());
+          Signed highest = replica.getState().getHighestHeadersMap().get(childId);
+          return highest == null
+              ? CheckInReply.getDefaultInstance()
+              : CheckInReply.newBuilder().setHighestHeader(highest).build();
+        });
+  }
+
+  @Override
+  public void reserve(Offer offer, StreamObserver<Reservation> response) {
+    String childId = requireChildAtLeader();
+    respond(response, () -> intake.reserve(childId, offer));
+  }
+
+  @Override
+  public StreamObserver<UploadChunk> upload(StreamObserver<Receipt> response) {
+    String childId = requireChildAtLeader();
+    // With a handler, replying to a cancelled call is a no-op instead of an exception.
+    ((ServerCallStreamObserver<Receipt>) response).setOnCancelHandler(() -> {});
+    return uploads.openStream(childId, response);
+  }
+
+  @Override
+  public void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
+    Member caller = requireReader();
+    Runnable onProgress =
+        caller.role() == Role.SITE ? () -> presence.recordActivity(caller.id()) : () -> {};
+    try {
+      downloads.start(request, (ServerCallStreamObserver<DownloadChunk>) response, onProgress);
+    } catch (IOException e) {
+      throw Replica.convertToRefusal(e);
+    }
+  }
+
+  @Override
+  public void getVersion(VersionRequest request, StreamObserver<VersionReply> response) {
+    requireReader();
+    OptionalLong number =
+        request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
+    respond(response, () -> VersionReply.newBuilder().setVersion(duties.getVersion(number)).build());
+  }
+
+  @Override
+  public void control(ControlRequest request, StreamObserver<ControlReply> response) {
+    Callers.require(caller -> caller.role() == Role.OPERATOR && replica.tier == Tier.NATIONAL);
+    replica.requireLeader();
+    respond(
+        response,
+        () -> {
+          replica.commit(Commands.forRound(0).setControl(request).build());
+          return ControlReply.getDefaultInstance();
+        });
+  }
+
+  ReplicaStatus createStatus() {
+    GroupState state = replica.getState();
+    Round round = state.getRound();
+    ReplicaStatus.Builder status = createLeaderStatus();
+    if (status.getLeader()) {
+      status.setConnectedChildren(presence.countConnected(replica.getSchedule().siteTimeout()));
+    }
+    return status
+        .setView(Rounds.createView(round))
+        .setCheckedInSites(Rounds.countCheckedInSites(round))
+        .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
+        .addAllRecentRounds(state.getRecentRoundsList())
+        .setLatestVersion(Math.max(0, state.getVersionsCount() - 1))
+        .setPaused(!state.getPauseCause().isEmpty())
+        .setPauseCause(state.getPauseCause())
+        .build();
+  }
+
+  /** Returns the few fields that leader discovery needs, since children ask often. */
+  private ReplicaStatus.Builder createLeaderStatus() {
+    return ReplicaStatus.newBuilder()
+        .setNodeId(replica.config.getSelf().id())
+        .setTerm(replica.group.getTerm())
+        .setLeader(replica.group.isLeader())
+        .setReady(replica.group.isReady())
+        .setAppliedIndex(replica.group.getAppliedIndex());
+  }
+
+  /** Admits operators and this group's children. */
+  private Member requireReader() {
+    Member caller = Callers.getCaller();
+    if (caller.role() != Role.OPERATOR) {
+      duties.getChildId(caller);
+    }
+    return caller;
+  }
+
+  private String requireChildAtLeader() {
+    String childId = duties.getChildId(Callers.getCaller());
+    replica.requireLeader();
+    presence.recordActivity(childId);
+    return childId;
+  }
+
+  private static <T> void respond(StreamObserver<T> response, Handler<T> handler) {
+    try {
+      response.onNext(handler.handle());
+      response.onCompleted();
+    } catch (IOException | NotLeaderException e) {
+      throw Replica.convertToRefusal(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RefusedException(Reason.BUSY, "the replica is stopping");
+    }
+  }
+}

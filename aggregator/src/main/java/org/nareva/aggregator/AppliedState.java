@@ -1,0 +1,152 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.nareva.aggregator.state.GroupTransitions;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.replication.ReplicatedState;
+import org.nareva.storage.BlobId;
+
+/**
+ * Runs {@link GroupTransitions} on the Raft log and publishes each state as an immutable value.
+ *
+ * <p>The result of a command is empty, or a serialized {@code Refusal}.
+ */
+final class AppliedState implements ReplicatedState {
+  /**
+   * A state with the {@link System#nanoTime} at which this replica entered its round and its phase.
+   * Every replica keeps these times, so a deadline survives a failover without any wall clock.
+   */
+  record Timed(GroupState state, long openedAtNanos, long phaseStartedAtNanos) {}
+
+  /** Raised by every command and leadership change. */
+  final Signal stateChanged = new Signal();
+
+  /** Raised only when the round, its phase or the leadership changes. */
+  final Signal viewChanged = new Signal();
+
+  private final Tier tier;
+  private final Consumer<AggregatorEvent> listener;
+  private final BooleanSupplier isLeader;
+  private final Set<BlobId> versionArtifacts = ConcurrentHashMap.newKeySet();
+  private volatile Timed current = new Timed(GroupTransitions.INITIAL_STATE, 0, 0);
+
+  AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
+    this.tier = tier;
+    this.listener = listener;
+    this.isLeader = isLeader;
+  }
+
+  Timed getCurrent() {
+    return current;
+  }
+
+  /** Returns whether clients may download {@code id}. A child's payload is never served. */
+  boolean isPublished(BlobId id) {
+    Round round = current.state().getRound();
+    return versionArtifacts.contains(id)
+        || (round.hasModel() && Blobs.toId(round.getModel()).equals(id));
+  }
+
+  @Override
+  public byte[] apply(byte[] bytes) {
+    Command command = Rounds.parseCommitted(Command.parser(), ByteString.copyFrom(bytes));
+    GroupState before = current.state();
+    GroupState after;
+    try {
+      after = GroupTransitions.apply(tier, before, command);
+    } catch (RefusedException e) {
+      return e.getRefusal().toByteArray();
+    }
+    boolean leader = isLeader.getAsBoolean();
+    String kind = command.getKindCase().name().toLowerCase(Locale.ROOT);
+    listener.accept(new AggregatorEvent.Committed(after.getRound().getNumber(), kind, leader));
+    if (leader) {
+      TransitionEvents.derive(command, before, after).forEach(listener);
+    }
+    publish(after);
+    return new byte[0];
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return current.state().toByteArray();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    GroupState state = Rounds.parseCommitted(GroupState.parser(), ByteString.copyFrom(snapshot));
+    GroupTransitions.requireFormatVersion(state.getFormatVersion());
+    publish(state);
+  }
+
+  @Override
+  public Set<BlobId> getPayloadsInUse() {
+    Round round = current.state().getRound();
+    Set<BlobId> inUse = new HashSet<>(versionArtifacts);
+    if (round.hasModel()) {
+      inUse.add(Blobs.toId(round.getModel()));
+    }
+    if (round.getPhase() != Phase.PHASE_ENDED) {
+      Rounds.getAcceptedChildren(round).forEach(child -> inUse.add(getPayloadId(child)));
+    }
+    return inUse;
+  }
+
+  @Override
+  public Set<BlobId> getPayloadsReserved() {
+    Round round = current.state().getRound();
+    Set<BlobId> reserved = new HashSet<>();
+    if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+      round.getChildrenList().stream()
+          .filter(child -> child.hasOffer() && Rounds.isUndecided(child))
+          .forEach(child -> reserved.add(getPayloadId(child)));
+    }
+    return reserved;
+  }
+
+  @Override
+  public void handleLeadershipChange() {
+    stateChanged.raise();
+    viewChanged.raise();
+  }
+
+  private void publish(GroupState next) {
+    Timed previous = current;
+    for (int number = previous.state().getVersionsCount();
+        number < next.getVersionsCount();
+        number++) {
+      Rounds.getArtifacts(Rounds.parseVersion(next.getVersions(number)))
+          .forEach(artifact -> versionArtifacts.add(Blobs.toId(artifact)));
+    }
+    Round previousRound = previous.state().getRound();
+    boolean newRound = next.getRound().getNumber() != previousRound.getNumber();
+    boolean newPhase = newRound || next.getRound().getPhase() != previousRound.getPhase();
+    long now = System.nanoTime();
+    current =
+        new Timed(
+            next,
+            newRound ? now : previous.openedAtNanos(),
+            newPhase ? now : previous.phaseStartedAtNanos());
+    stateChanged.raise();
+    if (newPhase) {
+      viewChanged.raise();
+    }
+  }
+
+  private static BlobId getPayloadId(Child child) {
+    return Blobs.toId(child.getOffer().getPayload());
+  }
+}

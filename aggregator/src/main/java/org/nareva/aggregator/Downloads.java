@@ -1,0 +1,126 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.stub.ServerCallStreamObserver;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.Semaphore;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.DownloadChunk;
+import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Refusals;
+
+/** Streams models and version artifacts, as fast as each client's flow control allows. */
+final class Downloads {
+  private static final int MAX_STREAMS = 192;
+  private static final int CHUNK_SIZE = 128 * 1024;
+
+  private final Replica replica;
+  private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
+
+  Downloads(Replica replica) {
+    this.replica = replica;
+  }
+
+  /** Starts a download. {@code onProgress} runs after each chunk. */
+  void start(
+      DownloadRequest request,
+      ServerCallStreamObserver<DownloadChunk> response,
+      Runnable onProgress)
+      throws IOException {
+    replica.requireReady();
+    BlobId id = Blobs.toId(request.getBlob());
+    if (!replica.applied.isPublished(id)) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "no published file has hash " + Hashes.toHex(request.getBlob().getHash()));
+    }
+    if (request.getOffset() < 0 || request.getOffset() > id.size()) {
+      throw new RefusedException(
+          Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + id.size() + "]");
+    }
+    if (!streamPermits.tryAcquire()) {
+      throw new RefusedException(Reason.BUSY, MAX_STREAMS + " downloads are in progress");
+    }
+    FileChannel file;
+    try {
+      file = FileChannel.open(replica.getPayloads().getVerified(id));
+    } catch (IOException | RuntimeException e) {
+      streamPermits.release();
+      throw e;
+    }
+    Stream stream = new Stream(file, request.getOffset(), id.size(), response, onProgress);
+    response.setOnReadyThreshold(CHUNK_SIZE);
+    response.setOnCancelHandler(stream::release);
+    response.setOnReadyHandler(stream::sendAvailable);
+    stream.sendAvailable();
+  }
+
+  /** gRPC serializes a call's handlers, so a stream needs no lock. */
+  private final class Stream {
+    private final FileChannel file;
+    private final long size;
+    private final ServerCallStreamObserver<DownloadChunk> response;
+    private final Runnable onProgress;
+    private final ByteBuffer buffer = ByteBuffer.allocate(CHUNK_SIZE);
+    private long offset;
+    private boolean ended;
+
+    Stream(
+        FileChannel file,
+        long offset,
+        long size,
+        ServerCallStreamObserver<DownloadChunk> response,
+        Runnable onProgress) {
+      this.file = file;
+      this.offset = offset;
+      this.size = size;
+      this.response = response;
+      this.onProgress = onProgress;
+    }
+
+    void sendAvailable() {
+      if (ended) {
+        return;
+      }
+      try {
+        while (offset < size && response.isReady()) {
+          int length = file.read(buffer.clear(), offset);
+          if (length < 0) {
+            throw new IOException("a stored file is shorter than its size of " + size);
+          }
+          // onNext serializes the chunk before it returns, so the buffer can be reused.
+          response.onNext(
+              DownloadChunk.newBuilder()
+                  .setData(UnsafeByteOperations.unsafeWrap(buffer.array(), 0, length))
+                  .build());
+          offset += length;
+          onProgress.run();
+        }
+        if (offset >= size) {
+          release();
+          response.onCompleted();
+        }
+      } catch (IOException e) {
+        release();
+        response.onError(Refusals.toStatusException(Replica.convertToRefusal(e)));
+      }
+    }
+
+    void release() {
+      if (ended) {
+        return;
+      }
+      ended = true;
+      streamPermits.release();
+      try {
+        file.close();
+      } catch (IOException e) {
+        replica.listener.accept(new AggregatorEvent.StepFailed("Download", e));
+      }
+    }
+  }
+}

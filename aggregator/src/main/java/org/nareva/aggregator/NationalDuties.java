@@ -1,0 +1,165 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.Signed;
+
+/** The national tier: its children are regions, and it drives the key holders. */
+final class NationalDuties implements TierDuties {
+  /** Keys are fetched again until the spec, since a holder that restarts has a new one. */
+  private static final Duration KEY_REFRESH_INTERVAL = Duration.ofMillis(500);
+
+  private record CollectedKeys(long round, List<Signed> keys) {}
+
+  private final Replica replica;
+  private final RunningSum sum;
+  private final KeyHolders keyHolders;
+  private final VersionWriter versionWriter;
+  private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
+
+  NationalDuties(Replica replica, RunningSum sum) {
+    this.replica = replica;
+    this.sum = sum;
+    keyHolders = new KeyHolders(replica.config);
+    versionWriter = new VersionWriter(replica);
+  }
+
+  @Override
+  public String getChildId(Member caller) {
+    if (caller.role() != Role.REGION) {
+      throw new RefusedException(Reason.UNAUTHORIZED, caller.id() + " is not a regional replica");
+    }
+    return caller.group();
+  }
+
+  @Override
+  public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    List<Header> headers =
+        SiteHeader.verifyRegion(childId, offer.getHeadersList(), spec, replica.getRoster());
+    for (Header header : headers) {
+      if (replica.getRound().getBarredSitesList().contains(header.getSiteId())) {
+        throw new RefusedException(Reason.SITE_BARRED, header.getSiteId() + " is barred");
+      }
+    }
+    return headers;
+  }
+
+  @Override
+  public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)
+      throws InterruptedException {
+    Set<String> unopenableSites = keyHolders.relayShares(spec, offer, shares);
+    for (String siteId : unopenableSites) {
+      replica.commit(Commands.forRound(spec.getRound()).setBarSite(siteId).build());
+    }
+    if (!unopenableSites.isEmpty()) {
+      throw new RefusedException(
+          Reason.INVALID_SHARES, "key holders cannot open the shares of " + unopenableSites);
+    }
+  }
+
+  @Override
+  public void setLeading(boolean leading) {
+    collectedKeys = new CollectedKeys(0, List.of());
+  }
+
+  @Override
+  public Set<Action> decide(AppliedState.Timed timed, long activeSinceNanos, long nowNanos) {
+    CollectedKeys collected = collectedKeys;
+    return NationalPolicy.decide(
+        timed.state(),
+        new NationalPolicy.Inputs(
+            replica.getRoster(),
+            collected.round() == timed.state().getRound().getNumber()
+                ? collected.keys()
+                : List.of(),
+            Duration.ofNanos(nowNanos - timed.openedAtNanos()),
+            Duration.ofNanos(
+                Math.min(nowNanos - timed.phaseStartedAtNanos(), nowNanos - activeSinceNanos))));
+  }
+
+  @Override
+  public void perform(Action action) throws IOException, InterruptedException {
+    switch ((Action.National) action) {
+      case Action.Initialize _ -> versionWriter.saveInitial();
+      case Action.CollectKeys collection -> collectKeys(collection.round());
+      case Action.Publish publication -> publish(publication.round());
+    }
+  }
+
+  @Override
+  public ByteString getVersion(OptionalLong number) throws InterruptedException {
+    replica.requireReady();
+    GroupState state = replica.getState();
+    if (number.isEmpty() || number.getAsLong() >= state.getVersionsCount()) {
+      state = replica.readLinearizable();
+    }
+    if (state.getVersionsCount() == 0) {
+      throw new RefusedException(Reason.BUSY, "version 0 is not saved yet");
+    }
+    long latest = state.getVersionsCount() - 1L;
+    long requested = number.orElse(latest);
+    if (requested < 0 || requested > latest) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "version " + requested + " does not exist; the latest is " + latest);
+    }
+    return state.getVersions((int) requested);
+  }
+
+  @Override
+  public void copyArtifact(BlobRef artifact, OutputStream output) throws IOException {
+    Files.copy(replica.getPayloads().getVerified(Blobs.toId(artifact)), output);
+  }
+
+  @Override
+  public void close() {
+    keyHolders.close();
+  }
+
+  private void collectKeys(long round) throws InterruptedException {
+    while (true) {
+      collectedKeys = new CollectedKeys(round, keyHolders.fetchRoundKeys(round));
+      replica.applied.stateChanged.raise();
+      Thread.sleep(KEY_REFRESH_INTERVAL);
+    }
+  }
+
+  private void publish(long number) throws IOException, InterruptedException {
+    GroupState state = replica.getState();
+    Round round = state.getRound();
+    Rounds.requirePhase(round, number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    ManifestUnmasking.Outcome outcome;
+    try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
+      int[] maskedTotal = sum.getTotal(round);
+      try {
+        outcome = unmasking.unmask(maskedTotal);
+      } catch (RefusedException e) {
+        replica.commit(Commands.forRound(number).setRefuse(e.getRefusal()).build());
+        return;
+      }
+    }
+    versionWriter.saveNext(state, outcome);
+  }
+}

@@ -1,0 +1,225 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.RegionalPolicy;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.GroupClient;
+import org.nareva.client.UnavailableException;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.replication.PayloadWriter;
+import org.nareva.storage.BlobId;
+
+/** A region: its children are sites, and it is itself a child of the national tier. */
+final class RegionalDuties implements TierDuties {
+  /** Added to site_timeout under a new leader, for sites to discover it. */
+  private static final Duration DISCOVERY_ALLOWANCE = Duration.ofSeconds(2);
+
+  /** Merges the interim reports of sites that check in close together. */
+  private static final Duration REPORT_DELAY = Duration.ofMillis(200);
+
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration POLL_RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final Replica replica;
+  private final Presence presence;
+  private final RunningSum sum;
+  private final String regionId;
+  private final GroupClient national;
+  private volatile RoundView nationalView = RoundView.getDefaultInstance();
+  private @Nullable Thread pollThread;
+
+  RegionalDuties(Replica replica, Presence presence, RunningSum sum) {
+    this.replica = replica;
+    this.presence = presence;
+    this.sum = sum;
+    regionId = replica.config.getSelf().group();
+    national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
+  }
+
+  @Override
+  public String getChildId(Member caller) {
+    if (caller.role() != Role.SITE || !caller.group().equals(regionId)) {
+      throw new RefusedException(
+          Reason.UNAUTHORIZED, caller.id() + " is not a site of region " + regionId);
+    }
+    return caller.id();
+  }
+
+  @Override
+  public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    if (offer.getHeadersCount() != 1) {
+      throw new RefusedException(
+          Reason.MALFORMED, "a site's offer needs 1 header, but has " + offer.getHeadersCount());
+    }
+    Header header = SiteHeader.verify(offer.getHeaders(0), spec, replica.getRoster());
+    if (!header.getSiteId().equals(childId) || !header.getPayload().equals(offer.getPayload())) {
+      throw new RefusedException(
+          Reason.INVALID_HEADER, "the header does not name " + childId + " and its payload");
+    }
+    return List.of(header);
+  }
+
+  @Override
+  public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) {
+    // Their hashes are verified, and only the key holders can open them.
+  }
+
+  @Override
+  public void setLeading(boolean leading) {
+    if (pollThread != null) {
+      pollThread.interrupt();
+    }
+    pollThread = leading ? Thread.ofVirtual().name("national-poll").start(this::pollNational) : null;
+  }
+
+  @Override
+  public Set<Action> decide(AppliedState.Timed timed, long activeSinceNanos, long nowNanos) {
+    Round round = timed.state().getRound();
+    Duration timeout = replica.getSchedule().siteTimeout();
+    boolean silenceCounts =
+        nowNanos - timed.openedAtNanos() >= timeout.toNanos()
+            && nowNanos - activeSinceNanos >= timeout.plus(DISCOVERY_ALLOWANCE).toNanos();
+    Set<String> silentSites =
+        silenceCounts ? presence.findSilent(round, nowNanos, timeout) : Set.of();
+    return RegionalPolicy.decide(
+        round, new RegionalPolicy.Inputs(replica.getRoster(), regionId, nationalView, silentSites));
+  }
+
+  @Override
+  public void perform(Action action) throws IOException, InterruptedException {
+    switch ((Action.Regional) action) {
+      case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch.open());
+      case Action.Report report -> sendReport(report.request());
+      case Action.DeliverSummary delivery -> deliverSummary(delivery.round());
+    }
+  }
+
+  @Override
+  public ByteString getVersion(OptionalLong number) throws InterruptedException {
+    try {
+      return national.getVersion(number, READ_TIMEOUT);
+    } catch (UnavailableException e) {
+      throw new RefusedException(Reason.BUSY, "the national tier did not confirm the read");
+    }
+  }
+
+  @Override
+  public void copyArtifact(BlobRef artifact, OutputStream output)
+      throws IOException, InterruptedException {
+    WritableByteChannel channel = Channels.newChannel(output);
+    national.download(artifact, 0, channel::write);
+  }
+
+  @Override
+  public void close() {
+    national.close();
+  }
+
+  private void pollNational() {
+    try {
+      while (true) {
+        RoundView known = nationalView;
+        try {
+          adoptView(national.poll(known.getRound(), known.getPhase()));
+        } catch (RuntimeException e) {
+          replica.listener.accept(new AggregatorEvent.StepFailed("Poll", e));
+          Thread.sleep(POLL_RETRY_DELAY);
+        }
+      }
+    } catch (InterruptedException e) {
+      // This replica no longer leads.
+    }
+  }
+
+  /** Ignores an older view, which a deposed national leader can return. */
+  private synchronized void adoptView(RoundView view) {
+    RoundView known = nationalView;
+    if (view.getRound() > known.getRound()
+        || (view.getRound() == known.getRound() && view.getPhaseValue() > known.getPhaseValue())) {
+      nationalView = view;
+      replica.applied.stateChanged.raise();
+    }
+  }
+
+  private void fetchModelAndOpen(Command open) throws IOException, InterruptedException {
+    BlobRef model = open.getOpen().getModel();
+    BlobId id = Blobs.toId(model);
+    try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
+      if (writer.getOffset() < id.size()) {
+        national.download(model, writer.getOffset(), writer::write);
+      }
+      writer.finish();
+      replica.commit(open, List.of(id));
+    }
+  }
+
+  private void sendReport(CheckInRequest report) throws InterruptedException {
+    if (!report.getAllAnswered()) {
+      Thread.sleep(REPORT_DELAY);
+    }
+    national.checkIn(report);
+  }
+
+  private void deliverSummary(long number) throws IOException, InterruptedException {
+    Round round = replica.getRound();
+    Rounds.requirePhase(round, number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    BlobId summary = writeSummary(round);
+    Command.Builder outcome = Commands.forRound(number);
+    try {
+      national.deliver(
+          Offer.newBuilder()
+              .setRound(number)
+              .setPayload(Blobs.toRef(summary))
+              .addAllHeaders(Rounds.getAcceptedHeaders(round))
+              .build(),
+          replica.getPayloads().getVerified(summary));
+      outcome.setConfirmDelivery(Commands.MARKER);
+    } catch (RefusedException e) {
+      outcome.setRefuse(e.getRefusal());
+    } finally {
+      replica.getPayloads().discard(summary);
+    }
+    replica.commit(outcome.build());
+  }
+
+  /** Every leader writes the same bytes, so a successor resumes its predecessor's upload. */
+  private BlobId writeSummary(Round round) throws IOException, InterruptedException {
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    int[] total = sum.getTotal(round);
+    ShareBundle.Builder shares = ShareBundle.newBuilder();
+    for (Child site : Rounds.getAcceptedChildren(round)) {
+      shares.mergeFrom(PayloadFormat.readShares(replica.getPayloadFile(site), spec));
+    }
+    return replica
+        .getPayloads()
+        .put(output -> PayloadFormat.write(output, spec, total, shares.build()));
+  }
+}

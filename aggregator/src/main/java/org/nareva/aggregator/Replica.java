@@ -1,0 +1,173 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.replication.GroupConfig;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.Payloads;
+import org.nareva.replication.ReplicaGroup;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Tls;
+
+/** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
+final class Replica implements AutoCloseable {
+  final NodeConfig config;
+  final Tier tier;
+  final AppliedState applied;
+  final ReplicaGroup group;
+  final Consumer<AggregatorEvent> listener;
+
+  private volatile @Nullable RoundSpec verifiedSpec;
+
+  Replica(NodeConfig config, AggregatorOptions options) throws IOException {
+    this.config = config;
+    tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
+    listener = options.listener();
+    // The group replays its log before start() returns.
+    AtomicReference<ReplicaGroup> started = new AtomicReference<>();
+    applied =
+        new AppliedState(
+            tier, listener, () -> started.get() instanceof ReplicaGroup raft && raft.isLeader());
+    group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
+    started.set(group);
+  }
+
+  Roster getRoster() {
+    return config.getRoster();
+  }
+
+  Schedule getSchedule() {
+    return getRoster().getSettings().schedule();
+  }
+
+  GroupState getState() {
+    return applied.getCurrent().state();
+  }
+
+  Round getRound() {
+    return getState().getRound();
+  }
+
+  Payloads getPayloads() {
+    return group.getPayloads();
+  }
+
+  Path getPayloadFile(Child child) throws IOException {
+    return getPayloads().getVerified(Blobs.toId(child.getOffer().getPayload()));
+  }
+
+  /** Returns the spec, checked against this node's roster. The last result is cached. */
+  RoundSpec getSpec(ByteString bytes) {
+    RoundSpec spec = verifiedSpec;
+    if (spec == null || !spec.getBytes().equals(bytes)) {
+      spec = RoundSpec.verify(bytes, getRoster());
+      verifiedSpec = spec;
+    }
+    return spec;
+  }
+
+  void requireLeader() {
+    if (!group.isLeader()) {
+      throw new RefusedException(Reason.NOT_LEADER, config.getSelf().id() + " is not the leader");
+    }
+  }
+
+  void requireReady() {
+    if (!group.isReady()) {
+      throw new RefusedException(Reason.BUSY, config.getSelf().id() + " is still catching up");
+    }
+  }
+
+  void commit(Command command) throws InterruptedException {
+    commit(command, List.of());
+  }
+
+  /**
+   * Commits {@code command} once a majority has fsynced {@code payloads}.
+   *
+   * @throws RefusedException with the state machine's refusal, or with a retryable reason if the
+   *     outcome is unknown
+   */
+  void commit(Command command, List<BlobId> payloads) throws InterruptedException {
+    byte[] result = awaitResult(group.propose(command.toByteArray(), payloads));
+    if (result.length > 0) {
+      throw new RefusedException(
+          Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
+    }
+  }
+
+  /** Returns a state that reflects every commit before this call. */
+  GroupState readLinearizable() throws InterruptedException {
+    awaitResult(group.awaitLinearizable());
+    return getState();
+  }
+
+  /** Maps a failure of the group or its store to the refusal that tells a client to retry. */
+  static RefusedException convertToRefusal(Throwable failure) {
+    return switch (failure) {
+      case RefusedException refusal -> refusal;
+      case NotLeaderException e -> new RefusedException(Reason.NOT_LEADER, "" + e.getMessage());
+      default -> new RefusedException(Reason.STORAGE_FAILURE, failure.toString());
+    };
+  }
+
+  @Override
+  public void close() {
+    group.close();
+  }
+
+  private static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
+      throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw convertToRefusal(e.getCause() instanceof Throwable cause ? cause : e);
+    }
+  }
+
+  private static GroupConfig createGroupConfig(NodeConfig config, boolean overrideFence) {
+    Member self = config.getSelf();
+    return new GroupConfig(
+        self.group(),
+        self.id(),
+        config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
+        toSocketAddress(config.getRaftListenAddress()),
+        peerId ->
+            toSocketAddress(
+                config.getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())),
+        config.getDataDirectory(),
+        Tls.createKeyManager(config.getIdentity()),
+        Tls.createTrustManager(
+            config::getRoster,
+            peer -> peer.role() == self.role() && peer.group().equals(self.group())),
+        overrideFence);
+  }
+
+  private static InetSocketAddress toSocketAddress(Address address) {
+    return new InetSocketAddress(address.host(), address.port());
+  }
+}

@@ -1,0 +1,28 @@
+package org.nareva.aggregator;
+
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Wakes threads that wait for a change. Subscribe first, then read the state, then wait. */
+final class Signal {
+  /** Covers every {@link Signal#raise} after its creation. */
+  @FunctionalInterface
+  interface Subscription {
+    /** Returns whether the signal was raised within {@code timeout}. */
+    boolean await(Duration timeout) throws InterruptedException;
+  }
+
+  private final AtomicReference<CountDownLatch> latch =
+      new AtomicReference<>(new CountDownLatch(1));
+
+  Subscription subscribe() {
+    CountDownLatch current = latch.get();
+    return timeout -> current.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  void raise() {
+    latch.getAndSet(new CountDownLatch(1)).countDown();
+  }
+}

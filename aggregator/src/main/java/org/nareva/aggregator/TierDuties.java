@@ -1,0 +1,47 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.state.Action;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.ShareBundle;
+
+/** Everything in which the two tiers differ. The rest of the aggregator is shared. */
+interface TierDuties extends VersionSource, AutoCloseable {
+  /**
+   * Returns the id of the child that {@code caller} speaks for.
+   *
+   * @throws org.nareva.protocol.RefusedException UNAUTHORIZED if it is no child of this group
+   */
+  String getChildId(Member caller);
+
+  /** Returns the offer's headers, or throws the refusal that names what is wrong with them. */
+  List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec);
+
+  /** Runs between a payload's verification and its acceptance. A refusal rejects the child. */
+  void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) throws InterruptedException;
+
+  /** Reports, on the leader loop's thread, that this replica gained or lost the leadership. */
+  void setLeading(boolean leading);
+
+  /**
+   * Returns the actions that the leader needs now.
+   *
+   * @param activeSinceNanos since when the leader has run, with a quorum and without a stall
+   */
+  Set<Action> decide(AppliedState.Timed timed, long activeSinceNanos, long nowNanos);
+
+  /** Performs an action of this tier. */
+  void perform(Action action) throws IOException, InterruptedException;
+
+  @Override
+  void close();
+}

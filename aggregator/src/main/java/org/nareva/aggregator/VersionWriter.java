@@ -1,0 +1,106 @@
+package org.nareva.aggregator;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Initialize;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.model.Safetensors;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
+
+/** Writes a version's files, and commits the version once a majority holds them all. */
+final class VersionWriter {
+  private static final int FORMAT_VERSION = 1;
+
+  @FunctionalInterface
+  private interface ModelWriter {
+    void writeTo(OutputStream weights, OutputStream optimizerState) throws IOException;
+  }
+
+  private final Replica replica;
+
+  VersionWriter(Replica replica) {
+    this.replica = replica;
+  }
+
+  void saveInitial() throws IOException, InterruptedException {
+    Settings settings = replica.getRoster().getSettings();
+    Version version =
+        putModel((weights, state) -> ServerOptimizer.writeInitial(settings.dimension(), weights, state))
+            .build();
+    Initialize.Builder initialize =
+        Initialize.newBuilder()
+            .setVersion(version.toByteString())
+            .setPaused(settings.schedule().startPaused());
+    commitVersion(Commands.forRound(0).setInitialize(initialize).build(), version);
+  }
+
+  /** Applies the server step to the latest version of {@code state}, whose round is sealed. */
+  void saveNext(GroupState state, ManifestUnmasking.Outcome outcome)
+      throws IOException, InterruptedException {
+    Round round = state.getRound();
+    Roster roster = replica.getRoster();
+    Settings settings = roster.getSettings();
+    Calibration calibration = replica.getSpec(round.getSpec()).getCalibration();
+    int siteCount = Rounds.countAcceptedSites(round);
+    int[] aggregate = outcome.result().aggregate();
+    ServerOptimizer.Step step =
+        new ServerOptimizer.Step(
+            aggregate,
+            settings.dimension(),
+            settings.clipNorm() / calibration.getGrid(),
+            roster.getTotalWeight(),
+            calibration.sigma() * Math.sqrt(siteCount));
+    Path previousState =
+        replica
+            .getPayloads()
+            .getVerified(Blobs.toId(Rounds.getLatestVersion(state).getOptimizerState()));
+    ServerOptimizer optimizer = new ServerOptimizer(settings.serverRate());
+    Version version =
+        putModel((weights, nextState) -> optimizer.applyStep(previousState, step, weights, nextState))
+            .setNumber(state.getVersionsCount())
+            .setRound(round.getNumber())
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .setSiteCount(siteCount)
+            .setAggregate(putFile(output -> Safetensors.writeInts(output, "aggregate", aggregate)))
+            .setKeySum(
+                putFile(output -> Safetensors.writeInts(output, "key_sum", outcome.result().keySum())))
+            .setManifest(putFile(outcome.manifest()::writeTo))
+            .setApprovals(putFile(outcome.approvals()::writeTo))
+            .build();
+    commitVersion(
+        Commands.forRound(round.getNumber()).setSave(version.toByteString()).build(), version);
+  }
+
+  private Version.Builder putModel(ModelWriter writer) throws IOException {
+    Version.Builder version =
+        Version.newBuilder()
+            .setFormatVersion(FORMAT_VERSION)
+            .setFederation(replica.getRoster().getFederation());
+    BlobRef weightsFile =
+        putFile(
+            weights -> version.setOptimizerState(putFile(state -> writer.writeTo(weights, state))));
+    return version.setWeights(weightsFile);
+  }
+
+  private BlobRef putFile(DurableFiles.Writer writer) throws IOException {
+    return Blobs.toRef(replica.getPayloads().put(writer));
+  }
+
+  private void commitVersion(Command command, Version version) throws InterruptedException {
+    replica.commit(
+        command, Rounds.getArtifacts(version).stream().map(Blobs::toId).distinct().toList());
+  }
+}
