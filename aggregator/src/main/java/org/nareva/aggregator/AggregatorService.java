@@ -77,14 +77,14 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         response,
         () -> {
           Signal.Subscription change = replica.applied.viewChanged.subscribe();
-          Round round = replica.getRound();
-          if (round.getNumber() == request.getKnownRound()
-              && round.getPhase() == request.getKnownPhase()) {
+          if (isKnown(replica.getRound(), request)) {
             change.await(Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_POLL_MILLIS)));
             replica.requireLeader();
             presence.recordActivity(childId);
           }
-          return Rounds.createView(replica.getRound());
+          Round round = replica.getRound();
+          RoundView view = Rounds.createView(round);
+          return isKnown(round, request) ? view.toBuilder().clearSpec().build() : view;
         });
   }
 
@@ -194,6 +194,10 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     replica.requireLeader();
     presence.recordActivity(childId);
     return childId;
+  }
+
+  private static boolean isKnown(Round round, PollRequest request) {
+    return round.getNumber() == request.getKnownRound() && round.getPhase() == request.getKnownPhase();
   }
 
   private static <T> void respond(StreamObserver<T> response, Handler<T> handler) {

@@ -9,6 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
@@ -46,6 +49,7 @@ final class RegionalDuties implements TierDuties {
   private static final Duration REPORT_DELAY = Duration.ofMillis(200);
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RELAY_STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final Replica replica;
@@ -135,7 +139,27 @@ final class RegionalDuties implements TierDuties {
   public void copyArtifact(BlobRef artifact, OutputStream output)
       throws IOException, InterruptedException {
     WritableByteChannel channel = Channels.newChannel(output);
-    national.download(artifact, 0, channel::write);
+    AtomicBoolean progressed = new AtomicBoolean();
+    FutureTask<Boolean> download =
+        new FutureTask<>(
+            () -> {
+              national.download(artifact, 0, data -> progressed.set(channel.write(data) > 0));
+              return true;
+            });
+    Thread thread = Thread.startVirtualThread(download);
+    try {
+      // The client retries for ever, so a download that stops making progress is ended here.
+      while (!thread.join(RELAY_STALL_TIMEOUT)) {
+        if (!progressed.getAndSet(false)) {
+          throw new RefusedException(Reason.BUSY, "the national tier did not send the file");
+        }
+      }
+      download.get();
+    } catch (ExecutionException e) {
+      throw new IOException("cannot relay a file of the national tier", e);
+    } finally {
+      thread.interrupt();
+    }
   }
 
   @Override

@@ -155,19 +155,14 @@ final class Replica implements AutoCloseable {
         self.group(),
         self.id(),
         config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
-        toSocketAddress(config.getRaftListenAddress()),
+        config.getRaftListenAddress().toSocketAddress(),
         peerId ->
-            toSocketAddress(
-                config.getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())),
+            config.getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow()).toSocketAddress(),
         config.getDataDirectory(),
         Tls.createKeyManager(config.getIdentity()),
         Tls.createTrustManager(
             config::getRoster,
             peer -> peer.role() == self.role() && peer.group().equals(self.group())),
         overrideFence);
-  }
-
-  private static InetSocketAddress toSocketAddress(Address address) {
-    return new InetSocketAddress(address.host(), address.port());
   }
 }

@@ -1,0 +1,150 @@
+package org.nareva.aggregator.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.ContentType;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpStatus;
+import io.javalin.util.JavalinException;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.OptionalLong;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.HttpConfig;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Serves saved versions over HTTP. {@code latest} is never cached; a numbered version may be. */
+public final class ReadApi implements AutoCloseable {
+  private static final int MAX_THREADS = 64;
+  private static final int MIN_THREADS = 2;
+  private static final String LATEST = "latest";
+
+  private final HttpConfig config;
+  private final VersionSource source;
+  private final VersionJson json;
+  private final Javalin server;
+
+  private ReadApi(HttpConfig config, VersionSource source) {
+    this.config = config;
+    this.source = source;
+    json = new VersionJson(source);
+    server = Javalin.create(this::configureServer);
+  }
+
+  public static ReadApi start(HttpConfig config, VersionSource source) throws IOException {
+    ReadApi api = new ReadApi(config, source);
+    try {
+      api.server.start();
+    } catch (JavalinException e) {
+      throw new IOException("cannot serve HTTP at " + config.listen() + ": " + e.getMessage(), e);
+    }
+    return api;
+  }
+
+  @Override
+  public void close() {
+    server.stop();
+  }
+
+  private void configureServer(JavalinConfig javalin) {
+    javalin.startup.showJavalinBanner = false;
+    javalin.startup.showOldJavalinVersionWarning = false;
+    javalin.startup.startupWatcherEnabled = false;
+    javalin.http.compressionStrategy = CompressionStrategy.NONE;
+    javalin.jetty.threadPool = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
+    javalin.jetty.addConnector((jetty, http) -> Connectors.create(jetty, http, config));
+    javalin.routes.before(this::requireCredential);
+    javalin.routes.get("/v1/models/{version}", this::sendDescription);
+    javalin.routes.get("/v1/models/{version}/{artifact}", this::sendArtifact);
+    javalin.routes.exception(RefusedException.class, ReadApi::sendRefusal);
+    javalin.routes.exception(
+        IOException.class,
+        (e, context) ->
+            sendRefusal(new RefusedException(Reason.STORAGE_FAILURE, "" + e.getMessage()), context));
+  }
+
+  private void requireCredential(Context context) {
+    if (!(config.token() instanceof String token)) {
+      return;
+    }
+    String received = String.valueOf(context.header(Header.AUTHORIZATION));
+    if (!MessageDigest.isEqual(received.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8))) {
+      context.header(Header.WWW_AUTHENTICATE, "Bearer");
+      throw new RefusedException(Reason.UNAUTHORIZED, "send \"Authorization: Bearer TOKEN\"");
+    }
+  }
+
+  private void sendDescription(Context context) throws IOException, InterruptedException {
+    context.result(json.describeVersion(readRecord(context))).contentType(ContentType.APPLICATION_JSON);
+  }
+
+  private void sendArtifact(Context context) throws IOException, InterruptedException {
+    ByteString record = readRecord(context);
+    String name = context.pathParam("artifact");
+    context.contentType(ContentType.APPLICATION_OCTET_STREAM);
+    if (name.equals("record")) {
+      context.result(record.toByteArray());
+      return;
+    }
+    Version version = Version.parseFrom(record);
+    BlobRef file =
+        Artifact.findByName(name)
+            .flatMap(artifact -> artifact.findIn(version))
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        Reason.NOT_FOUND,
+                        "version " + version.getNumber() + " has no file \"" + name + "\""));
+    context.res().setContentLengthLong(file.getSize());
+    source.copyArtifact(file, context.res().getOutputStream());
+  }
+
+  private ByteString readRecord(Context context) throws InterruptedException {
+    String version = context.pathParam("version");
+    if (version.equals(LATEST)) {
+      context.header(Header.CACHE_CONTROL, "no-store");
+      return source.getVersion(OptionalLong.empty());
+    }
+    if (!version.matches("[0-9]{1,18}")) {
+      throw new RefusedException(Reason.MALFORMED, "version must be a number or \"latest\"");
+    }
+    ByteString record = source.getVersion(OptionalLong.of(Long.parseLong(version)));
+    context.header(Header.CACHE_CONTROL, "max-age=31536000, immutable");
+    return record;
+  }
+
+  private static void sendRefusal(RefusedException refusal, Context context) {
+    if (context.res().isCommitted()) {
+      // Part of a file was sent. The client sees fewer bytes than Content-Length.
+      return;
+    }
+    HttpStatus status =
+        switch (refusal.getReason()) {
+          case MALFORMED -> HttpStatus.BAD_REQUEST;
+          case UNAUTHORIZED -> HttpStatus.UNAUTHORIZED;
+          case NOT_FOUND -> HttpStatus.NOT_FOUND;
+          default -> HttpStatus.SERVICE_UNAVAILABLE;
+        };
+    context.res().resetBuffer();
+    context.res().setContentLengthLong(-1);
+    context
+        .status(status)
+        .header(Header.CACHE_CONTROL, "no-store")
+        .contentType(ContentType.APPLICATION_JSON)
+        .result(
+            JsonMapper.shared()
+                .createObjectNode()
+                .put("reason", refusal.getReason().name())
+                .put("detail", refusal.getRefusal().getDetail())
+                .toString());
+  }
+}
