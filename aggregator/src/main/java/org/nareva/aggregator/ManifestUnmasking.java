@@ -19,6 +19,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.masking.Ring;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.HolderKey;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
@@ -145,7 +146,7 @@ final class ManifestUnmasking implements AutoCloseable {
   }
 
   private void askHolder(int keyIndex) {
-    RoundSpec.HolderKey key = spec.getHolderKeys().get(keyIndex);
+    HolderKey key = spec.getHolderKeys().get(keyIndex);
     Member holder = key.holder();
     try {
       replies.add(new Approved(retryStep(holder, () -> requestApproval(holder, keyIndex))));

@@ -60,13 +60,9 @@ final class RunningSum {
   int[] getTotal(Round round) throws IOException, InterruptedException {
     Rounds.requirePhase(round, round.getNumber(), Phase.PHASE_SEALED, Phase.PHASE_SEALED);
     int[] total = addMissing(round);
-    Fingerprint fingerprint = replica.getSpec(round.getSpec()).createFingerprint();
-    int[] expected = new int[Fingerprint.LENGTH];
-    for (Signed header : Rounds.getAcceptedHeaders(round)) {
-      int[] part =
-          SiteHeader.parse(header).getFingerprintList().stream().mapToInt(value -> value).toArray();
-      expected = fingerprint.add(expected, part);
-    }
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    Fingerprint fingerprint = spec.createFingerprint();
+    int[] expected = SiteHeader.sumFingerprints(fingerprint, Rounds.getAcceptedHeaders(round).stream().map(SiteHeader::parse).toList());
     if (!Arrays.equals(fingerprint.compute(total), expected)) {
       discard(round.getNumber());
       throw new IOException("the sum of round " + round.getNumber() + " fails its fingerprint");

@@ -34,7 +34,7 @@ public record Schedule(
   public Schedule {
     ConfigException.require(!period.isNegative(), "period must not be negative");
     ConfigException.require(deadline.isPositive(), "deadline must be positive");
-    ConfigException.require(!grace.isNegative(), "grace must not be negative");
+    ConfigException.require(grace.isPositive(), "grace must be positive");
     ConfigException.require(checkInWindow.isPositive(), "check_in_window must be positive");
     ConfigException.require(siteTimeout.isPositive(), "site_timeout must be positive");
     ConfigException.require(maxRounds >= 0, "max_rounds must be 0 or more, not %d", maxRounds);
