@@ -78,7 +78,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         () -> {
           Signal.Subscription change = replica.applied.viewChanged.subscribe();
           if (isKnown(replica.getRound(), request)) {
-            change.await(Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_POLL_MILLIS)));
+            change.await(
+                Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_POLL_MILLIS)));
             replica.requireLeader();
             presence.recordActivity(childId);
           }
@@ -92,13 +93,15 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   public void checkIn(CheckInRequest request, StreamObserver<CheckInReply> response) {
     String childId = requireChildAtLeader();
     if (request.getSerializedSize() > MAX_CHECK_IN_SIZE) {
-      throw new RefusedException(Reason.MALFORMED, "check-in exceeds " + MAX_CHECK_IN_SIZE + " bytes");
+      throw new RefusedException(
+          Reason.MALFORMED, "check-in exceeds " + MAX_CHECK_IN_SIZE + " bytes");
     }
     respond(
         response,
         () -> {
           // Committing even a repeated check-in makes the read of the highest header linearizable.
-          replica.commit(Commands.forChild(request.getRound(), childId).setCheckIn(request).build());
+          replica.commit(
+              Commands.forChild(request.getRound(), childId).setCheckIn(request).build());
           Signed highest = replica.getState().getHighestHeadersMap().get(childId);
           return highest == null
               ? CheckInReply.getDefaultInstance()
@@ -137,7 +140,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     requireReader();
     OptionalLong number =
         request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
-    respond(response, () -> VersionReply.newBuilder().setVersion(duties.getVersion(number)).build());
+    respond(
+        response, () -> VersionReply.newBuilder().setVersion(duties.getVersion(number)).build());
   }
 
   @Override
@@ -197,7 +201,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   }
 
   private static boolean isKnown(Round round, PollRequest request) {
-    return round.getNumber() == request.getKnownRound() && round.getPhase() == request.getKnownPhase();
+    return round.getNumber() == request.getKnownRound()
+        && round.getPhase() == request.getKnownPhase();
   }
 
   private static <T> void respond(StreamObserver<T> response, Handler<T> handler) {

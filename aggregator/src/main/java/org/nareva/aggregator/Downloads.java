@@ -36,7 +36,8 @@ final class Downloads {
     BlobId id = Blobs.toId(request.getBlob());
     if (!replica.applied.isPublished(id)) {
       throw new RefusedException(
-          Reason.NOT_FOUND, "no published file has hash " + Hashes.toHex(request.getBlob().getHash()));
+          Reason.NOT_FOUND,
+          "no published file has hash " + Hashes.toHex(request.getBlob().getHash()));
     }
     if (request.getOffset() < 0 || request.getOffset() > id.size()) {
       throw new RefusedException(

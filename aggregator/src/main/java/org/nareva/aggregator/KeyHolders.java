@@ -89,7 +89,9 @@ final class KeyHolders implements AutoCloseable {
     return unopenableSites;
   }
 
-  /** Sends the holder at {@code keyIndex} of the spec its shares, and returns what it cannot open. */
+  /**
+   * Sends the holder at {@code keyIndex} of the spec its shares, and returns what it cannot open.
+   */
   List<String> deliverShares(RoundSpec spec, int keyIndex, Offer offer, ShareBundle shares) {
     ShareDelivery.Builder delivery =
         ShareDelivery.newBuilder().setSpec(spec.getBytes()).addAllHeaders(offer.getHeadersList());
@@ -152,7 +154,9 @@ final class KeyHolders implements AutoCloseable {
     for (int received = 0; received < count; received++) {
       boolean enough = results.size() >= Roster.KEY_THRESHOLD;
       Reply<T> reply =
-          enough ? queue.poll(lingerEndNanos - System.nanoTime(), TimeUnit.NANOSECONDS) : queue.take();
+          enough
+              ? queue.poll(lingerEndNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+              : queue.take();
       if (reply == null) {
         break;
       }

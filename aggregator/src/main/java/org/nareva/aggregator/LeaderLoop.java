@@ -7,7 +7,9 @@ import java.util.Set;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 
-/** Evaluates the tier's policy after every state change and timer tick, while this replica leads. */
+/**
+ * Evaluates the tier's policy after every state change and timer tick, while this replica leads.
+ */
 final class LeaderLoop implements AutoCloseable {
   private static final Duration LEADER_TICK = Duration.ofMillis(50);
   private static final Duration FOLLOWER_TICK = Duration.ofSeconds(1);
@@ -65,8 +67,7 @@ final class LeaderLoop implements AutoCloseable {
         previousTickNanos = now;
         try {
           Set<Action> actions =
-              new HashSet<>(
-                  duties.decide(replica.applied.getCurrent(), activeSinceNanos, now));
+              new HashSet<>(duties.decide(replica.applied.getCurrent(), activeSinceNanos, now));
           actions.add(startTerm);
           runner.reconcile(actions);
         } catch (RuntimeException e) {

@@ -101,7 +101,8 @@ final class RegionalDuties implements TierDuties {
     if (pollThread != null) {
       pollThread.interrupt();
     }
-    pollThread = leading ? Thread.ofVirtual().name("national-poll").start(this::pollNational) : null;
+    pollThread =
+        leading ? Thread.ofVirtual().name("national-poll").start(this::pollNational) : null;
   }
 
   @Override

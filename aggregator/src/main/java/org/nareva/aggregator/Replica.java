@@ -2,7 +2,6 @@ package org.nareva.aggregator;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +17,6 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
-import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -157,7 +155,9 @@ final class Replica implements AutoCloseable {
         config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
         config.getRaftListenAddress().toSocketAddress(),
         peerId ->
-            config.getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow()).toSocketAddress(),
+            config
+                .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())
+                .toSocketAddress(),
         config.getDataDirectory(),
         Tls.createKeyManager(config.getIdentity()),
         Tls.createTrustManager(

@@ -14,7 +14,6 @@ import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.Signed;
 
 /**
  * The leader's sum of the accepted payloads: one vector, whatever the number of children.
@@ -62,7 +61,9 @@ final class RunningSum {
     int[] total = addMissing(round);
     RoundSpec spec = replica.getSpec(round.getSpec());
     Fingerprint fingerprint = spec.createFingerprint();
-    int[] expected = SiteHeader.sumFingerprints(fingerprint, Rounds.getAcceptedHeaders(round).stream().map(SiteHeader::parse).toList());
+    int[] expected =
+        SiteHeader.sumFingerprints(
+            Rounds.getAcceptedHeaders(round).stream().map(SiteHeader::parse).toList(), spec);
     if (!Arrays.equals(fingerprint.compute(total), expected)) {
       discard(round.getNumber());
       throw new IOException("the sum of round " + round.getNumber() + " fails its fingerprint");

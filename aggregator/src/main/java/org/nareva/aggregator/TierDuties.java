@@ -1,10 +1,7 @@
 package org.nareva.aggregator;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.state.Action;

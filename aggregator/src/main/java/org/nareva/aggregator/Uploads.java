@@ -154,7 +154,9 @@ final class Uploads {
         throw new RefusedException(Reason.NOT_RESERVED, childId + " has no reservation");
       }
       return new OpenUpload(
-          round, child, replica.getPayloads().openWriter(Blobs.toId(child.getOffer().getPayload())));
+          round,
+          child,
+          replica.getPayloads().openWriter(Blobs.toId(child.getOffer().getPayload())));
     }
 
     private void finishUpload() throws IOException, InterruptedException {

@@ -3,7 +3,6 @@ package org.nareva.aggregator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.List;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
@@ -38,7 +37,9 @@ final class VersionWriter {
   void saveInitial() throws IOException, InterruptedException {
     Settings settings = replica.getRoster().getSettings();
     Version version =
-        putModel((weights, state) -> ServerOptimizer.writeInitial(settings.dimension(), weights, state))
+        putModel(
+                (weights, state) ->
+                    ServerOptimizer.writeInitial(settings.dimension(), weights, state))
             .build();
     Initialize.Builder initialize =
         Initialize.newBuilder()
@@ -69,14 +70,17 @@ final class VersionWriter {
             .getVerified(Blobs.toId(Rounds.getLatestVersion(state).getOptimizerState()));
     ServerOptimizer optimizer = new ServerOptimizer(settings.serverRate());
     Version version =
-        putModel((weights, nextState) -> optimizer.applyStep(previousState, step, weights, nextState))
+        putModel(
+                (weights, nextState) ->
+                    optimizer.applyStep(previousState, step, weights, nextState))
             .setNumber(state.getVersionsCount())
             .setRound(round.getNumber())
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
             .setSiteCount(siteCount)
             .setAggregate(putFile(output -> Safetensors.writeInts(output, "aggregate", aggregate)))
             .setKeySum(
-                putFile(output -> Safetensors.writeInts(output, "key_sum", outcome.result().keySum())))
+                putFile(
+                    output -> Safetensors.writeInts(output, "key_sum", outcome.result().keySum())))
             .setManifest(putFile(outcome.manifest()::writeTo))
             .setApprovals(putFile(outcome.approvals()::writeTo))
             .build();

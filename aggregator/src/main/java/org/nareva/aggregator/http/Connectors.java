@@ -13,6 +13,7 @@ import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -39,7 +40,10 @@ final class Connectors {
     }
     ServerConnector connector =
         new ServerConnector(
-            server, /* acceptors= */ 0, /* selectors= */ 1, tls, new HttpConnectionFactory(http));
+            server,
+            /* acceptors= */ 0,
+            /* selectors= */ 1,
+            AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
     connector.setHost(config.listen().host());
     connector.setPort(config.listen().port());
     return connector;

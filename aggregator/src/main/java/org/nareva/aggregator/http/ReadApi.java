@@ -69,7 +69,8 @@ public final class ReadApi implements AutoCloseable {
     javalin.routes.exception(
         IOException.class,
         (e, context) ->
-            sendRefusal(new RefusedException(Reason.STORAGE_FAILURE, "" + e.getMessage()), context));
+            sendRefusal(
+                new RefusedException(Reason.STORAGE_FAILURE, "" + e.getMessage()), context));
   }
 
   private void requireCredential(Context context) {
@@ -84,7 +85,9 @@ public final class ReadApi implements AutoCloseable {
   }
 
   private void sendDescription(Context context) throws IOException, InterruptedException {
-    context.result(json.describeVersion(readRecord(context))).contentType(ContentType.APPLICATION_JSON);
+    context
+        .result(json.describeVersion(readRecord(context)))
+        .contentType(ContentType.APPLICATION_JSON);
   }
 
   private void sendArtifact(Context context) throws IOException, InterruptedException {

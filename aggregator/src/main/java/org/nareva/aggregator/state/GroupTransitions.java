@@ -109,7 +109,8 @@ public final class GroupTransitions {
             .setAnswered(true)
             .setRefusal(
                 RefusedException.createRefusal(
-                    Reason.SITE_BARRED, child.getId() + " is barred until an operator readmits it"));
+                    Reason.SITE_BARRED,
+                    child.getId() + " is barred until an operator readmits it"));
       }
       round.addChildren(entry);
     }

@@ -109,7 +109,11 @@ public final class NationalPolicy {
         Commands.createSpec(
             number,
             RoundSpec.create(
-                inputs.roster(), number, round.getModel().getHash(), checkedIn, inputs.roundKeys())));
+                inputs.roster(),
+                number,
+                round.getModel().getHash(),
+                checkedIn,
+                inputs.roundKeys())));
   }
 
   private static Command refuseCheckIn(Round round, int checkedIn, int floor) {

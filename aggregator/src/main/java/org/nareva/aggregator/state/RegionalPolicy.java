@@ -35,7 +35,8 @@ public final class RegionalPolicy {
     Set<Action> actions = new LinkedHashSet<>();
     long number = round.getNumber();
     switch (round.getPhase()) {
-      case PHASE_OPEN -> decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
+      case PHASE_OPEN ->
+          decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
       case PHASE_COLLECTING -> {
         actions.add(new Action.Accumulate(number));
         decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);

@@ -135,7 +135,8 @@ class GroupTransitionsTest {
     }
     assertThat(national.state.getPauseCause()).contains("[11, 20]");
     national.assertRefused(national.createOpen(21, 1), Reason.ROUND_NOT_READY);
-    national.apply(Commands.forRound(0).setControl(ControlRequest.newBuilder().setSetPaused(false)));
+    national.apply(
+        Commands.forRound(0).setControl(ControlRequest.newBuilder().setSetPaused(false)));
     refuseRound(21, true);
     assertThat(national.state.getPauseCause()).isEmpty();
   }
@@ -148,7 +149,8 @@ class GroupTransitionsTest {
         Reason.SITE_BARRED);
     national.apply(Commands.forRound(1).setBarSite("c0"));
     assertThat(national.state.getBarredSitesList()).containsExactly("c0");
-    national.apply(Commands.forRound(0).setControl(ControlRequest.newBuilder().setReadmitSite("c0")));
+    national.apply(
+        Commands.forRound(0).setControl(ControlRequest.newBuilder().setReadmitSite("c0")));
     assertThat(national.state.getBarredSitesList()).isEmpty();
   }
 
