@@ -117,7 +117,7 @@ final class Operation {
       long term = leader == null ? -1 : leader.term();
       try {
         return attempt.call(
-            new Target(tracker, replica, term, stallTimeout.dividedBy(8), stallTimeout));
+            new Target(tracker, replica, term, stallTimeout.dividedBy(4), stallTimeout));
       } catch (StatusException failure) {
         Optional<RefusedException> refusal = Refusals.find(failure);
         if (refusal.isPresent() && isFinalForRead(refusal.get(), replica)) {

@@ -1,0 +1,170 @@
+package org.nareva.site;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.nareva.client.Upstream;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInReply;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+
+/** A region with one site, in memory. It enforces the reservation rules and records each call. */
+final class FakeRegion implements Upstream {
+  /** The points at which a call can be made to block. */
+  enum Stall {
+    NONE,
+    MID_DOWNLOAD,
+    MID_UPLOAD,
+    BEFORE_RECEIPT
+  }
+
+  final List<CheckInRequest> checkIns = new ArrayList<>();
+  final List<Long> downloadOffsets = new ArrayList<>();
+  final Map<Long, Signed> reservations = new HashMap<>();
+  final Map<Long, ByteString> uploads = new HashMap<>();
+  long uploadedByteCount;
+
+  private RoundView view = RoundView.getDefaultInstance();
+  private RoundView acknowledgedView = view;
+  private ByteString model = ByteString.EMPTY;
+  private Signed highestHeader;
+  private Stall stall = Stall.NONE;
+  private boolean stalled;
+
+  synchronized void publishView(RoundView nextView, ByteString servedModel) {
+    view = nextView;
+    model = servedModel;
+    notifyAll();
+  }
+
+  synchronized void setStall(Stall point) {
+    stall = point;
+    stalled = false;
+    notifyAll();
+  }
+
+  synchronized void awaitStall() throws InterruptedException {
+    waitUntil(() -> stalled);
+  }
+
+  /** Waits until the site's heartbeat has stored the current view and polled again. */
+  synchronized void awaitAcknowledgement() throws InterruptedException {
+    waitUntil(() -> acknowledgedView.equals(view));
+  }
+
+  synchronized Reason awaitDecline(long round) throws InterruptedException {
+    waitUntil(
+        () ->
+            !checkIns.isEmpty()
+                && checkIns.getLast().getRound() == round
+                && checkIns.getLast().hasRefusal());
+    return checkIns.getLast().getRefusal().getReason();
+  }
+
+  @Override
+  public synchronized RoundView poll(long knownRound, Phase knownPhase)
+      throws InterruptedException {
+    BooleanSupplier differs = () -> view.getRound() != knownRound || view.getPhase() != knownPhase;
+    if (!differs.getAsBoolean()) {
+      acknowledgedView = view;
+      notifyAll();
+    }
+    waitUntil(differs);
+    return view;
+  }
+
+  @Override
+  public synchronized CheckInReply checkIn(CheckInRequest request) {
+    checkIns.add(request);
+    notifyAll();
+    return highestHeader == null
+        ? CheckInReply.getDefaultInstance()
+        : CheckInReply.newBuilder().setHighestHeader(highestHeader).build();
+  }
+
+  @Override
+  public synchronized Receipt deliver(Offer offer, Path payload)
+      throws IOException, InterruptedException {
+    long round = offer.getRound();
+    reserveHeader(round, offer.getHeaders(0));
+    if (uploads.getOrDefault(round, ByteString.EMPTY).size() < offer.getPayload().getSize()) {
+      ByteString content = ByteString.copyFrom(Files.readAllBytes(payload));
+      appendUpload(round, content, content.size() / 2);
+      blockAt(Stall.MID_UPLOAD);
+      appendUpload(round, content, content.size());
+    }
+    if (!Hashes.compute(uploads.get(round)).equals(offer.getPayload().getHash())) {
+      throw new RefusedException(Reason.HASH_MISMATCH, "the payload has another hash");
+    }
+    blockAt(Stall.BEFORE_RECEIPT);
+    return Receipt.newBuilder().setRound(round).setPayload(offer.getPayload()).build();
+  }
+
+  @Override
+  public synchronized void download(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
+    downloadOffsets.add(offset);
+    int middle = Math.max((int) offset, model.size() / 2);
+    sink.accept(model.substring((int) offset, middle).asReadOnlyByteBuffer());
+    blockAt(Stall.MID_DOWNLOAD);
+    sink.accept(model.substring(middle).asReadOnlyByteBuffer());
+  }
+
+  @Override
+  public void close() {}
+
+  private void reserveHeader(long round, Signed signed) {
+    Signed reserved = reservations.get(round);
+    if (reserved != null) {
+      if (!reserved.equals(signed)) {
+        throw new RefusedException(Reason.CONFLICTING_HEADER, "round " + round);
+      }
+      return;
+    }
+    Header header = SiteHeader.parse(signed);
+    if (highestHeader != null
+        && header.getTotalSpent() - header.getCost()
+            < SiteHeader.parse(highestHeader).getTotalSpent()) {
+      throw new RefusedException(Reason.STALE_TOTAL, "round " + round);
+    }
+    reservations.put(round, signed);
+    highestHeader = signed;
+  }
+
+  private void appendUpload(long round, ByteString content, int end) {
+    ByteString prefix = uploads.getOrDefault(round, ByteString.EMPTY);
+    ByteString data = content.substring(prefix.size(), end);
+    uploadedByteCount += data.size();
+    uploads.put(round, prefix.concat(data));
+  }
+
+  private void blockAt(Stall point) throws InterruptedException {
+    if (stall == point) {
+      stalled = true;
+      notifyAll();
+      waitUntil(() -> stall != point);
+    }
+  }
+
+  private synchronized void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      wait();
+    }
+  }
+}

@@ -1,0 +1,308 @@
+package org.nareva.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.nareva.masking.Shamir;
+import org.nareva.model.Trainer;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.ShareSealing;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.site.FakeRegion.Stall;
+
+@Timeout(60)
+class SiteRoundTest {
+  private static final int DIMENSION = 40_000;
+
+  @TempDir Path directory;
+  private SiteFixture site;
+  private FakeRegion region;
+
+  @BeforeEach
+  void startSite() throws IOException {
+    startSite("federation", Duration.ofMinutes(5));
+  }
+
+  private void startSite(String name, Duration deadline) throws IOException {
+    site = new SiteFixture(directory.resolve(name), DIMENSION, deadline);
+    region = site.region;
+    site.startSite();
+  }
+
+  @AfterEach
+  void stopSite() {
+    site.close();
+  }
+
+  @Test
+  void sendsPayloadThatOpensToRelease() throws Exception {
+    site.trainer = SiteNode.createTrainer(site.federation.site);
+    site.completeRound(1);
+
+    RoundSpec spec = createSpec(1);
+    Header header = SiteHeader.verify(region.reservations.get(1L), spec, site.federation.roster);
+    Path payload = Files.write(directory.resolve("payload"), region.uploads.get(1L).toByteArray());
+    ShareBundle bundle = PayloadFormat.verify(payload, spec, List.of(header));
+    int[] points = IntStream.rangeClosed(1, Roster.KEY_THRESHOLD).toArray();
+    int[][] shares = new int[points.length][];
+    for (int index = 0; index < points.length; index++) {
+      ByteString sealed = bundle.getSites(0).getSealedShares(index);
+      shares[index] =
+          ShareSealing.open(spec, TestFederation.SITE_ID, site.federation.roundKey, sealed)
+              .orElseThrow();
+    }
+    int[] values = new int[spec.getPaddedLength()];
+    PayloadFormat.addTo(values, payload, spec);
+    int[] key = new Shamir(spec.getModulus(), Roster.KEY_THRESHOLD).interpolate(points, shares);
+    spec.createMask().remove(values, key);
+
+    assertThat(values).isEqualTo(getLastRelease());
+    assertThat(site.getEvents(SiteEvent.class))
+        .extracting(event -> event.getClass().getSimpleName())
+        .containsExactly(
+            "RoundOpened",
+            "CheckedIn",
+            "ModelDownloaded",
+            "Trained",
+            "ReleaseDrawn",
+            "Recorded",
+            "Delivered");
+  }
+
+  @Test
+  void trainsBeforeSpecAndCachesModel() throws Exception {
+    site.publishView(1, Phase.PHASE_OPEN);
+    site.awaitEvent(SiteEvent.Trained.class);
+    assertThat(site.readLedger()).isEmpty();
+    site.completeRound(1);
+    int[] firstRelease = getLastRelease();
+    site.completeRound(2);
+
+    assertThat(site.getEvents(SiteEvent.Trained.class)).hasSize(2);
+    assertThat(region.downloadOffsets).hasSize(1);
+    assertThat(getLastRelease()).isNotEqualTo(firstRelease);
+  }
+
+  @Test
+  void restoresSpilledUpdate() throws Exception {
+    float[] update = new float[DIMENSION];
+    IntStream.range(0, DIMENSION).forEach(index -> update[index] = index / 7f);
+    Path spillDirectory = Files.createDirectory(directory.resolve("spill"));
+
+    try (var workspace = new Workspace(spillDirectory, DIMENSION)) {
+      workspace.putUpdate(update);
+      workspace.spillUpdate();
+      assertThat(workspace.takeUpdate()).isNotSameAs(update).isEqualTo(update);
+    }
+    assertThat(spillDirectory).isEmptyDirectory();
+  }
+
+  static Stream<Trainer> createFailingTrainers() {
+    return Stream.of(
+        (_, _) -> {
+          throw new IOException("row 17 of patient 12345");
+        },
+        (_, _) -> {
+          throw new StackOverflowError();
+        },
+        (_, _) -> {
+          throw new InterruptedException();
+        },
+        (_, _) -> null,
+        (_, _) -> new float[DIMENSION - 1],
+        (_, _) -> createUpdate(Float.NaN),
+        (_, _) -> createUpdate(Float.NEGATIVE_INFINITY));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createFailingTrainers")
+  void releasesNoiseAtUsualCostWhenTrainingFails(Trainer trainer) throws Exception {
+    site.trainer = trainer;
+    site.completeRound(1);
+
+    assertNoiseReleased();
+  }
+
+  @Test
+  void releasesNoiseWhenTrainerIgnoresTimeout() throws Exception {
+    site.close();
+    startSite("short", Duration.ofMillis(400));
+    var finished = new CountDownLatch(1);
+    site.trainer =
+        (model, _) -> {
+          Uninterruptibles.awaitUninterruptibly(finished);
+          return model;
+        };
+
+    site.completeRound(1);
+    finished.countDown();
+
+    assertNoiseReleased();
+    assertThat(site.getEvents(SiteEvent.TrainingFailed.class).getFirst().cause())
+        .isInstanceOf(TimeoutException.class);
+  }
+
+  static Stream<ByteString> createInvalidModels() {
+    return Stream.of(
+        TestFederation.createModel(DIMENSION, Float.NaN),
+        TestFederation.createModel(DIMENSION, Float.POSITIVE_INFINITY),
+        TestFederation.createModel(DIMENSION + 1, 0),
+        ByteString.copyFromUtf8("not a safetensors file"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createInvalidModels")
+  void declinesInvalidModelBeforeTraining(ByteString model) throws Exception {
+    var trainerStarted = new CountDownLatch(1);
+    site.trainer =
+        (weights, _) -> {
+          trainerStarted.countDown();
+          return weights;
+        };
+    region.publishView(site.federation.createView(1, Phase.PHASE_COLLECTING, model), model);
+
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.INVALID_MODEL);
+    assertThat(trainerStarted.getCount()).isOne();
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  void declinesDownloadWithWrongHash() throws Exception {
+    region.publishView(
+        site.federation.createView(1, Phase.PHASE_COLLECTING),
+        TestFederation.createModel(DIMENSION, 2));
+
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.HASH_MISMATCH);
+  }
+
+  @Test
+  void declinesSpecWhoseModelChangedAfterTraining() throws Exception {
+    site.publishView(1, Phase.PHASE_OPEN);
+    site.awaitEvent(SiteEvent.Trained.class);
+    ByteString other = TestFederation.createModel(DIMENSION, 2);
+    region.publishView(site.federation.createView(1, Phase.PHASE_COLLECTING, other), other);
+
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.INVALID_SPEC);
+    assertThat(site.getEvents(SiteEvent.ReleaseDrawn.class)).isEmpty();
+  }
+
+  @Test
+  void declinesWithoutSpendingWhenOutboxIsUnwritable() throws Exception {
+    Files.createDirectory(site.getPayloadPath(1));
+    site.publishView(1, Phase.PHASE_COLLECTING);
+
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
+    assertThat(site.readLedger()).isEmpty();
+    assertThat(region.reservations).isEmpty();
+  }
+
+  @Test
+  void abandonsTrainingWhenRoundIsSealed() throws Exception {
+    var started = new CountDownLatch(1);
+    Trainer workingTrainer = site.trainer;
+    site.trainer =
+        (model, round) -> {
+          if (round == 1) {
+            started.countDown();
+            new CountDownLatch(1).await();
+          }
+          return workingTrainer.computeUpdate(model, round);
+        };
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    started.await();
+    site.publishView(1, Phase.PHASE_SEALED);
+
+    assertThat(site.awaitEvent(SiteEvent.Refused.class).refusal().getReason())
+        .isEqualTo(Reason.ROUND_CLOSED);
+    site.completeRound(2);
+    assertThat(site.getEvents(SiteEvent.ReleaseDrawn.class))
+        .extracting(SiteEvent::round)
+        .containsExactly(2L);
+    assertThat(site.getEvents(SiteEvent.TrainingFailed.class)).isEmpty();
+  }
+
+  @Test
+  void deletesLatePayloadAndKeepsItsSpend() throws Exception {
+    region.setStall(Stall.MID_UPLOAD);
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    region.awaitStall();
+    site.publishView(2, Phase.PHASE_OPEN);
+    site.awaitEvent(SiteEvent.Refused.class);
+    region.setStall(Stall.NONE);
+    site.completeRound(2);
+
+    assertThat(site.getPayloadPath(1)).doesNotExist();
+    assertThat(site.readLedger().getFirst().receipt()).isNull();
+    Header second = SiteHeader.parse(region.reservations.get(2L));
+    assertThat(second.getTotalSpent()).isEqualTo(2 * second.getCost());
+  }
+
+  @Test
+  void ignoresReplayedRound() throws Exception {
+    site.publishView(2, Phase.PHASE_ENDED);
+    region.awaitAcknowledgement();
+    site.publishView(2, Phase.PHASE_COLLECTING);
+    region.awaitAcknowledgement();
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    region.awaitAcknowledgement();
+    site.completeRound(3);
+
+    assertThat(site.getEvents(SiteEvent.class)).extracting(SiteEvent::round).containsOnly(3L);
+  }
+
+  private void assertNoiseReleased() {
+    RoundSpec spec = createSpec(1);
+    double sigma = spec.getCalibration().sigma();
+    double variance =
+        Arrays.stream(getLastRelease())
+            .mapToDouble(value -> (double) value * value)
+            .average()
+            .orElseThrow();
+    assertThat(Math.sqrt(variance)).isCloseTo(sigma, within(0.05 * sigma));
+    assertThat(SiteHeader.parse(region.reservations.get(1L)).getCost())
+        .isEqualTo(spec.getCalibration().getCost());
+    assertThat(site.getEvents(SiteEvent.TrainingFailed.class)).hasSize(1);
+    assertThat(region.checkIns).singleElement().matches(request -> !request.hasRefusal());
+  }
+
+  private RoundSpec createSpec(long round) {
+    RoundView view = site.federation.createView(round, Phase.PHASE_COLLECTING);
+    return RoundSpec.verify(view.getSpec(), site.federation.roster);
+  }
+
+  private int[] getLastRelease() {
+    return site.getEvents(SiteEvent.ReleaseDrawn.class).getLast().release();
+  }
+
+  private static float[] createUpdate(float lastValue) {
+    float[] update = new float[DIMENSION];
+    update[DIMENSION - 1] = lastValue;
+    return update;
+  }
+}

@@ -1,0 +1,235 @@
+package org.nareva.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.site.TestFederation.SITE_ID;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nareva.masking.Keystream;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RoundKeys;
+import org.nareva.protocol.ShareSealing;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.SitePolicy;
+import org.nareva.protocol.v1.CheckInReply;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Spec;
+
+/** Shows a site that is ready to draw in round 5 what a dishonest region could show it. */
+class SiteStateMachineTest {
+  private static TestFederation federation;
+  private static RoundView validView;
+
+  private SitePolicy policy = federation.site.getPolicy();
+  private LedgerState ledger = LedgerState.EMPTY;
+  private RoundView view = validView;
+  private CheckInReply reply = CheckInReply.getDefaultInstance();
+
+  @BeforeAll
+  static void createFederation(@TempDir Path directory) {
+    federation = new TestFederation(directory, 3000, Duration.ofMinutes(5));
+    validView = federation.createView(5, Phase.PHASE_COLLECTING);
+  }
+
+  @Test
+  void drawsForValidSpecOnTopOfTotal() {
+    ledger = createLedger(4, 1000);
+
+    assertThat(decideAction())
+        .isInstanceOfSatisfying(
+            SiteAction.Draw.class,
+            draw ->
+                assertThat(draw.totalSpent())
+                    .isEqualTo(1000 + draw.spec().getCalibration().getCost()));
+  }
+
+  @Test
+  void declinesTooLittleNoise() throws IOException {
+    editSpec(spec -> spec.setSigma(spec.getSigma() - 1));
+    assertDeclined(Reason.INVALID_SPEC);
+  }
+
+  @Test
+  void declinesOtherModel() throws IOException {
+    editSpec(spec -> spec.setModelHash(Hashes.compute(new byte[1])));
+    assertDeclined(Reason.INVALID_SPEC);
+  }
+
+  @Test
+  void declinesSpecOfOtherRound() {
+    ByteString oldSpec = federation.createView(4, Phase.PHASE_COLLECTING).getSpec();
+    view = view.toBuilder().setSpec(oldSpec).build();
+    assertDeclined(Reason.INVALID_SPEC);
+  }
+
+  @Test
+  void declinesRoundKeysOfOtherRound() throws IOException {
+    editSpec(spec -> spec.clearRoundKeys().addAllRoundKeys(federation.createRoundKeys(4)));
+    assertDeclined(Reason.INVALID_SPEC, Reason.INVALID_SIGNATURE);
+  }
+
+  @Test
+  void declinesSubstitutedRoundKey() throws IOException {
+    Signed substitute =
+        RoundKeys.sign(
+            federation.nodes.loadNode("national-0").getIdentity(),
+            federation.roster,
+            5,
+            ShareSealing.generateKeyPair(Keystream.createSecret()).getPublicKey());
+    editSpec(spec -> spec.setRoundKeys(0, substitute));
+    assertDeclined(Reason.INVALID_SPEC, Reason.INVALID_SIGNATURE);
+  }
+
+  @Test
+  void declinesCostAboveOwnAllowance() {
+    policy = new SitePolicy(new Budget(8, 1e-6, TestFederation.PLANNED_ROUNDS + 1), 8);
+    assertDeclined(Reason.POLICY_VIOLATION);
+  }
+
+  @Test
+  void declinesFloorBelowOwnMinimum() {
+    policy = new SitePolicy(policy.budget(), 9);
+    assertDeclined(Reason.POLICY_VIOLATION);
+  }
+
+  @Test
+  void declinesExactlyWhenAllowanceExceedsRemainingBudget() {
+    long lastAffordableTotal = policy.budget().getCap() - policy.budget().getAllowance();
+    ledger = createLedger(4, lastAffordableTotal);
+    assertThat(decideAction()).isInstanceOf(SiteAction.Draw.class);
+
+    ledger = createLedger(4, lastAffordableTotal + 1);
+    assertDeclined(Reason.BUDGET_EXHAUSTED);
+  }
+
+  @Test
+  void neverDrawsAtOrBelowRecordedRound() {
+    ledger = createLedger(5, 1000);
+    assertThat(decideAction()).isEqualTo(new SiteAction.Deliver(ledger.lastEntry()));
+
+    ledger = createLedger(6, 1000);
+    assertDeclined(Reason.POLICY_VIOLATION);
+  }
+
+  @Test
+  void declinesWhenBarred() {
+    view = view.toBuilder().addBarredSites(SITE_ID).build();
+    assertDeclined(Reason.SITE_BARRED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PHASE_DEADLINE_PASSED", "PHASE_SEALED", "PHASE_ENDED"})
+  void finishesClosedRound(Phase phase) {
+    view = view.toBuilder().setPhase(phase).build();
+    assertThat(decideAction()).isInstanceOf(SiteAction.Finish.class);
+  }
+
+  @Test
+  void adoptsOnlyOwnHigherHeader() {
+    ledger = createLedger(3, 1000);
+    setHighestHeader(createHeader(SITE_ID, 4, 2000));
+    assertThat(decideAction()).isEqualTo(new SiteAction.Adopt(reply.getHighestHeader()));
+
+    setHighestHeader(createHeader(SITE_ID, 2, 500));
+    assertThat(decideAction()).isInstanceOf(SiteAction.Draw.class);
+
+    Signed foreign = createHeader("region-0-site-1", 4, 2000);
+    setHighestHeader(foreign);
+    assertDeclined(Reason.INVALID_HEADER);
+
+    setHighestHeader(foreign.toBuilder().setBody(createHeader(SITE_ID, 4, 2000).getBody()).build());
+    assertDeclined(Reason.INVALID_SIGNATURE);
+  }
+
+  @Test
+  void ledgerRefusesReleaseThatDoesNotContinueIt(@TempDir Path directory) throws IOException {
+    try (Ledger stored = Ledger.open(directory, SITE_ID)) {
+      stored.recordRelease(createHeader(SITE_ID, 2, 100), 200);
+      for (Signed invalid :
+          new Signed[] {createHeader(SITE_ID, 2, 200), createHeader(SITE_ID, 3, 100)}) {
+        assertThatThrownBy(() -> stored.recordRelease(invalid, 200))
+            .isInstanceOf(IllegalStateException.class);
+      }
+      Signed next = createHeader(SITE_ID, 3, 200);
+      assertThatThrownBy(() -> stored.recordRelease(next, 199)).hasMessageContaining("cap 199");
+      stored.recordRelease(next, 200);
+
+      assertThat(Ledger.readState(directory)).isEqualTo(stored.getState());
+      assertThat(Ledger.readEntries(directory)).hasSize(2);
+    }
+  }
+
+  @Test
+  void ledgerRefusesOtherSiteAndOtherFormat(@TempDir Path parent) throws Exception {
+    Path directory = Files.createDirectory(parent.resolve("data #1 100%"));
+    Ledger.open(directory, SITE_ID).close();
+    assertThatThrownBy(() -> Ledger.open(directory, "other")).hasMessageContaining(SITE_ID);
+
+    try (var connection =
+            DriverManager.getConnection("jdbc:sqlite:" + directory.resolve(Ledger.FILE_NAME));
+        var statement = connection.createStatement()) {
+      statement.execute("PRAGMA user_version = 2");
+    }
+    assertThatThrownBy(() -> Ledger.open(directory, SITE_ID))
+        .hasMessageContaining("format version 2");
+  }
+
+  private SiteAction decideAction() {
+    RoundProgress progress =
+        RoundProgress.start(5).withCheckIn(reply).withModel(validView.getModel()).withUpdate();
+    return new SiteStateMachine(SITE_ID, federation.roster, policy)
+        .decideAction(ledger, view, progress);
+  }
+
+  private void assertDeclined(Reason... reasons) {
+    assertThat(decideAction())
+        .isInstanceOfSatisfying(
+            SiteAction.Decline.class,
+            decline -> assertThat(reasons).contains(decline.refusal().getReason()));
+  }
+
+  private void editSpec(UnaryOperator<Spec.Builder> edit) throws IOException {
+    Spec spec = edit.apply(Spec.parseFrom(view.getSpec()).toBuilder()).build();
+    view = view.toBuilder().setSpec(spec.toByteString()).build();
+  }
+
+  private void setHighestHeader(Signed header) {
+    reply = CheckInReply.newBuilder().setHighestHeader(header).build();
+  }
+
+  private static LedgerState createLedger(long round, long totalSpent) {
+    return LedgerState.EMPTY.withEntry(
+        new LedgerEntry(
+            LedgerEntry.Origin.DRAWN, createHeader(SITE_ID, round, totalSpent), "", null));
+  }
+
+  private static Signed createHeader(String siteId, long round, long totalSpent) {
+    return SiteHeader.sign(
+        federation.nodes.loadNode(siteId).getIdentity(),
+        Header.newBuilder()
+            .setFederation(federation.roster.getFederation())
+            .setSiteId(siteId)
+            .setRound(round)
+            .setSpecHash(Hashes.compute(validView.getSpec()))
+            .setPayload(validView.getModel())
+            .setCost(100)
+            .setTotalSpent(totalSpent)
+            .build());
+  }
+}

@@ -1,0 +1,94 @@
+package org.nareva.site;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.nareva.masking.Keystream;
+import org.nareva.model.ModelFile;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RoundKeys;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.ShareSealing;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+
+/** A provisioned region of 8 sites, and valid documents for its rounds. */
+final class TestFederation {
+  static final String SITE_ID = "region-0-site-0";
+  static final int PLANNED_ROUNDS = 3;
+
+  final FederationDirectory nodes;
+  final NodeConfig site;
+  final Roster roster;
+  final int dimension;
+  final ByteString model;
+  final ShareSealing.KeyPair roundKey = ShareSealing.generateKeyPair(Keystream.createSecret());
+  private final List<Identity> holders;
+
+  TestFederation(Path directory, int dimension, Duration deadline) {
+    this.dimension = dimension;
+    Duration timeout = Duration.ofSeconds(3);
+    var schedule = new Schedule(Duration.ZERO, deadline, timeout, timeout, timeout, 0, false);
+    Settings settings =
+        Settings.create(dimension, new Budget(8, 1e-6, PLANNED_ROUNDS), 8, schedule);
+    nodes = Provisioner.create(FederationFile.createLocal(settings, List.of(8), 3, 3), directory);
+    site = nodes.loadNode(SITE_ID);
+    roster = site.getRoster();
+    holders =
+        roster.getKeyHolders().stream()
+            .map(each -> nodes.loadNode(each.id()).getIdentity())
+            .toList();
+    model = createModel(dimension, 0.5f);
+  }
+
+  static ByteString createModel(int dimension, float value) {
+    float[] weights = new float[dimension];
+    Arrays.fill(weights, value);
+    ByteString.Output output = ByteString.newOutput();
+    try {
+      ModelFile.write(output, weights);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return output.toByteString();
+  }
+
+  static BlobRef createBlobRef(ByteString content) {
+    return BlobRef.newBuilder().setHash(Hashes.compute(content)).setSize(content.size()).build();
+  }
+
+  /** All holders share one round key, so that a test can open every share. */
+  List<Signed> createRoundKeys(long round) {
+    return holders.stream()
+        .map(holder -> RoundKeys.sign(holder, roster, round, roundKey.getPublicKey()))
+        .toList();
+  }
+
+  RoundView createView(long round, Phase phase) {
+    return createView(round, phase, model);
+  }
+
+  RoundView createView(long round, Phase phase, ByteString baseModel) {
+    BlobRef blob = createBlobRef(baseModel);
+    RoundView.Builder view = RoundView.newBuilder().setRound(round).setPhase(phase).setModel(blob);
+    if (phase != Phase.PHASE_OPEN) {
+      view.setSpec(RoundSpec.create(roster, round, blob.getHash(), 8, createRoundKeys(round)));
+    }
+    return view.build();
+  }
+}
