@@ -11,15 +11,17 @@ import java.util.stream.Collectors;
 /** Canonical spellings of CSV cells, so that every site hashes one value to one feature. */
 final class CellText {
   private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\s_-]+");
+  private static final Pattern WHITE_SPACE = Pattern.compile("[\\s\\p{Cc}\\p{Cf}]+");
   private static final Pattern DECIMAL = Pattern.compile("(\\d++)(?:[.,](\\d++))?");
   private static final Set<String> MISSING_VALUES =
       Set.of("", "?", "-", "na", "n/a", "#n/a", "nan", "null");
 
   private CellText() {}
 
-  /** Applies Unicode NFKC and lower case, and strips surrounding white space. */
+  /** Applies Unicode NFKC and lower case, and collapses and strips white space. */
   static String normalize(String text) {
-    return Normalizer.normalize(text, Normalizer.Form.NFKC).strip().toLowerCase(Locale.ROOT);
+    String composed = Normalizer.normalize(text, Normalizer.Form.NFKC);
+    return WHITE_SPACE.matcher(composed).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
   }
 
   /** Also removes spaces, hyphens and underscores. */
@@ -33,11 +35,15 @@ final class CellText {
   }
 
   /**
-   * Also unifies what spreadsheets rewrite: Boolean words, missing-value markers (to the empty
-   * string), and the leading zeros, trailing zeros and decimal separator of a numeric code.
+   * Also drops a final period, and unifies what spreadsheets rewrite: Boolean words, missing-value
+   * markers (to the empty string), and the leading zeros, trailing zeros and decimal separator of a
+   * numeric code.
    */
   static String normalizeCategory(String cell) {
     String text = normalize(cell);
+    if (text.endsWith(".")) {
+      text = text.substring(0, text.length() - 1);
+    }
     return switch (text) {
       case "true", "yes", "y" -> "1";
       case "false", "no", "n" -> "0";

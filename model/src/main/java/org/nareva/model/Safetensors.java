@@ -141,7 +141,8 @@ public final class Safetensors {
     ByteBuffer chunk = allocateChunk(valueCount, valueSize);
     for (int index = 0; index < valueCount; ) {
       int count = Math.min(CHUNK_VALUE_COUNT, valueCount - index);
-      if (input.readNBytes(chunk.array(), 0, count * valueSize) < count * valueSize) {
+      if (input.readNBytes(chunk.array(), chunk.arrayOffset(), count * valueSize)
+          < count * valueSize) {
         throw new InvalidTensorFileException(
             "data ends inside tensor \"" + entry.tensor().name() + "\"");
       }
@@ -156,7 +157,7 @@ public final class Safetensors {
     for (int index = 0; index < valueCount; ) {
       int count = Math.min(CHUNK_VALUE_COUNT, valueCount - index);
       copier.copy(chunk, index, count);
-      output.write(chunk.array(), 0, count * Integer.BYTES);
+      output.write(chunk.array(), chunk.arrayOffset(), count * Integer.BYTES);
       index += count;
     }
   }

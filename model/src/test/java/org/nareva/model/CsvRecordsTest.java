@@ -1,0 +1,170 @@
+package org.nareva.model;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CsvRecordsTest {
+  private static final int DIMENSION = 10_000;
+  private static final RecordSchema SCHEMA =
+      RecordSchema.create(
+          "readmitted", null, null, List.of("ward"), List.of("lab_value"), List.of("codes"));
+  private static final String HEADER = "ward,lab_value,codes,readmitted\n";
+  private static final String CLEAN =
+      HEADER + "Süd,1.125,I10 E11.9,1\n250.8,1234.5,,0\n,,J44,0\nnorth,-2,I10,1\n";
+
+  @TempDir Path directory;
+
+  static Stream<String> createVariants() {
+    return Stream.of(
+        "\uFEFF" + CLEAN.replace("\n", "\r\n"),
+        CLEAN.replace(',', '\t'),
+        CLEAN.replace(',', '|'),
+        CLEAN.replace("north", "North.").replace("Süd", "Süd\0"),
+        CLEAN
+            .replace(',', ';')
+            .replace("1.125", "1,125")
+            .replace("1234.5", "1.234,5")
+            .replace("250.8", "250,80"),
+        CLEAN.replace("1234.5", "\"1,234.5\"").replace("I10 E11.9", "\"I10, E11.9; I10\""),
+        CLEAN.toUpperCase(Locale.ROOT).replace("LAB_VALUE", "Lab Value"),
+        CLEAN.replace(",", " ,\u00a0").replace("ü", "u\u0308"),
+        CLEAN.replace(",1\n", ",TRUE\n").replace(",0\n", ",No\n").replace(",,J", "?,N/A,J"),
+        CLEAN.replace("\n", ",,\n,,,,,\n\n"),
+        CLEAN.replace("north", HEADER + "north"),
+        "sep=,\n\"Discharges; 2026\",,\n\n" + CLEAN);
+  }
+
+  @ParameterizedTest
+  @MethodSource("createVariants")
+  void variantEqualsCleanFile(String variant) throws IOException {
+    assertThat(describeRecords(writeFile(variant))).isEqualTo(describeRecords(writeFile(CLEAN)));
+  }
+
+  @Test
+  void encodesLabelsAndFeatures() throws IOException {
+    List<String> records = describeRecords(writeFile(CLEAN));
+    assertThat(records).hasSize(4);
+    assertThat(records.get(0)).matches("true \\d+=1.0 \\d+=0.753\\d+( \\d+=1.0){3}");
+    assertThat(records.get(2)).matches("false( \\d+=1.0){3}");
+    assertThat(records.get(3)).contains("=-1.098");
+  }
+
+  @Test
+  void readsUtf16AndRejectsLegacyEncoding() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), "\uFEFF" + CLEAN, UTF_16LE);
+    CsvRecords records = new CsvRecords(file, SCHEMA, DIMENSION);
+    assertThat(describeRecords(records)).isEqualTo(describeRecords(writeFile(CLEAN)));
+    Files.writeString(file, CLEAN, ISO_8859_1);
+    assertThatThrownBy(records::countRecords).hasMessageContainingAll("line 2", "not UTF-8");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a,secret,b,1 | line 2, column "lab_value": expected a number
+          a,1e999,b,1 | line 2, column "lab_value": expected a number
+          a,1,b,secret | line 2, column "readmitted": the label is in neither
+          a,1,b, | line 2, column "readmitted": the label is in neither
+          a,1,5,b,1 | line 2: the row has 5 fields
+          a,1,b | line 2: the row has 3 fields
+          a,"1,234",b,1 | is ambiguous
+          a,1.5,b,1/a,"1,5",b,1 | line 3, column "lab_value": the decimal separator differs
+          "secret,1,b,1 | malformed CSV
+          ,,, | no records
+          """)
+  void errorNamesTheLocationWithoutQuotingTheCell(String rows, String expectedMessage) {
+    assertThatThrownBy(() -> writeFile(HEADER + rows.replace('/', '\n')).countRecords())
+        .isInstanceOf(InvalidRecordsException.class)
+        .hasMessageContainingAll("records.csv", expectedMessage)
+        .hasMessageNotContaining("secret");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          title/ward;codes;readmitted | line 2: the header lacks the columns [lab_value]
+          ward,Ward,lab_value,codes,readmitted | column "ward": the header has it twice
+          1,2,3 | no header
+          ward;lab_value;codes;readmitted/a;1.234;b;1 | is ambiguous
+          ward;lab_value;codes;readmitted/a;1;250,01;1 | may be one code or two
+          """)
+  void rejectsAmbiguousFile(String text, String expectedMessage) {
+    assertThatThrownBy(() -> writeFile(text.replace('/', '\n')).countRecords())
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rejectsOversizedRow() {
+    assertThatThrownBy(() -> writeFile(HEADER + "x".repeat(2 << 20)).countRecords())
+        .isInstanceOf(InvalidRecordsException.class)
+        .hasMessageContaining("malformed CSV");
+  }
+
+  @Test
+  void predictionNeedsNoLabelAndReportsLines() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), "ward,lab_value,codes\n\na,1,b\n");
+    List<Long> lines = new ArrayList<>();
+    CsvRecords.createUnlabelled(file, SCHEMA, 1).forEach(record -> lines.add(record.getPosition()));
+    assertThat(lines).containsExactly(3L);
+  }
+
+  @Test
+  void rowOrderDoesNotChangeTheModel() throws IOException {
+    String positive = "a,3,x,1\n";
+    String negative = "b,1,x,0\n";
+    float[] zeros = new float[DIMENSION];
+    CsvRecords sorted = writeFile(HEADER + positive.repeat(50) + negative.repeat(50));
+    float[] expected = FineTuning.fitWeights(zeros, sorted, 0.2);
+    CsvRecords interleaved = writeFile(HEADER + (negative + positive).repeat(50));
+    assertThat(FineTuning.fitWeights(zeros, interleaved, 0.2))
+        .containsExactly(expected, within(1e-5f));
+    assertThat(Evaluation.computeAuc(expected, interleaved)).isEqualTo(1);
+  }
+
+  @Test
+  void schemaRejectsLabelAsFeatureAndConflictingLabels() {
+    assertThatThrownBy(() -> RecordSchema.create("y", null, null, List.of("Y"), null, null))
+        .hasMessageContaining("more than once");
+    assertThatThrownBy(
+            () -> RecordSchema.create("y", List.of("no"), null, List.of("x"), null, null))
+        .hasMessageContaining("in both");
+  }
+
+  private CsvRecords writeFile(String text) throws IOException {
+    return new CsvRecords(
+        Files.writeString(directory.resolve("records.csv"), text), SCHEMA, DIMENSION);
+  }
+
+  private static List<String> describeRecords(RecordSource records) throws IOException {
+    List<String> descriptions = new ArrayList<>();
+    records.forEach(
+        record -> {
+          StringBuilder text = new StringBuilder().append(record.isPositive());
+          for (int i = 0; i < record.getFeatureCount(); i++) {
+            text.append(' ').append(record.getIndex(i)).append('=').append(record.getValue(i));
+          }
+          descriptions.add(text.toString());
+        });
+    return descriptions;
+  }
+}

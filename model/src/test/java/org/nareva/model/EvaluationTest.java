@@ -1,0 +1,56 @@
+package org.nareva.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.nareva.model.Evaluation.CalibrationBin;
+
+class EvaluationTest {
+  @Test
+  void aucEqualsPairwiseCountWithTies() {
+    Random random = new Random(1);
+    double[] positives = random.ints(70, -3, 6).asDoubleStream().sorted().toArray();
+    double[] negatives = random.ints(90, -5, 4).asDoubleStream().sorted().toArray();
+    double winCount = 0;
+    for (double positive : positives) {
+      for (double negative : negatives) {
+        winCount += (Math.signum(positive - negative) + 1) / 2;
+      }
+    }
+    assertThat(Evaluation.summarizeLogits(positives, negatives).auc())
+        .isEqualTo(winCount / (70 * 90));
+  }
+
+  @Test
+  void aucIsUndefinedForOneClass() {
+    assertThat(Evaluation.summarizeLogits(new double[] {1}, new double[0]).auc()).isNaN();
+  }
+
+  @Test
+  void reportsCalibrationAndLoss() {
+    Evaluation.Report report =
+        Evaluation.summarizeLogits(new double[] {0, 1000}, new double[] {0, 0, 0});
+    assertThat(report.calibration())
+        .containsExactly(
+            new CalibrationBin(0.5, 0.6, 4, 0.5, 0.25), new CalibrationBin(0.9, 1, 1, 1, 1));
+    assertThat(report.logLoss()).isCloseTo(0.8 * Math.log(2), within(1e-12));
+  }
+
+  @Test
+  void predictsEachRecordInOrder() throws IOException {
+    List<Long> positions = new ArrayList<>();
+    Evaluation.predictRecords(
+        new float[] {(float) Math.log(3) / 4},
+        new SyntheticRecords(0, 0, 3, 1),
+        (position, probability) -> {
+          positions.add(position);
+          assertThat(probability).isCloseTo(0.75, within(1e-6));
+        });
+    assertThat(positions).containsExactly(0L, 1L, 2L);
+  }
+}
