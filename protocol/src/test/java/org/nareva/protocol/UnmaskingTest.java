@@ -1,0 +1,106 @@
+package org.nareva.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.protocol.testing.TestFederation.MODEL_HASH;
+import static org.nareva.protocol.testing.TestFederation.createRandom;
+import static org.nareva.protocol.testing.TestFederation.getHeaders;
+import static org.nareva.protocol.testing.TestFederation.sumMasked;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.masking.Ring;
+import org.nareva.masking.Shamir;
+import org.nareva.masking.Vectors;
+import org.nareva.protocol.testing.TestFederation;
+import org.nareva.protocol.testing.TestFederation.Contribution;
+import org.nareva.protocol.v1.Header;
+
+class UnmaskingTest {
+  private static RoundSpec spec;
+  private static List<Contribution> contributions;
+
+  private final int[] keySum = new int[Ring.DEGREE];
+  private final Map<Integer, int[]> shareSums = new HashMap<>();
+  private final int[] maskedTotal = sumMasked(spec, contributions);
+  private List<Header> headers = getHeaders(contributions);
+
+  @BeforeAll
+  static void createContributions(@TempDir Path directory) {
+    var federation = new TestFederation(directory, 5000, 8, List.of(9));
+    spec = federation.createSpec(1, MODEL_HASH, federation.createRoundKeys(1));
+    contributions = federation.createContributions(spec);
+  }
+
+  @BeforeEach
+  void splitKeySum() {
+    contributions.forEach(c -> Vectors.add(spec.getModulus(), keySum, 0, c.key(), 0, Ring.DEGREE));
+    int[] points = IntStream.rangeClosed(1, 7).toArray();
+    int[][] shares = new Shamir(spec.getModulus(), 5).split(keySum, points, createRandom("split"));
+    IntStream.of(points).forEach(point -> shareSums.put(point, shares[point - 1]));
+  }
+
+  @Test
+  void recoversExactSumDespiteAnyTwoWrongShareSums() {
+    for (int first = 1; first <= 7; first++) {
+      for (int second = first + 1; second <= 7; second++) {
+        Map<Integer, int[]> answers = new HashMap<>(shareSums);
+        answers.put(first, new int[Ring.DEGREE]);
+        answers.put(second, keySum);
+
+        var result = Unmasking.unmask(maskedTotal, answers, spec, headers).orElseThrow();
+
+        assertThat(result.aggregate()).isEqualTo(TestFederation.sumReleases(contributions));
+        assertThat(result.keySum()).isEqualTo(keySum);
+      }
+    }
+    assertThat(maskedTotal).isEqualTo(sumMasked(spec, contributions));
+  }
+
+  @Test
+  void ignoresMalformedShareSumsAndUnknownPoints() {
+    shareSums.put(0, keySum);
+    shareSums.put(1, new int[3]);
+    shareSums.get(2)[0] = -1;
+    assertThat(unmask()).isPresent();
+
+    shareSums.remove(3);
+    assertThat(unmask()).isEmpty();
+  }
+
+  @Test
+  void failsWithThreeWrongShareSums() {
+    for (int point = 1; point <= 3; point++) {
+      shareSums.put(point, spec.createMask().sampleKey(createRandom("wrong " + point)));
+    }
+
+    assertThat(unmask()).isEmpty();
+  }
+
+  @Test
+  void fingerprintDetectsAnErrorTooSmallForTheNormCheck() {
+    maskedTotal[17] = spec.getModulus().reduce(maskedTotal[17] + 1L);
+
+    assertThat(unmask()).isEmpty();
+  }
+
+  @Test
+  void normCheckDetectsKeySumOfAnotherList() {
+    int[] removed = contributions.getLast().masked();
+    Vectors.subtract(spec.getModulus(), maskedTotal, 0, removed, 0, removed.length);
+    headers = headers.subList(0, 8);
+
+    assertThat(unmask()).isEmpty();
+  }
+
+  private Optional<Unmasking.Result> unmask() {
+    return Unmasking.unmask(maskedTotal, shareSums, spec, headers);
+  }
+}
