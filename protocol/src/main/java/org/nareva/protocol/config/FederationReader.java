@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
+import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.NodePlan.Endpoint;
@@ -56,7 +58,7 @@ final class FederationReader {
 
   private static Settings readSettings(TomlTable root, int siteCount) {
     Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
-    Model model = root.readTable("model", FederationReader::readModel);
+    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy.budget()));
     return new Settings(
         model.dimension(),
         privacy.budget(),
@@ -72,11 +74,12 @@ final class FederationReader {
         root.readTable("schedule", FederationReader::readSchedule));
   }
 
-  private static Model readModel(TomlTable table) {
+  private static Model readModel(TomlTable table, int siteCount, Budget budget) {
+ double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
+ ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
     return new Model(
-        table.get("dimension", TomlValue::asInt, Settings.DEFAULT_DIMENSION),
-        table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM),
-        table.get("server_rate", TomlValue::asDouble, Settings.DEFAULT_SERVER_RATE));
+        table.get("dimension", TomlValue::asInt, ModelFile.DEFAULT_DIMENSION), clipNorm,
+        table.get("server_rate", TomlValue::asDouble, ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())));
   }
 
   private static Privacy readPrivacy(TomlTable table, int siteCount) {

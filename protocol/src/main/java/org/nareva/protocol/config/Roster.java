@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.nareva.protocol.Hashes;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;

@@ -2,6 +2,7 @@ package org.nareva.protocol.config;
 
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.RecordSchema;
+import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
@@ -21,12 +22,12 @@ public record Settings(
     TrainingSettings training,
     @Nullable RecordSchema records,
     Schedule schedule) {
-  public static final int DEFAULT_DIMENSION = 4_000_000;
+  
   public static final int MAX_DIMENSION = 400_000_000;
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
   public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
   public static final double DEFAULT_CLIP_NORM = 0.3;
-  public static final double DEFAULT_SERVER_RATE = 0.7;
+  
 
   public Settings {
     ConfigException.require(
@@ -47,7 +48,7 @@ public record Settings(
         serverRate);
   }
 
-  /** Returns settings with every other parameter at its default. */
+  /** Returns the defaults for a roster of twice {@code minSites}. */
   public static Settings create(int dimension, Budget budget, int minSites, Schedule schedule) {
     return new Settings(
         dimension,
@@ -55,7 +56,7 @@ public record Settings(
         minSites,
         DEFAULT_FLOOR_FRACTION,
         DEFAULT_CLIP_NORM,
-        DEFAULT_SERVER_RATE,
+        ServerOptimizer.computeDefaultRate(DEFAULT_CLIP_NORM, Math.max(1, 2 * minSites), budget.plannedRounds()),
         TrainingSettings.DEFAULT,
         null,
         schedule);
@@ -74,8 +75,7 @@ public record Settings(
       Calibration.compute(dimension, siteCount, floor, budget.getAllowance());
     } catch (IllegalArgumentException e) {
       throw new ConfigException(
-          "no modulus holds the sum of %d sites at floor %d (%s); raise min_sites or epsilon, or lower planned_rounds or dimension"
-              .formatted(siteCount, floor, e.getMessage()),
+          "privacy: " + e.getMessage(),
           e);
     }
   }

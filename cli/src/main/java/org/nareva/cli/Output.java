@@ -1,0 +1,50 @@
+package org.nareva.cli;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
+import java.io.PrintWriter;
+import java.util.List;
+import org.nareva.protocol.v1.Refusal;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Formats tables, JSON and text from other nodes. */
+final class Output {
+  private Output() {}
+
+  static void printJson(PrintWriter out, Object value) {
+    out.println(
+        JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .build()
+            .writeValueAsString(value));
+  }
+
+  /** Prints rows of equal length in left-aligned columns. */
+  static void printTable(PrintWriter out, List<List<String>> rows) {
+    int[] widths = new int[rows.getFirst().size()];
+    for (List<String> row : rows) {
+      for (int column = 0; column < widths.length; column++) {
+        widths[column] = Math.max(widths[column], row.get(column).length());
+      }
+    }
+    for (List<String> row : rows) {
+      StringBuilder line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        line.append(Strings.padEnd(row.get(column), widths[column] + 2, ' '));
+      }
+      out.println(toSingleLine(line.toString()).stripTrailing());
+    }
+  }
+
+  /** Replaces control characters, with which a peer could forge log lines or drive a terminal. */
+  static String toSingleLine(String text) {
+    return CharMatcher.javaIsoControl().replaceFrom(text, ' ');
+  }
+
+  static String formatRefusal(Refusal refusal) {
+    return toSingleLine(refusal.getReason() + " (" + refusal.getDetail() + ")");
+  }
+}
