@@ -34,7 +34,7 @@ final class TomlTable {
       TokenStreamLocation location = e.getLocation();
       String line = location == null || location.getLineNr() < 1 ? "" : ":" + location.getLineNr();
       throw new ConfigException(
-          file + line + ": invalid TOML: " + e.getOriginalMessage()
+          file + line + ": invalid TOML at or above this line: " + e.getOriginalMessage()
               + "; expected UTF-8 lines of key = value, with text in straight quotes",
           e);
     }

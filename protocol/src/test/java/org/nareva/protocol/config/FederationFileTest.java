@@ -103,7 +103,7 @@ class FederationFileTest {
       textBlock =
           """
           base_port = = 1                  | f.toml:2: invalid TOML
-          name = 'again'                   | f.toml:2: invalid TOML: Duplicate key
+          name = 'again'                   | invalid TOML at or above this line: Duplicate key
           privacy.epsilom = 1              | f.toml: privacy.epsilom: unknown key; expected one of delta, epsilon,
           privasy.epsilon = 1              | privasy: unknown key
           privacy.epsilon = '3'            | privacy.epsilon: expected a number without quotes, found "3"
