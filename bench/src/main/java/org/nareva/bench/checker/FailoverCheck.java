@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.SiteObservation;
@@ -68,7 +69,9 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
       VersionAudited version, String region, Set<String> receiptHolders, boolean summaryAccepted) {
     List<HeaderInfo> listed = version.headersByRegion().getOrDefault(region, List.of());
     boolean reachable =
-        !history.getFaults().hasLostQuorum(history.getReplicas(region), version.round());
+        Stream.of(region, HistoryIndex.NATIONAL_GROUP)
+            .map(history::getReplicas)
+            .noneMatch(replicas -> history.getFaults().hasLostQuorum(replicas, version.round()));
     boolean expected =
         !listed.isEmpty()
             || summaryAccepted

@@ -33,8 +33,9 @@ final class Shaper {
     this.delayNanos = delayNanos;
     double rate = bytesPerSecond > 0 ? bytesPerSecond : UNLIMITED_BYTES_PER_SECOND;
     quantum = Math.clamp((long) (rate * QUANTUM_SECONDS), MIN_QUANTUM, EventLoop.BUFFER_SIZE);
-    // Timers have a resolution of 1 ms, which the bandwidth-delay product must cover too.
-    capacity = Math.min((long) (rate * (delayNanos / 1e9 + 0.002)) + 2L * quantum, MAX_CAPACITY);
+    // A pipe also holds the burst that makes up for lag, or the rate would drop under load.
+    long bufferedNanos = delayNanos + (bytesPerSecond > 0 ? MAX_LAG_NANOS : 0);
+    capacity = Math.min((long) (rate * bufferedNanos / 1e9) + 2L * quantum, MAX_CAPACITY);
   }
 
   boolean isLimited() {

@@ -101,6 +101,10 @@ final class MockFederation implements AutoCloseable {
         listed.remove("region-1");
         recordFault("kill", getReplicaIds("region-1").subList(0, 1));
       }
+      case NATIONAL_TIER_ISOLATED -> {
+        listed.remove("region-1");
+        recordFault("isolate", replicas.stream().map(mock -> mock.replica.id()).toList());
+      }
       case REGION_ISOLATED -> {
         listed.remove("region-1");
         recordFault("isolate", getReplicaIds("region-1"));

@@ -1,5 +1,6 @@
 package org.nareva.bench.history;
 
+import com.google.common.net.InetAddresses;
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -21,7 +22,12 @@ final class MockReplica implements AutoCloseable {
   private final HttpServer server;
 
   MockReplica(String id, Path directory) throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, PREFIX, this::respond);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddresses.forString("127.0.0.1"), 0),
+            0,
+            PREFIX,
+            this::respond);
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     replica = new Replica(id, "national", uri, null, directory.resolve(id));
