@@ -13,6 +13,7 @@ final class Shaper {
   private static final int MIN_QUANTUM = 512;
   // A busy transmitter may make up for this much scheduling delay of the event loop.
   private static final long MAX_LAG_NANOS = 30_000_000;
+  private static final long MAX_BURST_SIZE = 384 * 1024;
   // Sizes the buffer of a link that has a delay but no bandwidth limit.
   private static final double UNLIMITED_BYTES_PER_SECOND = 1e9;
   private static final long MAX_CAPACITY = 64 << 20;
@@ -34,8 +35,8 @@ final class Shaper {
     double rate = bytesPerSecond > 0 ? bytesPerSecond : UNLIMITED_BYTES_PER_SECOND;
     quantum = Math.clamp((long) (rate * QUANTUM_SECONDS), MIN_QUANTUM, EventLoop.BUFFER_SIZE);
     // A pipe also holds the burst that makes up for lag, or the rate would drop under load.
-    long bufferedNanos = delayNanos + (bytesPerSecond > 0 ? MAX_LAG_NANOS : 0);
-    capacity = Math.min((long) (rate * bufferedNanos / 1e9) + 2L * quantum, MAX_CAPACITY);
+    long burstSize = Math.min((long) (rate * MAX_LAG_NANOS / 1e9), MAX_BURST_SIZE);
+    capacity = Math.min((long) (rate * delayNanos / 1e9) + burstSize + 2L * quantum, MAX_CAPACITY);
   }
 
   boolean isLimited() {
