@@ -1,0 +1,98 @@
+package org.nareva.bench.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.nareva.bench.control.Command;
+import org.nareva.bench.control.ControlChannel;
+import org.nareva.bench.control.NodeEvent;
+
+/** One operating system process, from its start to its death, and its control channel. */
+final class ChildProcess {
+  private final Process process;
+  private final ControlChannel channel;
+
+  /** A stopped child does not drain its pipe, so writes get their own thread. */
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory());
+
+  private volatile boolean started;
+  private volatile boolean killed;
+  private volatile Duration excludedCpuTime = Duration.ZERO;
+
+  ChildProcess(List<String> command, Path logFile, ClusterListener listener) throws IOException {
+    process =
+        new ProcessBuilder(command)
+            .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
+    channel = new ControlChannel(process.getInputStream(), process.getOutputStream());
+    Thread.ofPlatform().daemon().start(() -> receiveEvents(logFile, listener));
+  }
+
+  long getPid() {
+    return process.pid();
+  }
+
+  boolean hasStarted() {
+    return started;
+  }
+
+  synchronized void send(Command command) {
+    if (!killed) {
+      writer.execute(() -> channel.send(command));
+    }
+  }
+
+  void resetCpuTime() {
+    excludedCpuTime = ProcessUsage.measure(process.toHandle()).cpuTime();
+  }
+
+  /** Returns the usage, without the CPU time of start-up. */
+  ProcessUsage measureUsage() {
+    ProcessUsage total = ProcessUsage.measure(process.toHandle());
+    Duration cpuTime = total.cpuTime().minus(excludedCpuTime);
+    return new ProcessUsage(
+        started && cpuTime.isPositive() ? cpuTime : Duration.ZERO, total.peakResidentBytes());
+  }
+
+  synchronized void sendKillSignal() {
+    killed = true;
+    process.toHandle().destroyForcibly();
+    writer.shutdown();
+  }
+
+  void awaitExit() {
+    process.onExit().join();
+  }
+
+  private void receiveEvents(Path logFile, ClusterListener listener) {
+    String cause;
+    try {
+      channel.receiveAll(NodeEvent.class, event -> handleEvent(event, listener));
+      cause = "exited with status " + process.onExit().join().exitValue();
+    } catch (IOException | RuntimeException e) {
+      cause = "lost its control channel: " + e;
+    }
+    if (!killed) {
+      listener.handleFailure("a process " + cause + "; see " + logFile);
+    }
+  }
+
+  private void handleEvent(NodeEvent event, ClusterListener listener) {
+    if (event.kind() == NodeEvent.Kind.STARTED) {
+      resetCpuTime();
+      started = true;
+      return;
+    }
+    listener.handleEvent(
+        event,
+        () -> {
+          if (event.releaseId() != 0) {
+            send(new Command(Command.Kind.RELEASE, event.releaseId()));
+          }
+        });
+  }
+}

@@ -1,0 +1,41 @@
+package org.nareva.bench.control;
+
+/**
+ * What a child process tells the runner.
+ *
+ * @param releaseId 0, or the id of the {@link Command} for which the reporting thread now waits
+ * @param group the node's group: its region, or "national"
+ * @param value see {@link Kind}; otherwise 0
+ * @param detail see {@link Kind}; otherwise empty
+ */
+public record NodeEvent(
+    long releaseId, Kind kind, String node, String group, long round, long value, String detail) {
+  public enum Kind {
+    /** Every node in the process has started. */
+    STARTED,
+    /** The value is the term. */
+    LEADERSHIP_GAINED,
+    LEADERSHIP_LOST,
+    /** The leader applied a command. */
+    COMMITTED,
+    OPENED,
+    /** The detail is the child whose upload is partly stored. */
+    UPLOADING,
+    /** The value is the number of children accepted. */
+    ACCEPTED,
+    /** The value is the number of sites listed. */
+    SEALED,
+    UNMASKING,
+    /** The value is the version. */
+    SAVED,
+    /** The detail is the cause. */
+    REFUSED,
+    RECORDED,
+    LATE_UPLOAD_PENDING,
+    LATE_UPLOAD_FINISHED
+  }
+
+  public NodeEvent withReleaseId(long id) {
+    return new NodeEvent(id, kind, node, group, round, value, detail);
+  }
+}

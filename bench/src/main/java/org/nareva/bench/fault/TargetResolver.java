@@ -1,0 +1,94 @@
+package org.nareva.bench.fault;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.nareva.bench.cluster.Cluster;
+import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.SitePlan;
+import org.nareva.bench.workload.Target;
+
+/** Tracks each group's leader from its events, and turns targets into node ids. Thread-safe. */
+final class TargetResolver {
+  private final Cluster cluster;
+  private final SitePlan plan;
+  private final Map<String, Long> termsByLeaderId = new HashMap<>();
+
+  TargetResolver(Cluster cluster, SitePlan plan) {
+    this.cluster = cluster;
+    this.plan = plan;
+  }
+
+  synchronized void recordLeadership(NodeEvent event) {
+    if (event.kind() == NodeEvent.Kind.LEADERSHIP_GAINED) {
+      termsByLeaderId.put(event.node(), event.value());
+      notifyAll();
+    } else {
+      termsByLeaderId.remove(event.node());
+    }
+  }
+
+  /** A killed node reports no loss of leadership. */
+  synchronized void recordKill(String nodeId) {
+    termsByLeaderId.remove(nodeId);
+  }
+
+  /** Returns every node that {@code target} may turn out to be. */
+  List<String> listCandidates(Target target) {
+    return switch (target) {
+      case Target.KeyHolder holder -> List.of(holder.formatId());
+      case Target.Site site -> List.of(site.index().formatId());
+      case Target.Replicas replicas -> cluster.listReplicaIds(replicas.getGroupId());
+    };
+  }
+
+  /**
+   * Returns the nodes that {@code fault} acts on now. If it needs a leader and none is elected
+   * within {@code timeout}, returns none.
+   *
+   * @param isFaulty whether a node is under an active fault; it then does not count as a leader
+   * @param claimedIds nodes that faults on the same trigger will act on
+   */
+  List<String> resolveTarget(
+      Fault fault, Predicate<String> isFaulty, Set<String> claimedIds, Duration timeout)
+      throws InterruptedException {
+    List<String> candidates = new ArrayList<>(listCandidates(fault.target()));
+    if (!(fault.target() instanceof Target.Replicas replicas)
+        || replicas.selector() == Target.Selector.ALL) {
+      return candidates;
+    }
+    if (replicas.selector() == Target.Selector.LEADER) {
+      return awaitLeader(candidates, isFaulty, timeout).stream().toList();
+    }
+    awaitLeader(candidates, isFaulty, Duration.ZERO).ifPresent(candidates::remove);
+    Collections.shuffle(
+        candidates, plan.createRandom("follower", fault.round(), replicas.region().orElse(-1)));
+    candidates.sort(Comparator.comparing(id -> isFaulty.test(id) || claimedIds.contains(id)));
+    return List.of(candidates.getFirst());
+  }
+
+  private synchronized Optional<String> awaitLeader(
+      List<String> replicaIds, Predicate<String> isFaulty, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      Optional<String> leader =
+          replicaIds.stream()
+              .filter(id -> termsByLeaderId.containsKey(id) && !isFaulty.test(id))
+              .max(Comparator.comparingLong(id -> termsByLeaderId.getOrDefault(id, 0L)));
+      if (leader.isPresent() || System.nanoTime() - deadlineNanos >= 0) {
+        return leader;
+      }
+      TimeUnit.MILLISECONDS.timedWait(this, 50);
+    }
+  }
+}

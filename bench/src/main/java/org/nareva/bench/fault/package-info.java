@@ -1,0 +1,5 @@
+/** Fault triggers and actions. */
+@NullMarked
+package org.nareva.bench.fault;
+
+import org.jspecify.annotations.NullMarked;

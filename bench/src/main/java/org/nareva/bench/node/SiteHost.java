@@ -1,0 +1,71 @@
+package org.nareva.bench.node;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.control.NodeEvent.Kind;
+import org.nareva.bench.history.Recorder;
+import org.nareva.bench.history.SiteObserver;
+import org.nareva.bench.workload.SiteIndex;
+import org.nareva.bench.workload.SitePlan;
+import org.nareva.bench.workload.Workload;
+import org.nareva.cli.EventLogs;
+import org.nareva.client.GroupClient;
+import org.nareva.model.Trainer;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.site.SiteEvent;
+import org.nareva.site.SiteNode;
+
+/** Starts the sites of one process, each with its own identity, ledger and connections. */
+final class SiteHost {
+  private final RunnerConnection runner;
+  private final Recorder recorder;
+  private final Workload workload;
+  private final SitePlan plan;
+
+  SiteHost(RunnerConnection runner, Recorder recorder, Workload workload) {
+    this.runner = runner;
+    this.recorder = recorder;
+    this.workload = workload;
+    this.plan = new SitePlan(workload);
+  }
+
+  SiteNode startSite(SiteIndex site, NodeConfig config) throws IOException {
+    var observer = new SiteObserver(recorder, config);
+    var silencer = new SiteSilencer(runner);
+    var upstream =
+        new DropoutUpstream(
+            new GroupClient(config, site.formatRegionId(), List.of(observer, silencer)),
+            silencer,
+            round -> plan.findDropout(site, round),
+            workload.rounds(),
+            (kind, round) -> runner.report(createEvent(site, kind, round)));
+    Trainer trainer =
+        switch (workload.trainer()) {
+          case RANDOM -> new RandomTrainer(plan, site);
+          case READMISSION -> SiteNode.createTrainer(config);
+        };
+    Consumer<SiteEvent> listener =
+        observer
+            .andThen(EventLogs.createSiteListener(site.formatId()))
+            .andThen(event -> handleEvent(site, event));
+    return SiteNode.start(config, observer.plantMarker(trainer), upstream, listener);
+  }
+
+  private void handleEvent(SiteIndex site, SiteEvent event) {
+    if (event instanceof SiteEvent.Recorded) {
+      runner.reportTrigger(createEvent(site, Kind.RECORDED, event.round()));
+    } else if (event instanceof SiteEvent.ModelDownloaded) {
+      try {
+        Thread.sleep(plan.getExtraTrainingTime(site, event.round()));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private static NodeEvent createEvent(SiteIndex site, Kind kind, long round) {
+    return new NodeEvent(0, kind, site.formatId(), site.formatRegionId(), round, 0, "");
+  }
+}

@@ -1,0 +1,155 @@
+package org.nareva.bench.report;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.nareva.bench.checker.HistoryChecker;
+import org.nareva.bench.checker.Violation;
+import org.nareva.bench.cluster.Network.Traffic;
+import org.nareva.bench.cluster.ProcessUsage;
+import org.nareva.bench.fault.FaultRecord;
+import org.nareva.bench.history.HistoryEntry;
+import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.Workload;
+import org.nareva.protocol.config.Role;
+
+/** Computes the report from the history and the runner's own measurements. */
+public final class ReportBuilder {
+  private final Workload workload;
+  private final RoundLog log;
+  private final Map<Long, RoundLog.Entry> entries;
+  private final List<HistoryEntry> history;
+  private final Participation participation;
+
+  public ReportBuilder(Workload workload, RoundLog log, List<HistoryEntry> history) {
+    this.workload = workload;
+    this.log = log;
+    this.history = history;
+    entries = log.copyEntries();
+    participation = new Participation(workload, history);
+  }
+
+  /** {@code runFailures} are the reasons, if any, for which the run did not complete. */
+  public Report buildReport(
+      Map<Role, ProcessUsage> usage, List<FaultRecord> faults, List<String> runFailures) {
+    List<Report.Round> rounds = new ArrayList<>();
+    entries.forEach((round, entry) -> rounds.add(describeRound(round, entry)));
+    long eligibleCount = rounds.stream().mapToLong(Report.Round::eligible).sum();
+    long includedCount = rounds.stream().mapToLong(Report.Round::included).sum();
+    double includedFraction = eligibleCount == 0 ? 1 : (double) includedCount / eligibleCount;
+
+    List<Report.FaultOutcome> outcomes = faults.stream().map(this::describeFault).toList();
+    List<String> failures = new ArrayList<>(runFailures);
+    outcomes.stream()
+        .filter(fault -> !fault.fired())
+        .map(
+            fault ->
+                "%s on %s in round %d never fired"
+                    .formatted(fault.action(), fault.target(), fault.round()))
+        .forEach(failures::add);
+    failures.addAll(
+        ExpectationCheck.listFailures(workload.expectations(), rounds, includedFraction));
+    List<Violation> violations = HistoryChecker.check(history);
+    return new Report(
+        workload.description(),
+        failures.isEmpty() && violations.isEmpty(),
+        rounds,
+        includedFraction,
+        mapByRole(usage, each -> each.cpuTime().toMillis() / 1e3),
+        mapByRole(usage, each -> Math.round(each.peakResidentBytes() / 0x1p20)),
+        computeBytesPerValue(Traffic::uploadedBytes),
+        computeBytesPerValue(Traffic::downloadedBytes),
+        HistoryChecker.computeMaxResentBytes(history),
+        outcomes,
+        violations,
+        failures);
+  }
+
+  private Report.Round describeRound(long round, RoundLog.Entry entry) {
+    boolean isSaved = entry.version > 0;
+    String outcome = isSaved ? "saved" : entry.endedNanos.isPresent() ? "refused" : "unfinished";
+    return new Report.Round(
+        round,
+        outcome,
+        isSaved ? entry.version : null,
+        entry.refusal.isEmpty() ? null : entry.refusal,
+        computeSeconds(
+            OptionalLong.of(entry.openedNanos), isSaved ? entry.readNanos : entry.endedNanos),
+        isSaved ? computeSeconds(entry.lastSealNanos, entry.endedNanos) : null,
+        participation.countEligibleSites(round),
+        participation.getIncludedSites(round).size(),
+        participation.getReceiptHolders(round).size(),
+        participation.countWastedReleases(round),
+        participation.listAbsentRegions(round),
+        entry.epsilon,
+        entry.auc);
+  }
+
+  private Report.FaultOutcome describeFault(FaultRecord record) {
+    Fault fault = record.getFault();
+    RoundLog.Entry entry = entries.get((long) fault.round());
+    Duration duration = fault.duration();
+    Map<String, Object> when =
+        switch (fault.trigger()) {
+          case Fault.AfterOpening after -> Map.of("after_s", after.delay().toMillis() / 1e3);
+          case Fault.Accepted accepted -> Map.of("accepted", accepted.count());
+          case Fault.Uploading uploading -> Map.of("uploading", uploading.count());
+          case Fault.AtPhase atPhase -> Map.of("phase", formatName(atPhase.phase()));
+        };
+    return new Report.FaultOutcome(
+        fault.round(),
+        when,
+        formatName(fault.action()),
+        fault.target().format(),
+        duration == null ? null : duration.toMillis() / 1e3,
+        record.getNodeIds(),
+        record.wasApplied(),
+        entry == null
+            ? null
+            : computeSeconds(OptionalLong.of(entry.openedNanos), record.getFiredNanos()),
+        computeSeconds(record.getFiredNanos(), record.getRecoveredNanos()),
+        record.getDetail());
+  }
+
+  /** Averages over every site and round with a receipt, from that opening to the next. */
+  private @Nullable Double computeBytesPerValue(ToLongFunction<Traffic> counter) {
+    var bytes = new LongSummaryStatistics();
+    var none = new Traffic(0, 0);
+    entries.forEach(
+        (round, entry) -> {
+          Map<String, Traffic> after = log.getTrafficAfter(round);
+          for (String site : participation.getReceiptHolders(round)) {
+            bytes.accept(
+                counter.applyAsLong(after.getOrDefault(site, none))
+                    - counter.applyAsLong(entry.trafficAtOpening.getOrDefault(site, none)));
+          }
+        });
+    return bytes.getCount() == 0 ? null : bytes.getAverage() / workload.dimension();
+  }
+
+  private static Map<String, Double> mapByRole(
+      Map<Role, ProcessUsage> usage, ToDoubleFunction<ProcessUsage> measure) {
+    Map<String, Double> values = new TreeMap<>();
+    usage.forEach(
+        (role, each) -> values.put(formatName(role).replace("_", ""), measure.applyAsDouble(each)));
+    return values;
+  }
+
+  private static @Nullable Double computeSeconds(OptionalLong startNanos, OptionalLong endNanos) {
+    return startNanos.isPresent() && endNanos.isPresent()
+        ? Math.round((endNanos.getAsLong() - startNanos.getAsLong()) / 1e6) / 1e3
+        : null;
+  }
+
+  private static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

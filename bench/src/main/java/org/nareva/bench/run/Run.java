@@ -1,0 +1,223 @@
+package org.nareva.bench.run;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.nareva.bench.cluster.Cluster;
+import org.nareva.bench.cluster.ClusterListener;
+import org.nareva.bench.cluster.ManagedProcess;
+import org.nareva.bench.cluster.ProcessPlan;
+import org.nareva.bench.cluster.ProcessUsage;
+import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.fault.FaultInjector;
+import org.nareva.bench.history.History;
+import org.nareva.bench.history.ModelWatcher;
+import org.nareva.bench.history.Recorder;
+import org.nareva.bench.report.Report;
+import org.nareva.bench.report.ReportBuilder;
+import org.nareva.bench.report.RoundLog;
+import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.Workload;
+import org.nareva.client.UnavailableException;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.ReplicaStatus;
+
+/** The steps of one run on a provisioned cluster: start-up, rounds, recovery, audit, report. */
+final class Run implements ClusterListener {
+  private static final Duration SLACK = Duration.ofSeconds(60);
+  private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(10);
+  private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Workload workload;
+  private final Cluster cluster;
+  private final Recorder recorder;
+  private final Consumer<String> progress;
+  private final Waiter waiter = new Waiter();
+  private final RoundLog log;
+  private final RoundTracker tracker;
+  private final FaultInjector injector;
+  private final List<String> failures = new ArrayList<>();
+  private Map<Role, ProcessUsage> usage = Map.of();
+  private long lastStatusNanos = System.nanoTime();
+
+  Run(Workload workload, Cluster cluster, Recorder recorder, Consumer<String> progress) {
+    this.workload = workload;
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.progress = progress;
+    log = new RoundLog(cluster.getNetwork()::measureSiteTraffic);
+    tracker = new RoundTracker(cluster, log, progress);
+    injector = new FaultInjector(workload, cluster, recorder, progress, waiter::recordFailure);
+  }
+
+  @Override
+  public void handleEvent(NodeEvent event, Runnable release) {
+    tracker.handleEvent(event);
+    injector.handleEvent(event, release);
+  }
+
+  @Override
+  public void handleFailure(String cause) {
+    waiter.recordFailure(cause);
+  }
+
+  /** Runs the workload and stops every process. A run that fails or stalls also has a report. */
+  Report execute() throws IOException, InterruptedException {
+    try (injector) {
+      startCluster();
+      runAndAudit();
+    } catch (RunFailedException | UnavailableException e) {
+      failures.add(String.valueOf(e.getMessage()));
+    }
+    cluster.stopProcesses();
+    return new ReportBuilder(
+            workload, log, History.read(cluster.getDirectory().getHistoryDirectory()))
+        .buildReport(usage, injector.listFaults(), failures);
+  }
+
+  private void startCluster() throws RunFailedException, IOException, InterruptedException {
+    progress.accept(
+        "starting %d sites in %d regions, in %d processes"
+            .formatted(
+                workload.getSiteCount(),
+                workload.regions().size(),
+                cluster.listProcesses().size()));
+    cluster.startProcesses(this);
+    awaitHealthyCluster();
+    injector.prepareFirstRound();
+    awaitHealthyCluster();
+  }
+
+  private void runAndAudit() throws IOException, InterruptedException {
+    try (var evaluator = new VersionEvaluator(workload, cluster, log, progress);
+        ModelWatcher watcher =
+            ModelWatcher.start(
+                recorder,
+                cluster.listReplicas().stream()
+                    .map(plan -> cluster.getConfig(plan.name()))
+                    .toList(),
+                workload.readers(),
+                workload.seed(),
+                read -> log.recordRead(read.round()))) {
+      evaluator.start();
+      cluster.resetCpuTime();
+      try {
+        runRounds();
+        usage = cluster.measureUsage();
+        injector.endFaults();
+        awaitHealthyCluster();
+        if (!waiter.waitUntil(() -> evaluator.isUpToDate() && !log.hasUnreadVersion(), SLACK)) {
+          failures.add("a saved version could not be read; " + evaluator.getLastError());
+        }
+      } catch (RunFailedException | UnavailableException e) {
+        failures.add(String.valueOf(e.getMessage()));
+        usage = usage.isEmpty() ? cluster.measureUsage() : usage;
+        injector.endFaults();
+      }
+      progress.accept("checking the history");
+      watcher.finish(listNonSitePaths());
+    }
+  }
+
+  private void runRounds() throws RunFailedException, InterruptedException {
+    cluster
+        .getOperatorClient(Roster.NATIONAL_GROUP)
+        .control(ControlRequest.newBuilder().setSetPaused(false).build(), SLACK);
+    Duration roundTimeout = computeRoundTimeout();
+    while (log.getEndedRound() < workload.rounds()) {
+      long round = log.getEndedRound() + 1;
+      waiter.requireWithin(roundTimeout, "the end of round " + round, () -> hasRoundEnded(round));
+    }
+    waiter.waitUntil(() -> !injector.hasPendingFaults(), roundTimeout);
+    waiter.waitUntil(
+        () ->
+            !injector.isAwaitingFailover()
+                && !tracker.hasPendingLateUploads()
+                && !log.hasUnreadVersion(),
+        SETTLE_TIMEOUT);
+  }
+
+  private boolean hasRoundEnded(long round) throws InterruptedException {
+    if (log.getEndedRound() < round
+        && System.nanoTime() - lastStatusNanos > STATUS_INTERVAL_NANOS) {
+      List<ReplicaStatus> statuses = cluster.fetchStatuses(Roster.NATIONAL_GROUP);
+      lastStatusNanos = System.nanoTime();
+      tracker.handleStatuses(statuses);
+      statuses.stream()
+          .filter(status -> status.getLeader() && status.getPaused())
+          .filter(status -> status.getView().getRound() < workload.rounds())
+          .forEach(status -> waiter.recordFailure("training paused: " + status.getPauseCause()));
+    }
+    return log.getEndedRound() >= round;
+  }
+
+  /** A new national leader may restart the deadline, and every fault may hold a round up. */
+  private Duration computeRoundTimeout() {
+    Duration timeout =
+        workload.deadline().plus(workload.getGrace()).multipliedBy(2).plus(workload.period());
+    Duration longestFault = Duration.ZERO;
+    for (Fault fault : workload.faults()) {
+      Duration length =
+          Objects.requireNonNullElse(fault.duration(), Duration.ZERO)
+              .plus(
+                  fault.trigger() instanceof Fault.AfterOpening(Duration delay)
+                      ? delay
+                      : Duration.ZERO);
+      longestFault = length.compareTo(longestFault) > 0 ? length : longestFault;
+    }
+    return timeout.plus(longestFault).plus(SLACK);
+  }
+
+  private void awaitHealthyCluster() throws RunFailedException, InterruptedException {
+    List<ManagedProcess> processes = cluster.listProcesses();
+    Duration timeout =
+        SLACK.plusSeconds(30L * processes.size() / Runtime.getRuntime().availableProcessors());
+    waiter.requireWithin(
+        timeout,
+        "every process to start",
+        () -> processes.stream().allMatch(ManagedProcess::isRunning));
+    Roster roster = cluster.getConfig(processes.getFirst().getPlan().name()).getRoster();
+    for (String regionId : roster.getRegionIds()) {
+      awaitHealthyGroup(regionId, roster.getSites(regionId).size(), timeout);
+    }
+    awaitHealthyGroup(Roster.NATIONAL_GROUP, workload.regions().size(), timeout);
+  }
+
+  private void awaitHealthyGroup(String groupId, int childCount, Duration timeout)
+      throws RunFailedException, InterruptedException {
+    int replicaCount = cluster.listReplicaIds(groupId).size();
+    // The audit after the last round needs no child.
+    int expectedChildCount = log.getEndedRound() == 0 ? childCount : 0;
+    waiter.requireWithin(
+        timeout,
+        "group %s to have %d ready replicas, a leader and %d connected children"
+            .formatted(groupId, replicaCount, expectedChildCount),
+        () -> {
+          List<ReplicaStatus> statuses = cluster.fetchStatuses(groupId);
+          return statuses.stream().filter(ReplicaStatus::getReady).count() == replicaCount
+              && statuses.stream()
+                  .anyMatch(
+                      each ->
+                          each.getLeader() && each.getConnectedChildren() >= expectedChildCount);
+        });
+  }
+
+  private List<Path> listNonSitePaths() {
+    List<Path> paths = new ArrayList<>();
+    for (ManagedProcess process : cluster.listProcesses()) {
+      ProcessPlan plan = process.getPlan();
+      if (plan.role() != Role.SITE) {
+        paths.add(cluster.getDirectory().getLogFile(plan.name()));
+        paths.add(cluster.getConfig(plan.name()).getDataDirectory());
+      }
+    }
+    return paths;
+  }
+}

@@ -1,0 +1,67 @@
+package org.nareva.bench.workload;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * The seeded choices about sites. Each is a pure function of the workload, so the runner and every
+ * child process, restarted or not, compute the same answers.
+ */
+public final class SitePlan {
+  private final Workload workload;
+  private final Set<SiteIndex> stragglers;
+
+  public SitePlan(Workload workload) {
+    this.workload = workload;
+    List<SiteIndex> sites = workload.listSites();
+    Collections.shuffle(sites, createRandom("stragglers"));
+    int count = (int) Math.round(workload.stragglers().fraction() * sites.size());
+    this.stragglers = new HashSet<>(sites.subList(0, count));
+  }
+
+  /** Returns a generator determined by the workload's seed, {@code purpose} and {@code indices}. */
+  public SplittableRandom createRandom(String purpose, long... indices) {
+    long state = new SplittableRandom(workload.seed()).nextLong() + purpose.hashCode();
+    for (long index : indices) {
+      state = new SplittableRandom(state).nextLong() + index;
+    }
+    return new SplittableRandom(state).split();
+  }
+
+  /** Returns the factor by which the site's link and extra training time are slower. */
+  public double getSlowdown(SiteIndex site) {
+    return stragglers.contains(site) ? workload.stragglers().slowdown() : 1;
+  }
+
+  public int getRecordCount(SiteIndex site) {
+    Workload.Range range = workload.records();
+    double quantile = createRandom("records", site.region(), site.site()).nextDouble();
+    return (int) Math.round(range.low() * Math.pow(range.high() / range.low(), quantile));
+  }
+
+  public Duration getExtraTrainingTime(SiteIndex site, long round) {
+    Workload.Range range = workload.trainSeconds();
+    double quantile = createRandom("train_s", site.region(), site.site(), round).nextDouble();
+    double seconds = range.low() + quantile * (range.high() - range.low());
+    return Duration.ofMillis(Math.round(seconds * getSlowdown(site) * 1000));
+  }
+
+  /** Entries take consecutive slices of one shuffle of the region, so they are disjoint. */
+  public Optional<Dropout.Phase> findDropout(SiteIndex site, long round) {
+    List<SiteIndex> sites = workload.listSites(site.region());
+    Collections.shuffle(sites, createRandom("dropouts", site.region(), round));
+    int rank = sites.indexOf(site);
+    for (Dropout dropout : workload.dropouts()) {
+      rank -= dropout.countSelectedSites(round, site.region(), sites.size());
+      if (rank < 0) {
+        return Optional.of(dropout.phase());
+      }
+    }
+    return Optional.empty();
+  }
+}
