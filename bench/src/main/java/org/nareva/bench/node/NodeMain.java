@@ -99,7 +99,8 @@ public final class NodeMain {
                   List.of(probe, new ServerObserver(recorder, config)),
                   false));
       NODES.add(node);
-      var _ = node.getTermination().exceptionally(cause -> haltWithError(nodeId + " failed", cause));
+      var _ =
+          node.getTermination().exceptionally(cause -> haltWithError(nodeId + " failed", cause));
     }
   }
 }
