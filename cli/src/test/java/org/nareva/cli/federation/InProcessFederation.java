@@ -1,0 +1,179 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.fail;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.AggregatorNode;
+import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.client.GroupClient;
+import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodePlan;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RoundResult;
+import org.nareva.site.SiteEvent;
+import org.nareva.site.SiteNode;
+
+/** The real roles in one JVM, over real sockets and disks. Training starts paused. */
+final class InProcessFederation implements AutoCloseable {
+  static final int DIMENSION = 3000;
+  static final Duration TIMEOUT = Duration.ofSeconds(120);
+
+  final FederationDirectory directory;
+  final Roster roster;
+
+  /** Each site's last release of each round, by round and site id. */
+  final Map<Long, Map<String, int[]>> releases = new ConcurrentHashMap<>();
+
+  volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
+
+  private final GroupClient operator;
+  private final Map<String, AutoCloseable> nodes = new ConcurrentHashMap<>();
+
+  InProcessFederation(Path path, List<Integer> regionSizes, int replicaCount, int roundCount)
+      throws IOException {
+    this(path, regionSizes, replicaCount, roundCount, UnaryOperator.identity());
+  }
+
+  InProcessFederation(
+      Path path,
+      List<Integer> regionSizes,
+      int replicaCount,
+      int roundCount,
+      UnaryOperator<NodePlan> nodeMapper)
+      throws IOException {
+    Schedule schedule =
+        new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, roundCount, true);
+    Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, roundCount), 8, schedule);
+    directory =
+        Provisioner.create(
+            FederationFile.createLocal(settings, regionSizes, replicaCount, replicaCount)
+                .mapNodes(nodeMapper),
+            path.resolve("federation"));
+    roster = directory.loadOperator().getRoster();
+    operator = new GroupClient(directory.loadOperator(), Roster.NATIONAL_GROUP, List.of());
+  }
+
+  /** Starts every node except {@code excludedIds}, which the test plays itself. */
+  void startNodes(String... excludedIds) throws IOException {
+    for (Member member : roster.getMembers()) {
+      if (member.role() != Role.OPERATOR && !Arrays.asList(excludedIds).contains(member.id())) {
+        startNode(member.id());
+      }
+    }
+  }
+
+  void startNode(String id) throws IOException {
+    NodeConfig config = directory.loadNode(id);
+    nodes.put(
+        id,
+        switch (config.getSelf().role()) {
+          case SITE -> startSite(config);
+          case KEY_HOLDER -> KeyHolderNode.start(config, List.of(), _ -> {});
+          default ->
+              AggregatorNode.start(
+                  config,
+                  new AggregatorOptions(
+                      event -> aggregatorListener.accept(id, event), List.of(), false));
+        });
+  }
+
+  void stopNode(String id) throws Exception {
+    nodes.remove(id).close();
+  }
+
+  void control(ControlRequest.Builder request) throws InterruptedException {
+    operator.control(request.build(), TIMEOUT);
+  }
+
+  void resumeTraining() throws InterruptedException {
+    control(ControlRequest.newBuilder().setSetPaused(false));
+  }
+
+  /** Returns the national leader's status once {@code round} has ended. */
+  ReplicaStatus awaitRoundEnd(long round) throws InterruptedException {
+    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (System.nanoTime() - endNanos < 0) {
+      Optional<ReplicaStatus> status =
+          operator.getStatuses(Duration.ofSeconds(5)).values().stream()
+              .flatMap(Optional::stream)
+              .filter(replica -> replica.getLeader() && replica.getRecentRoundsCount() >= round)
+              .findAny();
+      if (status.isPresent()) {
+        return status.get();
+      }
+      Thread.sleep(50);
+    }
+    return fail("round %d did not end: %s", round, operator.getStatuses(Duration.ofSeconds(5)));
+  }
+
+  RoundResult awaitResult(int round) throws InterruptedException {
+    return awaitRoundEnd(round).getRecentRounds(round - 1);
+  }
+
+  URI getHttpUri(String replicaId) {
+    return URI.create("http://" + directory.loadNode(replicaId).getHttp().listen());
+  }
+
+  @Override
+  public void close() {
+    operator.close();
+    new ArrayList<>(nodes.keySet())
+        .parallelStream()
+            .forEach(
+                id -> {
+                  try {
+                    stopNode(id);
+                  } catch (Exception e) {
+                    throw new IllegalStateException("cannot stop " + id, e);
+                  }
+                });
+  }
+
+  private AutoCloseable startSite(NodeConfig config) throws IOException {
+    String id = config.getSelf().id();
+    GroupClient upstream = new GroupClient(config, config.getSelf().group(), List.of());
+    SiteNode site =
+        SiteNode.start(
+            config,
+            (model, round) -> {
+              float[] update = new float[model.length];
+              update[Math.floorMod(id.hashCode() + round, model.length)] = 1;
+              return update;
+            },
+            upstream,
+            event -> {
+              if (event instanceof SiteEvent.ReleaseDrawn drawn) {
+                releases
+                    .computeIfAbsent(drawn.round(), _ -> new ConcurrentHashMap<>())
+                    .put(id, drawn.release().clone());
+              }
+            });
+    return () -> {
+      site.close();
+      upstream.close();
+    };
+  }
+}
