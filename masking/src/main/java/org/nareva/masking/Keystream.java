@@ -19,7 +19,9 @@ import javax.crypto.spec.SecretKeySpec;
  * reads are split into calls. Not thread-safe.
  */
 public final class Keystream implements RandomGenerator {
-  private static final int WORD_COUNT = 1024;
+  /** Small refills make the JIT reach its AES-CTR intrinsic sooner: journal/masking-scheme.md. */
+  private static final int WORD_COUNT = 256;
+
   private static final byte[] ZEROS = new byte[WORD_COUNT * Integer.BYTES];
   private static final SecureRandom SEED_SOURCE = new SecureRandom();
 

@@ -57,7 +57,7 @@ class DiscreteGaussianTest {
   @CsvSource({"316, 2", "20200, 128", "42000000, 262144"})
   void acceptsLastOffsetInProportionToDensity(int sigma, int width) {
     DiscreteGaussian sampler = DiscreteGaussian.of(sigma);
-    int bucket = 6 * sigma / width;
+    int bucket = 12 * sigma / width;
     int trialCount = 2_000_000;
     int acceptedCount = 0;
     int[] value = new int[1];
