@@ -1,0 +1,152 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.HttpConfig;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class ReadApiTest {
+  private static final String TOKEN = "a-token-for-this-test";
+
+  @TempDir Path directory;
+
+  @Test
+  void bothTiersServeTheSameVersionsAndLatestFailsWithoutTheNationalTier() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1);
+        HttpClient client = HttpClient.newHttpClient()) {
+      federation.startNodes();
+      federation.resumeTraining();
+      federation.awaitResult(1);
+      URI region = federation.getHttpUri("region-0-replica-0");
+      for (URI base : List.of(federation.getHttpUri("national-0"), region)) {
+        HttpResponse<byte[]> latest = get(client, base, "latest", null);
+        assertThat(latest.headers().firstValue("Cache-Control")).hasValue("no-store");
+        JsonNode json = JsonMapper.shared().readTree(latest.body());
+        assertThat(json.get("version").asInt()).isEqualTo(1);
+        assertThat(json.get("contributions")).hasSize(8);
+        assertThat(json.get("artifacts").propertyNames()).hasSize(6);
+        for (String name : json.get("artifacts").propertyNames()) {
+          assertThat(computeHash(get(client, base, "1/" + name, null)))
+              .isEqualTo(json.get("artifacts").get(name).get("sha256").asString());
+        }
+        assertThat(computeHash(get(client, base, "0/record", null)))
+            .isEqualTo(json.get("previous_hash").asString());
+        assertThat(get(client, base, "2", null).statusCode()).isEqualTo(404);
+        assertThat(get(client, base, "0/manifest", null).statusCode()).isEqualTo(404);
+        assertThat(get(client, base, "newest", null).statusCode()).isEqualTo(400);
+      }
+      federation.stopNode("national-0");
+      assertThat(get(client, region, "latest", null).statusCode()).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void configuredCertificateAndTokenAreRequired() throws Exception {
+    Path certificateFile = directory.resolve("http.crt");
+    Path keyFile = directory.resolve("http.key");
+    SSLContext tls = createCertificate(certificateFile, keyFile);
+    try (var federation =
+            new InProcessFederation(
+                directory,
+                List.of(8),
+                1,
+                1,
+                node ->
+                    node.http() == null
+                        ? node
+                        : node.withHttp(
+                            new HttpConfig(
+                                node.http().listen(), certificateFile, keyFile, TOKEN)));
+        HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
+      federation.startNode("national-0");
+      federation.resumeTraining();
+      URI plain = federation.getHttpUri("national-0");
+      URI secure = URI.create("https://" + plain.getAuthority());
+      assertThat(get(client, secure, "0", TOKEN).statusCode()).isEqualTo(200);
+      assertThat(get(client, secure, "0", null).statusCode()).isEqualTo(401);
+      assertThat(get(client, secure, "0/weights", TOKEN + "x").statusCode()).isEqualTo(401);
+      assertThatIOException().isThrownBy(() -> get(client, plain, "0", TOKEN));
+    }
+  }
+
+  private static HttpResponse<byte[]> get(HttpClient client, URI base, String path, String token)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request = HttpRequest.newBuilder(base.resolve("/v1/models/" + path));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    return client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private static String computeHash(HttpResponse<byte[]> response) {
+    return Hashes.toHex(Hashes.compute(response.body()));
+  }
+
+  /** Writes a self-signed certificate for 127.0.0.1, and returns a context that trusts it. */
+  private static SSLContext createCertificate(Path certificateFile, Path keyFile) throws Exception {
+    KeyPair keys = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    X500Name name = new X500Name("CN=test");
+    Instant now = Instant.now();
+    X509Certificate certificate =
+        new JcaX509CertificateConverter()
+            .getCertificate(
+                new JcaX509v3CertificateBuilder(
+                        name,
+                        BigInteger.ONE,
+                        Date.from(now.minusSeconds(3600)),
+                        Date.from(now.plusSeconds(3600)),
+                        name,
+                        keys.getPublic())
+                    .addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(new GeneralName(GeneralName.iPAddress, "127.0.0.1")))
+                    .build(new JcaContentSignerBuilder("SHA256withRSA").build(keys.getPrivate())));
+    writePem(certificateFile, certificate);
+    writePem(keyFile, keys.getPrivate());
+    KeyStore trusted = KeyStore.getInstance("PKCS12");
+    trusted.load(null, null);
+    trusted.setCertificateEntry("test", certificate);
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(trusted);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, factory.getTrustManagers(), null);
+    return context;
+  }
+
+  private static void writePem(Path file, Object content) throws IOException {
+    try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+      writer.writeObject(content);
+    }
+  }
+}

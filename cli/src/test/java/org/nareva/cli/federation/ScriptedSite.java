@@ -1,0 +1,117 @@
+package org.nareva.cli.federation;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.nareva.client.GroupClient;
+import org.nareva.masking.Keystream;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.ShareSealing;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SiteShares;
+
+/** A site that the test drives step by step, and whose release it can damage. */
+final class ScriptedSite implements AutoCloseable {
+  /** A valid release of zeros, before it is written and signed. */
+  static final class Draft {
+    final RoundSpec spec;
+    final int[] values;
+    final List<ByteString> shares;
+    Consumer<Header.Builder> headerEdit = _ -> {};
+
+    private Draft(RoundSpec spec, String siteId) {
+      this.spec = spec;
+      int[] key = spec.createMask().sampleKey(Keystream.createSecret());
+      values = new int[spec.getPaddedLength()];
+      spec.createMask().apply(values, key);
+      shares =
+          new ArrayList<>(
+              ShareSealing.createSealedShares(spec, siteId, key, Keystream.createSecret()));
+    }
+  }
+
+  final NodeConfig config;
+  final GroupClient region;
+  final Path payloadFile;
+
+  ScriptedSite(InProcessFederation federation, String id) {
+    config = federation.directory.loadNode(id);
+    region = new GroupClient(config, config.getSelf().group(), List.of());
+    payloadFile = config.getFile().resolveSibling("payload");
+  }
+
+  RoundView awaitPhase(long round, Phase phase) throws InterruptedException {
+    RoundView view = RoundView.getDefaultInstance();
+    while (view.getRound() < round || view.getPhaseValue() < phase.getNumber()) {
+      view = region.poll(view.getRound(), view.getPhase());
+    }
+    return view;
+  }
+
+  Draft joinRound(long round) throws InterruptedException {
+    awaitPhase(round, Phase.PHASE_OPEN);
+    region.checkIn(CheckInRequest.newBuilder().setRound(round).build());
+    ByteString spec = awaitPhase(round, Phase.PHASE_COLLECTING).getSpec();
+    return new Draft(RoundSpec.verify(spec, config.getRoster()), config.getSelf().id());
+  }
+
+  Offer writeOffer(Draft draft) throws IOException {
+    RoundSpec spec = draft.spec;
+    String id = config.getSelf().id();
+    SiteShares.Builder shares = SiteShares.newBuilder().setSiteId(id);
+    try (OutputStream output = Files.newOutputStream(payloadFile)) {
+      PayloadFormat.write(
+          output,
+          spec,
+          draft.values,
+          ShareBundle.newBuilder().addSites(shares.addAllSealedShares(draft.shares)).build());
+    }
+    Header.Builder header =
+        Header.newBuilder()
+            .setFederation(config.getRoster().getFederation())
+            .setSpecHash(spec.getHash())
+            .setSiteId(id)
+            .setRound(spec.getRound())
+            .setPayload(
+                BlobRef.newBuilder()
+                    .setHash(Hashes.compute(Files.readAllBytes(payloadFile)))
+                    .setSize(Files.size(payloadFile)))
+            .addAllShareHashes(draft.shares.stream().map(Hashes::compute).toList())
+            .setCost(spec.getCost())
+            .setTotalSpent(spec.getCost() * spec.getRound())
+            .addAllFingerprint(
+                Arrays.stream(spec.createFingerprint().compute(draft.values)).boxed().toList());
+    draft.headerEdit.accept(header);
+    return Offer.newBuilder()
+        .setRound(spec.getRound())
+        .setPayload(header.getPayload())
+        .addHeaders(SiteHeader.sign(config.getIdentity(), header.build()))
+        .build();
+  }
+
+  Receipt deliver(Draft draft) throws IOException, InterruptedException {
+    return region.deliver(writeOffer(draft), payloadFile);
+  }
+
+  @Override
+  public void close() {
+    region.close();
+  }
+}
