@@ -4,6 +4,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.ProxyDetector;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.nareva.protocol.config.Address;
@@ -34,7 +35,7 @@ public final class Channels {
         NettyChannelBuilder.forAddress(address.host(), address.port())
             .sslContext(Tls.createClientContext(config, target.id()))
             .eventLoopGroup(EventLoops.GROUP)
-            .channelType(EventLoops.getChannelType())
+            .channelFactory(EventLoops::createChannel, InetSocketAddress.class)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .executor(CALLBACKS)
             .offloadExecutor(CALLBACKS)

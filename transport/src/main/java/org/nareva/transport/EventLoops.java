@@ -26,11 +26,11 @@ public final class EventLoops {
 
   private EventLoops() {}
 
-  static Class<? extends ServerChannel> getServerChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  static ServerChannel createServerChannel() {
+    return FrameSizeHandler.install(Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel());
   }
 
-  static Class<? extends Channel> getChannelType() {
-    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  static Channel createChannel() {
+    return FrameSizeHandler.install(Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
   }
 }

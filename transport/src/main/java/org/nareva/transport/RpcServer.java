@@ -49,7 +49,7 @@ public final class RpcServer implements AutoCloseable {
             .sslContext(Tls.createServerContext(config))
             .bossEventLoopGroup(EventLoops.GROUP)
             .workerEventLoopGroup(EventLoops.GROUP)
-            .channelType(EventLoops.getServerChannelType())
+            .channelFactory(EventLoops::createServerChannel)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .executor(task -> executeHandler(handlers, task))
             .flowControlWindow(ServerLimits.FLOW_CONTROL_WINDOW)

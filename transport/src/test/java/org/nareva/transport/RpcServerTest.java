@@ -17,6 +17,8 @@ import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.stub.StreamObserver;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -241,7 +243,24 @@ class RpcServerTest {
   }
 
   @Test
-  void admitsCustomClientWithListedCertificate() throws SSLException {
+  void bothEndsAdvertiseLargeFrames() throws SSLException {
+    NodeConfig site = federation.loadNode(SITE_ID);
+    Channel socket = EventLoops.createChannel();
+    ManagedChannel channel = registerChannel(
+        NettyChannelBuilder.forAddress(federation.loadNode(SERVER_ID).getApiListenAddress().toSocketAddress())
+            .sslContext(Tls.createClientContext(site, SERVER_ID))
+            .eventLoopGroup(EventLoops.GROUP)
+            .channelFactory(() -> socket, InetSocketAddress.class)
+            .build());
+    getStatus(channel);
+    getStatus(channel);
+    Http2ConnectionHandler http2 = socket.pipeline().get(Http2ConnectionHandler.class);
+
+    assertThat(http2.encoder().configuration().frameSizePolicy().maxFrameSize()).isEqualTo(FrameSizeHandler.MAX_FRAME_SIZE);
+    assertThat(http2.decoder().localSettings().maxFrameSize()).isEqualTo(FrameSizeHandler.MAX_FRAME_SIZE);
+  }
+
+  @Test void admitsCustomClientWithListedCertificate() throws SSLException {
     Identity identity = federation.loadNode(SITE_ID).getIdentity();
 
     assertThat(getStatus(openCustomChannel(createClientTls(identity))).getNodeId())

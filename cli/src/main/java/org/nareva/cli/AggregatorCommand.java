@@ -1,0 +1,40 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.nareva.aggregator.AggregatorNode;
+import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.protocol.config.NodeConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "aggregator", description = "Run a regional or national replica.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class AggregatorCommand extends NodeCommand {
+  @Parameters(paramLabel = "NODE", description = "The replica's directory or node.toml.")
+  Path path;
+
+  @Option(
+      names = "--override-fence",
+      description =
+          "Start without an answer from every peer. Committed data can be lost if this replica's"
+              + " disk is old or empty.")
+  boolean overrideFence;
+
+  @Override
+  void startNodes() throws IOException {
+    NodeConfig config = loadConfig(path, "aggregator");
+    String id = config.getSelf().id();
+    AggregatorOptions options =
+        new AggregatorOptions(EventLogs.createAggregatorListener(id), List.of(), overrideFence);
+    exitOnFailure(registerResource(AggregatorNode.start(config, options)).getTermination());
+    EventLogs.getLogger(id)
+        .info(
+            "listening on {} (API), {} (Raft) and {} (HTTP)",
+            config.getApiListenAddress(),
+            config.getRaftListenAddress(),
+            config.getHttp().listen());
+  }
+}

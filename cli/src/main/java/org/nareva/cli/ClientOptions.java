@@ -1,0 +1,60 @@
+package org.nareva.cli;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodePlan;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments of every command that calls a running federation. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ClientOptions {
+  @Parameters(
+      index = "0",
+      paramLabel = "CONFIG",
+      description = "The directory that init created, or a node's directory or node.toml.")
+  Path path;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "15",
+      description = "Longest wait for an answer. Default: 15.")
+  int timeoutSeconds;
+
+  Duration getTimeout() {
+    if (timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--timeout must be at least 1, not " + timeoutSeconds);
+    }
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  /** For a federation's directory, returns the operator's configuration. */
+  NodeConfig loadConfig() {
+    Path operatorFile = new FederationDirectory(path).getNodeFile(NodePlan.OPERATOR_ID);
+    return NodeConfig.load(Files.exists(operatorFile) ? operatorFile : path);
+  }
+
+  NodeConfig loadOperatorConfig() {
+    NodeConfig config = loadConfig();
+    if (config.getSelf().role() != Role.OPERATOR) {
+      throw new ConfigException(
+          "this command needs the operator's directory, not that of " + config.getSelf().id());
+    }
+    return config;
+  }
+
+  /** A site calls its region, and any other node the national group. */
+  static GroupClient openClient(NodeConfig config) {
+    boolean isSite = config.getSelf().role() == Role.SITE;
+    return new GroupClient(config, isSite ? config.getSelf().group() : Roster.NATIONAL_GROUP, List.of());
+  }
+}

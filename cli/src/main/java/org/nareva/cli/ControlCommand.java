@@ -1,0 +1,81 @@
+package org.nareva.cli;
+
+import java.util.concurrent.Callable;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ControlRequest;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** An operator's request to the national leader. Each is idempotent. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class ControlCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions options;
+
+  abstract ControlRequest createRequest(Roster roster);
+
+  abstract String getConfirmation();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    NodeConfig config = options.loadOperatorConfig();
+    ControlRequest request = createRequest(config.getRoster());
+    try (GroupClient client = ClientOptions.openClient(config)) {
+      client.control(request, options.getTimeout());
+    }
+    spec.commandLine().getOut().println(getConfirmation());
+    return ExitCode.OK;
+  }
+
+  @Command(name = "pause", description = "Open no further round until resume.")
+  static final class Pause extends ControlCommand {
+    @Override
+    ControlRequest createRequest(Roster roster) {
+      return ControlRequest.newBuilder().setSetPaused(true).build();
+    }
+
+    @Override
+    String getConfirmation() {
+      return "Paused. A round in progress runs to its end.";
+    }
+  }
+
+  @Command(name = "resume", description = "Let rounds open again.")
+  static final class Resume extends ControlCommand {
+    @Override
+    ControlRequest createRequest(Roster roster) {
+      return ControlRequest.newBuilder().setSetPaused(false).build();
+    }
+
+    @Override
+    String getConfirmation() {
+      return "Resumed.";
+    }
+  }
+
+  @Command(name = "readmit", description = "Let a barred site take part again.")
+  static final class Readmit extends ControlCommand {
+    @Parameters(index = "1", paramLabel = "SITE", description = "The site's id.")
+    String siteId;
+
+    @Override
+    ControlRequest createRequest(Roster roster) {
+      if (roster.findMember(siteId).filter(member -> member.role() == Role.SITE).isEmpty()) {
+        throw new IllegalArgumentException("the roster has no site \"" + siteId + "\"");
+      }
+      return ControlRequest.newBuilder().setReadmitSite(siteId).build();
+    }
+
+    @Override
+    String getConfirmation() {
+      return "Readmitted " + siteId + ".";
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package org.nareva.cli;
+
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Roster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "init", description = "Create a roster, keys and node files from one TOML file.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class InitCommand implements Runnable {
+  @Spec CommandSpec spec;
+
+  @Parameters(index = "0", paramLabel = "FILE", description = "The federation's TOML file.")
+  Path file;
+
+  @Parameters(index = "1", paramLabel = "DIRECTORY", description = "A new or empty directory.")
+  Path directory;
+
+  @Override
+  public void run() {
+    FederationDirectory federation = Provisioner.create(FederationFile.load(file), directory);
+    Roster roster = federation.loadOperator().getRoster();
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "Created %s in %s: %d sites in %d regions.%n",
+        roster.getFederation(), directory, roster.getSites().size(), roster.getRegionIds().size());
+    for (String regionId : roster.getRegionIds()) {
+      int siteCount = roster.getSites(regionId).size();
+      if (siteCount < Roster.MIN_REGION_SITES) {
+        out.printf(
+            "Region %s has %d sites, fewer than %d, so no round will include it.%n",
+            regionId, siteCount, Roster.MIN_REGION_SITES);
+      }
+    }
+    if (roster.getSettings().minSites() > roster.getSites().size()) {
+      out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
+    }
+    out.printf("Move %s offline; no node needs it.%n", federation.getRootKeyFile());
+    out.printf("Start every node on this machine with: nareva up %s%n", directory);
+  }
+}

@@ -1,0 +1,24 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.protocol.config.NodeConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "keyholder", description = "Run a key holder.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class KeyHolderCommand extends NodeCommand {
+  @Parameters(paramLabel = "NODE", description = "The key holder's directory or node.toml.")
+  Path path;
+
+  @Override
+  void startNodes() throws IOException {
+    NodeConfig config = loadConfig(path, "keyholder");
+    String id = config.getSelf().id();
+    registerResource(KeyHolderNode.start(config, List.of(), EventLogs.createKeyHolderListener(id)));
+    EventLogs.getLogger(id).info("listening on {}", config.getApiListenAddress());
+  }
+}

@@ -1,0 +1,90 @@
+package org.nareva.cli;
+
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import org.nareva.model.InvalidRecordsException;
+import org.nareva.model.InvalidTensorFileException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. A failure is one line on stderr, with status 2 for bad input and otherwise 1. */
+@Command(
+    name = "nareva",
+    description = "Tiered federated training with nested secure aggregation.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      InitCommand.class,
+      UpCommand.class,
+      SiteCommand.class,
+      AggregatorCommand.class,
+      KeyHolderCommand.class,
+      StatusCommand.class,
+      ModelCommand.class,
+      PrivacyCommand.class,
+      ControlCommand.Pause.class,
+      ControlCommand.Resume.class,
+      ControlCommand.Readmit.class
+    },
+    footer = {
+      "  demo        Train a model on 48 local sites, with dropouts and a failover.",
+      "  bench       Run a workload file and check every promise."
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    String[] effectiveArguments = arguments.length == 0 ? new String[] {"--help"} : arguments;
+    System.exit(createCommandLine().execute(effectiveArguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    String name = command.getCommandSpec().qualifiedName();
+    String message = String.valueOf(failure.getMessage()).replaceFirst("^Error: ", "");
+    printError(command, message + "; see '" + name + " --help'");
+    return ExitCode.USAGE;
+  }
+
+  private static int reportFailure(Exception failure, CommandLine command) {
+    LoggerFactory.getLogger(Main.class).debug("command failed", failure);
+    Throwable cause = failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure;
+    printError(
+        command,
+        switch (cause) {
+          case NoSuchFileException e -> e.getFile() + ": no such file or directory";
+          case AccessDeniedException e -> e.getFile() + ": permission denied";
+          default -> cause.getMessage() == null ? cause.toString() : cause.getMessage();
+        });
+    boolean isBadInput =
+        cause instanceof IllegalArgumentException
+            || cause instanceof NoSuchFileException
+            || cause instanceof AccessDeniedException
+            || cause instanceof InvalidRecordsException
+            || cause instanceof InvalidTensorFileException;
+    return isBadInput ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
+
+  private static void printError(CommandLine command, String message) {
+    command.getErr().println("nareva: " + Output.toSingleLine(message));
+  }
+}

@@ -1,0 +1,88 @@
+package org.nareva.cli;
+
+import java.nio.file.Path;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+
+/** Runs nodes until a signal ends the process, or until one of them fails. */
+abstract class NodeCommand implements Callable<Integer> {
+  static final String EXIT_WITH_PARENT = "--exit-with-parent";
+
+  @Option(names = EXIT_WITH_PARENT, hidden = true)
+  boolean exitWithParent;
+
+  private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  abstract void startNodes() throws Exception;
+
+  @Override
+  public Integer call() throws Exception {
+    if (exitWithParent) {
+      ParentWatchdog.start();
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(this::closeResources));
+    startNodes();
+    try {
+      termination.get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("the node stopped: " + e.getMessage(), e);
+    }
+    return ExitCode.OK;
+  }
+
+  /** Closes {@code resource} at exit, before those that were registered earlier. */
+  <T extends AutoCloseable> T registerResource(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Ends the process with status 1 if {@code nodeTermination} fails. */
+  void exitOnFailure(CompletableFuture<?> nodeTermination) {
+    var _ =
+        nodeTermination.exceptionally(
+            failure -> {
+              termination.completeExceptionally(failure);
+              return null;
+            });
+  }
+
+  /** Loads a node's configuration, and requires that {@code commandName} runs its role. */
+  static NodeConfig loadConfig(Path path, String commandName) {
+    NodeConfig config = NodeConfig.load(path);
+    Role role = config.getSelf().role();
+    if (!getCommandName(role).equals(commandName)) {
+      throw new ConfigException(
+          "%s has role %s; use 'nareva %s'".formatted(config.getSelf().id(), role, getCommandName(role)));
+    }
+    return config;
+  }
+
+  static String getCommandName(Role role) {
+    return switch (role) {
+      case SITE -> "site";
+      case REGION, NATIONAL -> "aggregator";
+      case KEY_HOLDER -> "keyholder";
+      case OPERATOR -> "status";
+    };
+  }
+
+  private void closeResources() {
+    for (AutoCloseable resource : resources) {
+      try {
+        resource.close();
+      } catch (Exception e) {
+        LoggerFactory.getLogger(NodeCommand.class).warn("shutdown failed: {}", e.toString());
+      }
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.nareva.cli;
+
+import com.google.common.collect.Streams;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
+
+/** The child processes of {@code up}. Each also ends by itself when this process does. */
+final class NodeProcesses implements AutoCloseable {
+  private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
+
+  record Child(String name, Process process, Path logFile) {
+    String readLastLogLine() throws IOException {
+      try (var reader = new BufferedReader(new InputStreamReader(Files.newInputStream(logFile), StandardCharsets.UTF_8))) {
+        return Streams.findLast(reader.lines()).orElse("");
+      }
+    }
+  }
+
+  private final FederationDirectory federation;
+  private final int dimension;
+  private final List<Child> children = new ArrayList<>();
+  private boolean closed;
+
+  NodeProcesses(FederationDirectory federation, int dimension) {
+    this.federation = federation;
+    this.dimension = dimension;
+  }
+
+  Path getLogDirectory() {
+    return federation.path().resolve("logs");
+  }
+
+  /** Starts one process for {@code members}, which have one role. Does nothing once closed. */
+  synchronized void startProcess(String name, List<Member> members) throws IOException {
+    if (closed) {
+      return;
+    }
+    Role role = members.getFirst().role();
+    List<String> arguments =
+        Stream.concat(
+                Stream.of(NodeCommand.getCommandName(role), NodeCommand.EXIT_WITH_PARENT),
+                members.stream().map(member -> federation.getNodeFile(member.id()).toString()))
+            .toList();
+    Path logFile = Files.createDirectories(getLogDirectory()).resolve(name + ".log");
+    Process process =
+        new ProcessBuilder(JvmCommand.create(role, dimension, members.size(), Main.class, arguments))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
+    children.add(new Child(name, process, logFile));
+  }
+
+  synchronized int getProcessCount() {
+    return children.size();
+  }
+
+  /** Returns each child that has ended since the last call, unless {@link #close} ended it. */
+  synchronized List<Child> removeEndedChildren() {
+    List<Child> ended = children.stream().filter(child -> !closed && !child.process().isAlive()).toList();
+    children.removeAll(ended);
+    return ended;
+  }
+
+  /** Sends SIGTERM, then SIGKILL to any child that outlasts the timeout, and waits for all. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    children.forEach(child -> child.process().destroy());
+    children.stream()
+        .map(Child::process)
+        .map(
+            process ->
+                process
+                    .onExit()
+                    .completeOnTimeout(process, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+        .toList()
+        .forEach(exit -> exit.join().destroyForcibly().onExit().join());
+  }
+}

@@ -1,0 +1,171 @@
+package org.nareva.cli;
+
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.nareva.cli.FederationStatus.Group;
+import org.nareva.cli.FederationStatus.Holder;
+import org.nareva.cli.FederationStatus.Replica;
+import org.nareva.cli.FederationStatus.Round;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.transport.Channels;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "status", description = "Show leaders, rounds, refusals and which nodes are safe to restart.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class StatusCommand implements Callable<Integer> {
+  private static final int NATIONAL_ROUND_COUNT = 5;
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions options;
+
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean json;
+
+  @Override
+  public Integer call() throws InterruptedException, ExecutionException {
+    FederationStatus status = queryNodes(options.loadOperatorConfig(), options.getTimeout());
+    if (json) {
+      Output.printJson(spec.commandLine().getOut(), status);
+    } else {
+      printStatus(spec.commandLine().getOut(), status);
+    }
+    return status.getNationalGroup().leader() == null ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  private static FederationStatus queryNodes(NodeConfig config, Duration timeout)
+      throws InterruptedException, ExecutionException {
+    Map<String, ReplicaStatus> replicas = new ConcurrentHashMap<>();
+    Map<String, KeyHolderStatus> holders = new ConcurrentHashMap<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> queries = new ArrayList<>();
+      for (String groupId : FederationStatus.getGroupIds(config.getRoster())) {
+        queries.add(
+            executor.submit(
+                () -> {
+                  try (GroupClient client = new GroupClient(config, groupId, List.of())) {
+                    client.getStatuses(timeout).forEach((id, reply) -> reply.ifPresent(status -> replicas.put(id, status)));
+                  }
+                  return null;
+                }));
+      }
+      for (Member holder : config.getRoster().getKeyHolders()) {
+        queries.add(executor.submit(() -> queryHolder(config, holder, timeout, holders)));
+      }
+      for (Future<?> query : queries) {
+        query.get();
+      }
+    }
+    return FederationStatus.create(config.getRoster(), replicas, holders);
+  }
+
+  private static void queryHolder(
+      NodeConfig config, Member holder, Duration timeout, Map<String, KeyHolderStatus> replies) {
+    ManagedChannel channel = Channels.open(config, holder);
+    try {
+      replies.put(
+          holder.id(),
+          KeyHolderGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(timeout)
+              .getStatus(KeyHolderStatusRequest.getDefaultInstance()));
+    } catch (StatusRuntimeException _) {
+      // A holder without a reply is reported as down.
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  static void printStatus(PrintWriter out, FederationStatus status) {
+    out.printf(
+        "%s: roster %d, latest version %s%s%n",
+        status.federation(),
+        status.rosterVersion(),
+        Objects.toString(status.latestVersion(), "unknown"),
+        status.paused() ? ", paused (" + Output.toSingleLine(status.pauseCause()) + ")" : "");
+    if (!status.barredSites().isEmpty()) {
+      out.println(Output.toSingleLine("Barred sites: " + String.join(", ", status.barredSites())));
+    }
+    for (List<List<String>> table :
+        List.of(createGroupTable(status), createNodeTable(status), createRoundTable(status))) {
+      if (table.size() > 1) {
+        out.println();
+        Output.printTable(out, table);
+      }
+    }
+  }
+
+  private static List<List<String>> createGroupTable(FederationStatus status) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("GROUP", "LEADER", "ROUND", "PHASE", "CONNECTED", "CHECKED IN", "ACCEPTED"));
+    for (Group group : status.groups()) {
+      rows.add(
+          createRow(
+              group.id(),
+              Objects.toString(group.leader(), "none"),
+              group.round(),
+              group.phase(),
+              group.connectedChildren(),
+              group.checkedInSites(),
+              group.acceptedChildren()));
+    }
+    return rows;
+  }
+
+  private static List<List<String>> createNodeTable(FederationStatus status) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("NODE", "STATE", "POSITION", "SAFE TO RESTART"));
+    for (Group group : status.groups()) {
+      for (Replica replica : group.replicas()) {
+        String position = "term " + replica.term() + ", index " + replica.appliedIndex();
+        rows.add(createRow(replica.id(), replica.state(), replica.term() == 0 ? "-" : position, replica.safeToRestart() ? "yes" : "no"));
+      }
+    }
+    for (Holder holder : status.keyHolders()) {
+      String position = holder.round() == 0 ? "-" : "round " + holder.round();
+      rows.add(createRow(holder.id(), holder.state(), position, holder.safeToRestart() ? "yes" : "no"));
+    }
+    return rows;
+  }
+
+  /** Shows the last few national rounds, and each region's last round. */
+  private static List<List<String>> createRoundTable(FederationStatus status) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ROUND", "GROUP", "RESULT"));
+    for (Group group : status.groups()) {
+      List<Round> rounds = group.recentRounds();
+      int count = group.equals(status.getNationalGroup()) ? NATIONAL_ROUND_COUNT : 1;
+      for (Round round : rounds.subList(Math.max(0, rounds.size() - count), rounds.size())) {
+        rows.add(createRow(round.round(), group.id(), round.describeOutcome()));
+        round.refusedChildren().forEach((id, cause) -> rows.add(createRow("", "", "left out " + id + ": " + cause)));
+      }
+    }
+    return rows;
+  }
+
+  private static List<String> createRow(Object... cells) {
+    return Stream.of(cells).map(Object::toString).toList();
+  }
+}

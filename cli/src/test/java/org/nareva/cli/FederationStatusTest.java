@@ -1,0 +1,99 @@
+package org.nareva.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.FederationStatus.Holder;
+import org.nareva.cli.FederationStatus.Replica;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.RoundView;
+
+class FederationStatusTest {
+  private final Map<String, ReplicaStatus> replicas = new HashMap<>();
+  private final Map<String, KeyHolderStatus> holders = new HashMap<>();
+  private Roster roster;
+
+  @BeforeEach
+  void createHealthyFederation(@TempDir Path directory) {
+    Settings settings = Settings.create(10, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
+    roster = Provisioner.create(FederationFile.createLocal(settings, List.of(1), 1, 3), directory).loadOperator().getRoster();
+    for (String id : List.of("national-1", "national-2", "region-0-replica-0")) {
+      replicas.put(id, ReplicaStatus.newBuilder().setNodeId(id).setReady(true).build());
+    }
+    replicas.put("national-0", createLeader(Phase.PHASE_COLLECTING).build());
+    roster.getKeyHolders().forEach(holder -> holders.put(holder.id(), KeyHolderStatus.newBuilder().setRound(4).build()));
+  }
+
+  private static ReplicaStatus.Builder createLeader(Phase phase) {
+    return ReplicaStatus.newBuilder()
+        .setNodeId("national-0")
+        .setReady(true)
+        .setLeader(true)
+        .setView(RoundView.newBuilder().setRound(4).setPhase(phase));
+  }
+
+  private FederationStatus createStatus() {
+    return FederationStatus.create(roster, replicas, holders);
+  }
+
+  @Test
+  void replicaIsSafeOnlyWhileEveryPeerIsReady() {
+    assertThat(createStatus().getNationalGroup().replicas()).allMatch(Replica::safeToRestart);
+
+    replicas.put("national-2", ReplicaStatus.getDefaultInstance());
+    assertThat(createStatus().getNationalGroup().replicas()).map(Replica::safeToRestart).containsExactly(false, false, true);
+
+    replicas.remove("national-2");
+    assertThat(createStatus().getNationalGroup().replicas()).map(Replica::safeToRestart).containsExactly(false, false, true);
+  }
+
+  @Test
+  void onlyReplicaOfGroupIsNeverSafe() {
+    assertThat(createStatus().groups().getLast().replicas()).map(Replica::safeToRestart).containsExactly(false);
+  }
+
+  @Test
+  void holderIsUnsafeWhileRoundNeedsItsKey() {
+    holders.put("keyholder-0", KeyHolderStatus.getDefaultInstance());
+    assertThat(createStatus().keyHolders()).allMatch(Holder::safeToRestart);
+
+    holders.put("keyholder-1", KeyHolderStatus.getDefaultInstance());
+    assertThat(createStatus().keyHolders()).filteredOn(Holder::safeToRestart).map(Holder::id).containsExactly("keyholder-0", "keyholder-1");
+
+    replicas.put("national-0", createLeader(Phase.PHASE_ENDED).build());
+    assertThat(createStatus().keyHolders()).allMatch(Holder::safeToRestart);
+  }
+
+  @Test
+  void tableShowsRefusalsWithoutControlCharacters() {
+    RoundResult.Builder result =
+        RoundResult.newBuilder()
+            .setRound(3)
+            .setRefusal(RefusedException.createRefusal(Reason.BELOW_FLOOR, "7 of 8"))
+            .putRefusedChildren("region-0", RefusedException.createRefusal(Reason.REGION_TOO_SMALL, "a\n\033b"));
+    replicas.put("national-0", createLeader(Phase.PHASE_OPEN).addRecentRounds(result).build());
+    StringWriter text = new StringWriter();
+    StatusCommand.printStatus(new PrintWriter(text), createStatus());
+
+    assertThat(text.toString()).contains("refused: BELOW_FLOOR (7 of 8)", "left out region-0: REGION_TOO_SMALL (a  b)");
+  }
+}

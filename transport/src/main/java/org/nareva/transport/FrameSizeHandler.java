@@ -1,0 +1,40 @@
+package org.nareva.transport;
+
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
+
+/**
+ * Lets the peer send HTTP/2 frames of 256 KiB instead of 16 KiB, for which gRPC has no option. It
+ * sends a second SETTINGS frame once gRPC has installed its HTTP/2 handler, then removes itself.
+ * The gain is in journal/transport.md.
+ */
+final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
+  static final int MAX_FRAME_SIZE = 256 << 10;
+
+  private FrameSizeHandler() {}
+
+  /** On a server channel, applies to each accepted connection. */
+  static <C extends Channel> C install(C channel) {
+    channel.pipeline().addFirst(new FrameSizeHandler());
+    return channel;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof Channel accepted) {
+      install(accepted);
+    }
+    context.fireChannelRead(message);
+    ChannelHandlerContext http2 = context.pipeline().context(Http2ConnectionHandler.class);
+    if (http2 != null && !context.isRemoved()) {
+      context.pipeline().remove(this);
+      Http2Settings settings = new Http2Settings().maxFrameSize(MAX_FRAME_SIZE);
+      // A failed write closes the connection, which gRPC reports.
+      var _ = ((Http2ConnectionHandler) http2.handler()).encoder().writeSettings(http2, settings, http2.newPromise());
+      http2.flush();
+    }
+  }
+}
