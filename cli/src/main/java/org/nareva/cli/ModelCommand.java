@@ -13,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.Evaluation;
+import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.protocol.Hashes;
@@ -126,7 +127,11 @@ final class ModelCommand {
         if (versionNumber != null) {
           throw new IllegalArgumentException("give --model or --version, not both");
         }
-        return ModelFile.read(modelFile);
+        try {
+return ModelFile.read(modelFile);
+} catch (InvalidTensorFileException e) {
+throw new IllegalArgumentException(modelFile + ": " + e.getMessage(), e);
+}
       }
       Path directory = Files.createTempDirectory("nareva-model");
       try {
