@@ -7,8 +7,8 @@ import java.io.IOException;
  * and must stay at the site.
  */
 public final class FineTuning {
-  /** For a model that a federation has trained. */
-  public static final double DEFAULT_PRIOR_DEVIATION = 0.1;
+  /** For a federation's model. With hundreds of thousands of records, 0.3 is slightly better. */
+  public static final double DEFAULT_PRIOR_DEVIATION = 0.2;
 
   private static final int MAX_PASS_COUNT = 50;
   private static final double FIRST_RATE = 0.5;

@@ -63,7 +63,9 @@ public final class ServerOptimizer {
    * fall as rounds are added. Above the maximum, unclipped Newton steps overshoot.
    */
   public static double computeDefaultRate(double clipNorm, int siteCount, long plannedRounds) {
-    return Math.min(MAX_DEFAULT_RATE, Math.sqrt(siteCount) / (2 * clipNorm * plannedRounds));
+    // The distance that the weights may travel; an empirical fit (journal/model-tuning.md).
+    double pathLength = StrictMath.pow(siteCount, 2.0 / 3) / 4;
+    return Math.min(MAX_DEFAULT_RATE, pathLength / (clipNorm * plannedRounds));
   }
 
   /** Writes the first version of the readmission model: all zeros. */

@@ -59,7 +59,7 @@ class ServerOptimizerTest {
   @Test
   void defaultRateFallsWithPlannedRounds() {
     assertThat(ServerOptimizer.computeDefaultRate(0.3, 48, 5)).isEqualTo(2);
-    assertThat(ServerOptimizer.computeDefaultRate(0.3, 1400, 2160)).isCloseTo(0.029, within(1e-3));
+    assertThat(ServerOptimizer.computeDefaultRate(0.3, 1400, 2160)).isCloseTo(0.048, within(1e-3));
   }
 
   private FloatTensors applyStep(Step step) throws IOException {
