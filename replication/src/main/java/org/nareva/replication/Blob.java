@@ -121,7 +121,8 @@ final class Blob {
         channel.write(remaining);
       }
     } catch (IOException e) {
-      throw reportWriteFailure(e);
+      writeFailureHandler.accept(e);
+      throw e;
     }
     prefixDigest.update(newData);
     digest = prefixDigest;
@@ -170,7 +171,8 @@ final class Blob {
       } catch (IOException e) {
         // After a failed fsync the kernel may report the lost pages as clean, so none is kept.
         deletePrefix();
-        throw reportWriteFailure(e);
+        writeFailureHandler.accept(e);
+        throw e;
       }
     }
   }
@@ -269,12 +271,5 @@ final class Blob {
     verifiedTime = null;
     deletePrefix();
     Files.deleteIfExists(completeFile);
-  }
-
-  private IOException reportWriteFailure(IOException failure) {
-    if (!Thread.currentThread().isInterrupted()) {
-      writeFailureHandler.accept(failure);
-    }
-    return failure;
   }
 }

@@ -1,6 +1,7 @@
 package org.nareva.replication;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -153,16 +154,47 @@ final class BlobStore {
   }
 
   BlobId put(DurableFiles.Writer writer) throws IOException {
-    MessageDigest digest = BlobId.createDigest();
-    Path temporary =
-        DurableFiles.writeTemporary(
-            uploadDirectory, output -> writer.writeTo(new DigestOutputStream(output, digest)));
-    try (Pin pin = acquirePin(BlobId.of(digest.digest(), Files.size(temporary)))) {
-      pin.extendLease(PUT_LEASE);
-      pin.getBlob().adoptFile(temporary);
-      return pin.getBlob().getId();
-    } finally {
-      Files.deleteIfExists(temporary);
+    HashingWriter content = new HashingWriter(writer);
+    try {
+      Path temporary = DurableFiles.writeTemporary(uploadDirectory, content);
+      try (Pin pin = acquirePin(BlobId.of(content.digest.digest(), Files.size(temporary)))) {
+        pin.extendLease(PUT_LEASE);
+        pin.getBlob().adoptFile(temporary);
+        return pin.getBlob().getId();
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
+    } catch (IOException e) {
+      if (!content.inCallerCode) {
+        writeFailureHandler.accept(e);
+      }
+      throw e;
+    }
+  }
+
+  /** Hashes a caller's output, and tells the caller's own exceptions from those of the disk. */
+  private static final class HashingWriter implements DurableFiles.Writer {
+    final MessageDigest digest = BlobId.createDigest();
+    private final DurableFiles.Writer writer;
+    boolean inCallerCode;
+
+    HashingWriter(DurableFiles.Writer writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void writeTo(OutputStream file) throws IOException {
+      inCallerCode = true;
+      writer.writeTo(
+          new DigestOutputStream(file, digest) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+              inCallerCode = false;
+              super.write(bytes, offset, length);
+              inCallerCode = true;
+            }
+          });
+      inCallerCode = false;
     }
   }
 

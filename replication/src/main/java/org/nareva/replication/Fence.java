@@ -16,9 +16,14 @@ import org.jspecify.annotations.Nullable;
 record Fence(@Nullable LogPosition mark) {
   static final Fence CLOSED = new Fence(null);
 
-  /** Replaces the mark. Its entry may move back, if that entry was lost; its term never does. */
+  /**
+   * Adds a new mark. Either mark is safe, so the lower entry is kept: the higher one may be
+   * uncommitted and lost, or on a peer that never returns. The term never decreases.
+   */
   Fence withMark(LogPosition next) {
-    return new Fence(new LogPosition(Math.max(getTerm(), next.term()), next.lastEntry()));
+    TermIndex entry =
+        isAtOrAfterMark(next.lastEntry()) && mark != null ? mark.lastEntry() : next.lastEntry();
+    return new Fence(new LogPosition(Math.max(getTerm(), next.term()), entry));
   }
 
   long getTerm() {

@@ -48,6 +48,14 @@ final class PeerNetwork implements AutoCloseable {
   private static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 1, 1, 8192, 8, 0, 0, false);
 
+  // gRPC reports its transport at level INFO. The reference keeps the logger, and so its level.
+  private static final java.util.logging.Logger GRPC_LOGGER =
+      java.util.logging.Logger.getLogger(Status.class.getPackageName());
+
+  static {
+    GRPC_LOGGER.setLevel(java.util.logging.Level.WARNING);
+  }
+
   /** Answers one call, and may block. An exception becomes an error status. */
   @FunctionalInterface
   interface Handler {

@@ -287,7 +287,8 @@ final class RaftReplica implements ReplicaGroup {
   }
 
   private void handlePayloadWriteFailure(IOException failure) {
-    if (!payloadWriteFailed.getAndSet(true)) {
+    // An interrupt closes a file channel, and says nothing about the disk.
+    if (!Thread.currentThread().isInterrupted() && !payloadWriteFailed.getAndSet(true)) {
       LOGGER.error("{}: cannot store a payload: {}", config.selfId(), failure.toString());
     }
   }

@@ -103,11 +103,13 @@ final class StateAdapter extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, storage);
     directory = storage.getStorageDir();
-    DurableFiles.deleteRecursively(getDirectory().getTmpDir().toPath());
-    // Ratis takes whatever a killed process left in the page cache as durable.
-    DurableFiles.syncRecursively(getDirectory().getRoot().toPath().getParent());
+    LogRecovery.restoreSnapshotDirectory(getDirectory());
     snapshots.init(storage);
     reinitialize();
+    boolean hasPeers = server.getDivision(groupId).getGroup().getPeers().size() > 1;
+    LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers);
+    // Ratis takes whatever a killed process left in the page cache as durable.
+    DurableFiles.syncRecursively(getDirectory().getRoot().toPath().getParent());
   }
 
   @Override

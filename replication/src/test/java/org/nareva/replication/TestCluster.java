@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +36,9 @@ final class TestCluster implements AutoCloseable {
 
   final List<Node> nodes = new ArrayList<>();
   private final Path directory;
+
+  // Ratis registers its metrics by group and replica id, once for the whole process.
+  private final String groupId = UUID.randomUUID().toString();
 
   final class Node {
     final String id;
@@ -78,7 +82,7 @@ final class TestCluster implements AutoCloseable {
       group =
           ReplicaGroup.start(
               new GroupConfig(
-                  "test",
+                  groupId,
                   id,
                   nodes.stream().map(node -> node.id).toList(),
                   new InetSocketAddress(InetAddress.getLoopbackAddress(), freePort),

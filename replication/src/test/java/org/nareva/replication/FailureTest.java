@@ -1,0 +1,119 @@
+package org.nareva.replication;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.replication.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.TestCluster.Node;
+import org.nareva.storage.BlobId;
+
+class FailureTest {
+  @TempDir Path directory;
+
+  @Test
+  void failedLogWriteStopsAcknowledgementsAndTerminatesReplica() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.commit("saved");
+      Node failing = cluster.getOthers(leader).getFirst();
+      Node stopped = cluster.getOthers(leader).getLast();
+      stopped.stop();
+      Path log = TestLogs.findFiles(failing.getDirectory(), "current").getFirst();
+      Files.move(log, directory.resolve("detached"));
+
+      assertThatThrownBy(leader.propose("unconfirmed")::get)
+          .hasCauseInstanceOf(NotLeaderException.class);
+      assertThatThrownBy(failing.group.getTermination()::get).hasCauseInstanceOf(IOException.class);
+      assertThat(failing.group.isReady()).isFalse();
+
+      failing.stop();
+      Files.move(directory.resolve("detached"), log);
+      failing.start();
+      stopped.start();
+      failing.awaitCommand("saved");
+      cluster.commit("later");
+    }
+  }
+
+  @Test
+  void leaderThatCannotStorePayloadsStepsDown() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      long term = leader.group.getTerm();
+      Files.delete(leader.getDirectory().resolve("uploads"));
+      assertThatThrownBy(() -> leader.getPayloads().put(output -> output.write(1)))
+          .isInstanceOf(IOException.class);
+      waitUntil(() -> leader.group.getTerm() > term);
+      assertThat(leader.group.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
+  void tornLogEntryIsCutOffAndFetchedAgain() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node follower = cluster.getOthers(cluster.commit("saved")).getFirst();
+      follower.awaitCommand("saved");
+      follower.stop();
+      try (FileChannel segment =
+          FileChannel.open(TestLogs.findOpenSegment(follower.getDirectory()), WRITE)) {
+        segment.write(ByteBuffer.allocate(4096), segment.size() - 30);
+      }
+      follower.start();
+      cluster.commit("later");
+      follower.awaitCommand("later");
+      assertThat(follower.state.getCommands()).contains("saved");
+    }
+  }
+
+  @Test
+  void exceptionInApplyTerminatesReplica() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.awaitLeader();
+      assertThatThrownBy(node.propose("x".repeat(RaftSettings.MAX_ENTRY_SIZE))::get)
+          .hasMessageContaining("exceeds the limit");
+      cluster.commit("x".repeat(RaftSettings.MAX_ENTRY_SIZE - 2048));
+      CompletableFuture<byte[]> proposal = node.propose("fail");
+      assertThatThrownBy(node.group.getTermination()::get).hasRootCauseMessage("planted failure");
+      assertThatThrownBy(proposal::get).hasCauseInstanceOf(NotLeaderException.class);
+    }
+  }
+
+  @Test
+  void refusesDirectoryInUseOrOfAnotherReplica() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      Node node = cluster.nodes.getFirst();
+      node.start();
+      assertThatThrownBy(node::start).hasMessageContaining("in use");
+      node.stop();
+      Node other = cluster.nodes.getLast();
+      Files.move(node.getDirectory(), other.getDirectory());
+      assertThatThrownBy(other::start).hasMessageContainingAll("replica-0", "replica-2");
+    }
+  }
+
+  @Test
+  void refusesPeerWithUntrustedCertificate() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node outsider = cluster.getOthers(cluster.awaitLeader()).getFirst();
+      outsider.wipeDisk();
+      outsider.credentials =
+          new TestCredentials(
+              TestCredentials.create().keyManager(), TestCluster.CREDENTIALS.trustManager());
+      outsider.start(true);
+      BlobId id = cluster.commitPayload(new byte[10]);
+      assertThatThrownBy(() -> outsider.getPayloads().getVerified(id))
+          .isInstanceOf(IOException.class);
+      TestCluster.assertRemainsTrue(
+          () -> outsider.state.getCommands().isEmpty(), Duration.ofSeconds(2));
+    }
+  }
+}

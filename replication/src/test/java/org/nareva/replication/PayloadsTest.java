@@ -1,0 +1,266 @@
+package org.nareva.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.replication.TestCluster.waitUntil;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.TestCluster.Node;
+import org.nareva.storage.BlobId;
+
+class PayloadsTest {
+  private static final int CHUNK_SIZE = 100_000;
+  private static final byte[] CONTENT = TestCluster.createContent(1, 4_000_000);
+  private static final BlobId ID = BlobId.compute(CONTENT);
+  private static final String USE_COMMAND = TestState.formatCommand("use", ID);
+
+  @TempDir Path directory;
+
+  private static void writeUntil(PayloadWriter writer, byte[] content, int end) throws IOException {
+    while (writer.getOffset() < end) {
+      int offset = (int) writer.getOffset();
+      writer.write(ByteBuffer.wrap(content, offset, Math.min(CHUNK_SIZE, end - offset)));
+    }
+  }
+
+  private static BlobId uploadContent(Node node, byte[] content) throws IOException {
+    BlobId id = BlobId.compute(content);
+    try (PayloadWriter writer = node.getPayloads().openWriter(id)) {
+      writeUntil(writer, content, content.length);
+      assertThat(BlobId.compute(writer.finish())).isEqualTo(id);
+    }
+    return id;
+  }
+
+  private static void corruptFile(Path file) throws IOException {
+    FileTime modified = Files.getLastModifiedTime(file);
+    try (FileChannel channel = FileChannel.open(file, WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[16]), 1000);
+    }
+    Files.setLastModifiedTime(file, FileTime.from(modified.toInstant().plusSeconds(1)));
+  }
+
+  private static boolean hasContent(Node node) {
+    try {
+      return BlobId.compute(node.getPayloadFile(ID)).equals(ID);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Test
+  void concurrentUploadsReachMajorityWhileFollowerIsSilent() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      Node silent = cluster.getOthers(leader).getFirst();
+      silent.setIsolated(true);
+      List<Future<BlobId>> uploads = new ArrayList<>();
+      for (int index = 0; index < 40; index++) {
+        byte[] content = TestCluster.createContent(index, index * 30_000);
+        uploads.add(
+            Futures.startTask(
+                () -> {
+                  BlobId id = uploadContent(leader, content);
+                  cluster.commit(TestState.formatCommand("use", id), id);
+                  assertThat(cluster.getOthers(silent))
+                      .allMatch(node -> node.getPayloads().contains(id));
+                  return id;
+                }));
+      }
+      List<BlobId> ids = new ArrayList<>();
+      for (Future<BlobId> upload : uploads) {
+        ids.add(upload.get());
+      }
+      silent.setIsolated(false);
+      waitUntil(() -> silent.state.getPayloadsInUse().size() == ids.size());
+      assertThat(ids).allMatch(silent.getPayloads()::contains);
+    }
+  }
+
+  @Test
+  void uploadResumesOnNewLeaderFromLongestPrefix() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node oldLeader = cluster.commit(TestState.formatCommand("reserve", ID));
+      Node behind = cluster.getOthers(oldLeader).getFirst();
+      TestCluster.setCut(oldLeader, behind, true);
+      try (PayloadWriter writer = oldLeader.getPayloads().openWriter(ID)) {
+        writeUntil(writer, CONTENT, 3_000_000);
+        oldLeader.stop();
+      }
+      Node newLeader = cluster.awaitLeader();
+      assertThat(behind.getPayloads().getResumeOffset(ID))
+          .isBetween(3_000_000L - 512 * 1024, 3_000_000L);
+      try (PayloadWriter writer = behind.getPayloads().openWriter(ID)) {
+        assertThat(writer.getOffset()).isBetween(3_000_000L - 512 * 1024, 3_000_000L);
+      }
+      uploadContent(newLeader, CONTENT);
+      cluster.commit(USE_COMMAND, ID);
+      assertThat(behind.getPayloadFile(ID)).hasBinaryContent(CONTENT);
+    }
+  }
+
+  @Test
+  void prefixSurvivesRestartAndNewWriterSupersedesOld() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.awaitLeader();
+      try (PayloadWriter first = node.getPayloads().openWriter(ID)) {
+        writeUntil(first, CONTENT, 500_000);
+        try (PayloadWriter second = node.getPayloads().openWriter(ID)) {
+          assertThatThrownBy(() -> writeUntil(first, CONTENT, 600_000))
+              .hasMessageContaining("superseded");
+          writeUntil(second, CONTENT, 700_000);
+          assertThatThrownBy(second::finish).isInstanceOf(EOFException.class);
+          assertThatThrownBy(() -> second.write(ByteBuffer.wrap(CONTENT)))
+              .isInstanceOf(CorruptPayloadException.class);
+        }
+      }
+      node.stop();
+      node.start();
+      assertThat(node.getPayloads().getResumeOffset(ID)).isEqualTo(700_000);
+      uploadContent(node, CONTENT);
+    }
+  }
+
+  @Test
+  void corruptUploadIsRejectedAndCorrectRetrySucceeds() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      byte[] damaged = CONTENT.clone();
+      damaged[10] ^= 1;
+      assertThatThrownBy(
+              () -> {
+                try (PayloadWriter writer = leader.getPayloads().openWriter(ID)) {
+                  writeUntil(writer, damaged, damaged.length);
+                  writer.finish();
+                }
+              })
+          .isInstanceOf(CorruptPayloadException.class);
+      assertThat(leader.getPayloads().getResumeOffset(ID)).isZero();
+      assertThatThrownBy(leader.propose(USE_COMMAND, ID)::get)
+          .hasCauseInstanceOf(IOException.class);
+
+      uploadContent(leader, CONTENT);
+      cluster.commit(USE_COMMAND, ID);
+      waitUntil(() -> cluster.nodes.stream().allMatch(PayloadsTest::hasContent));
+    }
+  }
+
+  @Test
+  void corruptAndDeletedCopiesAreRepairedOnReadAndInBackground() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.commitPayload(CONTENT);
+      waitUntil(() -> cluster.nodes.stream().allMatch(PayloadsTest::hasContent));
+      Node first = cluster.nodes.get(0);
+      Node second = cluster.nodes.get(1);
+      corruptFile(first.getPayloadFile(ID));
+      corruptFile(second.getPayloadFile(ID));
+      assertThat(first.getPayloads().getVerified(ID)).hasBinaryContent(CONTENT);
+      waitUntil(() -> hasContent(second));
+      Files.delete(second.getPayloadFile(ID));
+      waitUntil(() -> hasContent(second));
+
+      second.stop();
+      corruptFile(second.getPayloadFile(ID));
+      second.start();
+      waitUntil(() -> hasContent(second)); // Only the scrub reads a file from before the start.
+      assertThatThrownBy(() -> first.getPayloads().getVerified(BlobId.compute(new byte[1])))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void cleanupDeletesOnlyUnusedPayloadsAndWipedReplicaReplaysPastThem() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      byte[] partial = TestCluster.createContent(2, 300_000);
+      BlobId reserved = BlobId.compute(partial);
+      Node leader = cluster.commit(TestState.formatCommand("reserve", reserved));
+      try (PayloadWriter writer = leader.getPayloads().openWriter(reserved)) {
+        writeUntil(writer, partial, 200_000);
+      }
+      BlobId unproposed = leader.getPayloads().put(output -> output.write(1));
+      BlobId rejected = leader.getPayloads().put(output -> output.write(2));
+      BlobId kept = cluster.commitPayload(new byte[3]);
+      cluster.commitPayload(CONTENT);
+      leader.getPayloads().discard(rejected);
+      leader.getPayloads().discard(kept);
+      cluster.commit(TestState.formatCommand("drop", ID));
+      waitUntil(
+          () -> cluster.nodes.stream().noneMatch(node -> Files.exists(node.getPayloadFile(ID))));
+      waitUntil(() -> !leader.getPayloads().contains(rejected));
+      assertThat(List.of(unproposed, kept)).allMatch(leader.getPayloads()::contains);
+      assertThat(leader.getUploadFile(reserved)).hasSize(200_000);
+
+      Node wiped = cluster.getOthers(leader).getFirst();
+      wiped.wipeDisk();
+      wiped.start();
+      wiped.awaitCommand(TestState.formatCommand("drop", ID));
+      assertThat(wiped.getPayloads().contains(kept)).isTrue();
+      cluster.commit(TestState.formatCommand("drop", reserved));
+      waitUntil(
+          () ->
+              cluster.nodes.stream().noneMatch(node -> Files.exists(node.getUploadFile(reserved))));
+    }
+  }
+
+  @Test
+  void uncommittedEntryWaitsForUnreachableCopyButNotForLostPayload() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.nodes.forEach(Node::stop);
+      Node holder = cluster.nodes.getFirst();
+      Node unreachable = cluster.nodes.getLast();
+      Node follower = cluster.nodes.get(1);
+      // The entry is in one log, as after a crash before replication. Its payload is on no disk.
+      TestLogs.appendEntry(
+          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), List.of(ID)));
+      holder.start(true);
+      follower.start(true);
+      TestCluster.assertRemainsTrue(
+          () -> !holder.state.getCommands().contains(USE_COMMAND), TestCluster.ELECTION_WINDOW);
+
+      unreachable.start();
+      assertThat(cluster.commit("later").state.getCommands()).contains(USE_COMMAND);
+      assertThatThrownBy(() -> holder.getPayloads().getVerified(ID))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void followerAcknowledgesNoEntryWhosePayloadItCannotStore() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      Node failing = cluster.getOthers(leader).getFirst();
+      Path uploads = failing.getDirectory().resolve("uploads");
+      Files.delete(uploads);
+      Files.createFile(uploads);
+      cluster.commitPayload(CONTENT);
+      cluster.getOthers(leader, failing).getFirst().stop();
+      CompletableFuture<byte[]> proposal = leader.propose("next");
+      TestCluster.assertRemainsTrue(
+          () ->
+              !leader.state.getCommands().contains("next")
+                  && !failing.state.getCommands().contains(USE_COMMAND),
+          Duration.ofSeconds(2));
+
+      Files.delete(uploads);
+      Files.createDirectory(uploads);
+      failing.awaitCommand("next");
+      assertThat(failing.getPayloadFile(ID)).hasBinaryContent(CONTENT);
+      waitUntil(proposal::isDone);
+    }
+  }
+}

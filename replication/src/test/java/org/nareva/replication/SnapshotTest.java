@@ -1,0 +1,111 @@
+package org.nareva.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.replication.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.TestCluster.Node;
+import org.nareva.storage.BlobId;
+
+class SnapshotTest {
+  @TempDir Path directory;
+
+  private static List<CompletableFuture<byte[]>> proposeBatch(Node node, String prefix, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> node.propose(prefix + index + "x".repeat(1000)))
+        .toList();
+  }
+
+  /** Commits until each running replica has purged the start of its log. */
+  private static void commitUntilPurged(TestCluster cluster, Node... absent) throws Exception {
+    long target =
+        cluster.awaitLeader(absent).group.getAppliedIndex() + RaftSettings.SNAPSHOT_INTERVAL + 200;
+    for (Node leader; (leader = cluster.awaitLeader(absent)).group.getAppliedIndex() < target; ) {
+      for (CompletableFuture<byte[]> proposal : proposeBatch(leader, "filler-", 200)) {
+        proposal.exceptionally(error -> null).get();
+      }
+    }
+    for (Node node : cluster.getOthers(absent)) {
+      waitUntil(() -> node.group.getAppliedIndex() >= target);
+      assertThat(TestLogs.findFiles(node.getDirectory(), "log_0-.*")).isEmpty();
+    }
+  }
+
+  private static void assertSameState(TestCluster cluster, Node node, String marker)
+      throws Exception {
+    Node leader = cluster.commit(marker);
+    node.awaitCommand(marker);
+    waitUntil(() -> node.state.getCommands().equals(leader.state.getCommands()));
+  }
+
+  @Test
+  void wipedReplicaInstallsSnapshotFetchesPayloadsAndRestartsFromIt() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      BlobId id = cluster.commitPayload(TestCluster.createContent(1, 1_000_000));
+      commitUntilPurged(cluster);
+      Node wiped = cluster.getOthers(cluster.awaitLeader()).getFirst();
+      wiped.wipeDisk();
+      wiped.start();
+      assertSameState(cluster, wiped, "installed");
+      assertThat(wiped.state.restoreCount).hasValue(1);
+      waitUntil(() -> wiped.getPayloads().contains(id));
+
+      cluster.nodes.forEach(Node::stop);
+      // A crash between the two renames of an installation leaves this name.
+      Path snapshots = TestLogs.findFiles(wiped.getDirectory(), "sm").getFirst();
+      Files.move(snapshots, snapshots.resolveSibling("sm.tmp20270101"));
+      for (Node node : cluster.nodes) {
+        node.start();
+      }
+      assertSameState(cluster, wiped, "restarted");
+
+      wiped.stop();
+      Files.write(
+          TestLogs.findFiles(wiped.getDirectory(), "snapshot\\.[0-9_]+").getFirst(),
+          new byte[] {1});
+      assertThatThrownBy(wiped::start)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("checksum");
+    }
+  }
+
+  @Test
+  void snapshotReplacesLongerUncommittedLog() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node oldLeader = cluster.awaitLeader();
+      oldLeader.setIsolated(true);
+      for (CompletableFuture<byte[]> proposal : proposeBatch(oldLeader, "lost-", 3500)) {
+        assertThat(proposal.handle((result, error) -> error).get()).isNotNull();
+      }
+      commitUntilPurged(cluster, oldLeader);
+      oldLeader.setIsolated(false);
+      assertSameState(cluster, oldLeader, "healed");
+      assertThat(oldLeader.state.restoreCount).hasValue(1);
+      assertThat(TestLogs.findFiles(oldLeader.getDirectory(), "log_0-.*")).isEmpty();
+    }
+  }
+
+  @Test
+  void startsWithLogThatEndsBeforeInstalledSnapshot() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node node = cluster.getOthers(cluster.awaitLeader()).getFirst();
+      node.stop();
+      commitUntilPurged(cluster, node);
+      // A crash after an installation's renames and before its purge leaves these files.
+      Path snapshots = TestLogs.findFiles(node.getDirectory(), "sm").getFirst();
+      for (Path file : TestLogs.findFiles(cluster.awaitLeader().getDirectory(), "snapshot\\..*")) {
+        Files.copy(file, snapshots.resolve(file.getFileName()));
+      }
+      node.start();
+      assertSameState(cluster, node, "recovered");
+    }
+  }
+}
