@@ -226,9 +226,9 @@ final class BlobStore {
    *     is kept, since the pin's holder may have appended an entry that {@code needed} misses.
    */
   void deleteUnused(Set<BlobId> needed, Set<BlobId> reserved, long sinceNanos) throws IOException {
-    for (Map.Entry<BlobId, Slot> entry : slots.entrySet()) {
-      Slot slot = entry.getValue();
-      if (needed.contains(entry.getKey())) {
+    for (Slot slot : List.copyOf(slots.values())) {
+      BlobId id = slot.blob.getId();
+      if (needed.contains(id)) {
         continue;
       }
       synchronized (slot) {
@@ -237,10 +237,10 @@ final class BlobStore {
             || slot.leaseEndNanos - sinceNanos >= 0) {
           continue;
         }
-        if (!reserved.contains(entry.getKey())) {
+        if (!reserved.contains(id)) {
           slot.blob.deleteFiles();
           slot.removed = true;
-          slots.remove(entry.getKey());
+          slots.remove(id);
         } else if (slot.discarded) {
           slot.blob.deleteFiles();
         }

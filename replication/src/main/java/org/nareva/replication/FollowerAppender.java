@@ -181,8 +181,8 @@ final class FollowerAppender extends LogAppenderBase {
         AppendEntriesReplyProto.parseFrom(Futures.await(call.reply, Duration.ZERO));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
       // Not the inherited method, which takes the lock that a step-down holds while it waits for
-// this thread to end.
-getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
+      // this thread to end.
+      getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
       throw new IOException(peer.getId() + " is in term " + reply.getTerm());
     }
     FollowerInfo follower = getFollower();
