@@ -43,11 +43,12 @@ public final class PayloadFormat {
       throws IOException {
     checkLength(residues, spec);
     Packing packing = spec.createPacking();
-    ByteBuffer buffer = allocateChunkBuffer(spec);
+    byte[] bytes = allocateChunk(spec);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
     for (int offset = 0; offset < residues.length; offset += CHUNK_LENGTH) {
       int count = Math.min(CHUNK_LENGTH, residues.length - offset);
       packing.pack(residues, offset, count, buffer.clear());
-      output.write(buffer.array(), 0, Math.toIntExact(packing.getPackedSize(count)));
+      output.write(bytes, 0, Math.toIntExact(packing.getPackedSize(count)));
     }
     output.write(shares.toByteArray());
   }
@@ -151,7 +152,7 @@ public final class PayloadFormat {
       throws IOException {
     Packing packing = spec.createPacking();
     int length = spec.getPaddedLength();
-    ByteBuffer buffer = allocateChunkBuffer(spec);
+    ByteBuffer buffer = ByteBuffer.wrap(allocateChunk(spec));
     int[] values = new int[Math.min(CHUNK_LENGTH, length)];
     long position = 0;
     for (int offset = 0; offset < length; offset += CHUNK_LENGTH) {
@@ -181,9 +182,9 @@ public final class PayloadFormat {
     }
   }
 
-  private static ByteBuffer allocateChunkBuffer(RoundSpec spec) {
+  private static byte[] allocateChunk(RoundSpec spec) {
     int count = Math.min(CHUNK_LENGTH, spec.getPaddedLength());
-    return ByteBuffer.allocate(Math.toIntExact(spec.createPacking().getPackedSize(count)));
+    return new byte[Math.toIntExact(spec.createPacking().getPackedSize(count))];
   }
 
   private static void checkLength(int[] vector, RoundSpec spec) {
