@@ -31,11 +31,13 @@ final class ActionRunner {
 
   /** Starts the new actions and cancels the obsolete ones. A completed action does not rerun. */
   void reconcile(Set<Action> required) {
-    for (Action action : Set.copyOf(threads.keySet())) {
-      if (!required.contains(action)) {
-        threads.remove(action).interrupt();
-      }
-    }
+    threads.forEach(
+        (action, thread) -> {
+          if (!required.contains(action)) {
+            thread.interrupt();
+          }
+        });
+    threads.keySet().retainAll(required);
     for (Action action : required) {
       threads.computeIfAbsent(
           action, _ -> Thread.ofVirtual().name(getName(action)).start(() -> runWithRetry(action)));

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -46,12 +48,12 @@ final class Replica implements AutoCloseable {
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
     // The group replays its log before start() returns.
-    AtomicReference<ReplicaGroup> started = new AtomicReference<>();
+    AtomicReference<Optional<ReplicaGroup>> started = new AtomicReference<>(Optional.empty());
     applied =
         new AppliedState(
-            tier, listener, () -> started.get() instanceof ReplicaGroup raft && raft.isLeader());
+            tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
-    started.set(group);
+    started.set(Optional.of(group));
   }
 
   Roster getRoster() {
@@ -143,7 +145,7 @@ final class Replica implements AutoCloseable {
     try {
       return future.get();
     } catch (ExecutionException e) {
-      throw convertToRefusal(e.getCause() instanceof Throwable cause ? cause : e);
+      throw convertToRefusal(Objects.requireNonNullElse(e.getCause(), e));
     }
   }
 

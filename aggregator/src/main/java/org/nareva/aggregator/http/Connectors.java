@@ -32,9 +32,9 @@ final class Connectors {
 
   static ServerConnector create(Server server, HttpConfiguration http, HttpConfig config) {
     SslContextFactory.Server tls = null;
-    if (config.certificate() instanceof Path certificate && config.key() instanceof Path key) {
+    if (config.certificate() != null && config.key() != null) {
       tls = new SslContextFactory.Server();
-      tls.setKeyStore(loadKeyStore(certificate, key));
+      tls.setKeyStore(loadKeyStore(config.certificate(), config.key()));
       tls.setKeyStorePassword(KEY_STORE_PASSWORD);
       http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
     }

@@ -74,7 +74,8 @@ public final class ReadApi implements AutoCloseable {
   }
 
   private void requireCredential(Context context) {
-    if (!(config.token() instanceof String token)) {
+    String token = config.token();
+    if (token == null) {
       return;
     }
     String received = String.valueOf(context.header(Header.AUTHORIZATION));
