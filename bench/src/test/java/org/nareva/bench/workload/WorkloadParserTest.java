@@ -38,7 +38,7 @@ class WorkloadParserTest {
     Workload workload = parse("{'regions': [12, 7], 'rounds': 4}");
     assertThat(workload.dimension()).isEqualTo(4_000_000);
     assertThat(workload.budget()).isEqualTo(new Budget(8, 1e-6, 4));
-    assertThat(workload.deadline()).isEqualTo(Duration.ofSeconds(120));
+    assertThat(workload.deadline()).isEqualTo(Duration.ofMinutes(2));
     assertThat(workload.minSites()).isEqualTo(8);
     assertThat(workload.readers()).isEqualTo(2);
   }
