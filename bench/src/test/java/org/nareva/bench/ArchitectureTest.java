@@ -37,9 +37,21 @@ class ArchitectureTest {
           List.of("masking"));
 
   private static final Set<String> IMPURE_CLASSES =
-      Set.of("java.lang.Thread", "java.lang.Runtime", "java.lang.ProcessBuilder", "java.util.Date", "java.util.Timer");
+      Set.of(
+          "java.lang.Thread",
+          "java.lang.Runtime",
+          "java.lang.ProcessBuilder",
+          "java.util.Date",
+          "java.util.Timer");
   private static final Set<String> IMPURE_METHODS =
-      Set.of("nanoTime", "currentTimeMillis", "getenv", "parallel", "parallelStream", "parallelSort", "parallelSetAll");
+      Set.of(
+          "nanoTime",
+          "currentTimeMillis",
+          "getenv",
+          "parallel",
+          "parallelStream",
+          "parallelSort",
+          "parallelSetAll");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -83,10 +95,14 @@ class ArchitectureTest {
                     "java.util.concurrent",
                     "java.util.logging..",
                     "org.slf4j..")
-                .or(describe("use threads or clocks", type -> IMPURE_CLASSES.contains(type.getName()))))
+                .or(
+                    describe(
+                        "use threads or clocks", type -> IMPURE_CLASSES.contains(type.getName()))))
         .orShould()
         .callCodeUnitWhere(
-            describe("reads a clock or starts threads", (JavaCodeUnitAccess<?> call) -> IMPURE_METHODS.contains(call.getName())));
+            describe(
+                "reads a clock or starts threads",
+                (JavaCodeUnitAccess<?> call) -> IMPURE_METHODS.contains(call.getName())));
   }
 
   @Test

@@ -55,6 +55,7 @@ final class ClientOptions {
   /** A site calls its region, and any other node the national group. */
   static GroupClient openClient(NodeConfig config) {
     boolean isSite = config.getSelf().role() == Role.SITE;
-    return new GroupClient(config, isSite ? config.getSelf().group() : Roster.NATIONAL_GROUP, List.of());
+    return new GroupClient(
+        config, isSite ? config.getSelf().group() : Roster.NATIONAL_GROUP, List.of());
   }
 }

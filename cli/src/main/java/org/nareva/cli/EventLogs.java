@@ -40,20 +40,33 @@ public final class EventLogs {
           log.info("{} in term {}", e.leader() ? "leader" : "not leader", e.term());
       case AggregatorEvent.RoundOpened e -> log.info("round {}: opened", e.round());
       case AggregatorEvent.SpecCommitted e ->
-          log.info("round {}: spec has floor {}, sigma {}, modulus {}", e.round(), e.floor(), e.sigma(), e.modulus());
+          log.info(
+              "round {}: spec has floor {}, sigma {}, modulus {}",
+              e.round(),
+              e.floor(),
+              e.sigma(),
+              e.modulus());
       case AggregatorEvent.ChildAccepted e ->
           log.info("round {}: accepted {} ({} so far)", e.round(), e.childId(), e.acceptedCount());
       case AggregatorEvent.ChildRefused e ->
-          log.warn("round {}: left out {}: {}", e.round(), e.childId(), Output.formatRefusal(e.refusal()));
-      case AggregatorEvent.Sealed e -> log.info("round {}: sealed with {} sites", e.round(), e.siteCount());
+          log.warn(
+              "round {}: left out {}: {}",
+              e.round(),
+              e.childId(),
+              Output.formatRefusal(e.refusal()));
+      case AggregatorEvent.Sealed e ->
+          log.info("round {}: sealed with {} sites", e.round(), e.siteCount());
       case AggregatorEvent.Unmasking e -> log.info("round {}: unmasking", e.round());
       case AggregatorEvent.SummaryDelivered e -> log.info("round {}: summary delivered", e.round());
       case AggregatorEvent.VersionSaved e ->
-          log.info("round {}: saved version {} with {} sites", e.round(), e.version(), e.siteCount());
+          log.info(
+              "round {}: saved version {} with {} sites", e.round(), e.version(), e.siteCount());
       case AggregatorEvent.RoundRefused e ->
           log.warn("round {}: refused: {}", e.round(), Output.formatRefusal(e.refusal()));
-      case AggregatorEvent.SiteBarred e -> log.warn("round {}: barred {} until it is readmitted", e.round(), e.siteId());
-      case AggregatorEvent.Paused e -> log.warn("training paused: {}", Output.toSingleLine(e.cause()));
+      case AggregatorEvent.SiteBarred e ->
+          log.warn("round {}: barred {} until it is readmitted", e.round(), e.siteId());
+      case AggregatorEvent.Paused e ->
+          log.warn("training paused: {}", Output.toSingleLine(e.cause()));
       case AggregatorEvent.StepFailed e -> {
         log.warn("{} failed and will be retried: {}", e.step(), formatCause(e.cause()));
         log.debug("stack trace", e.cause());
@@ -66,14 +79,20 @@ public final class EventLogs {
     long round = event.round();
     switch (event) {
       case SiteEvent.CheckedIn _ -> log.info("round {}: checked in", round);
-      case SiteEvent.Declined e -> log.warn("round {}: declined: {}", round, Output.formatRefusal(e.refusal()));
+      case SiteEvent.Declined e ->
+          log.warn("round {}: declined: {}", round, Output.formatRefusal(e.refusal()));
       case SiteEvent.TotalAdopted e ->
-          log.warn("round {}: ledger was behind; adopted a total of {}e-12 rho", round, e.totalSpent());
+          log.warn(
+              "round {}: ledger was behind; adopted a total of {}e-12 rho", round, e.totalSpent());
       case SiteEvent.TrainingFailed e ->
-          log.error("round {}: training failed, so the release is noise alone: {}", round, formatCause(e.cause()));
+          log.error(
+              "round {}: training failed, so the release is noise alone: {}",
+              round,
+              formatCause(e.cause()));
       case SiteEvent.Recorded _ -> log.info("round {}: spend recorded", round);
       case SiteEvent.Delivered _ -> log.info("round {}: release delivered", round);
-      case SiteEvent.Refused e -> log.warn("round {}: refused: {}", round, Output.formatRefusal(e.refusal()));
+      case SiteEvent.Refused e ->
+          log.warn("round {}: refused: {}", round, Output.formatRefusal(e.refusal()));
       // Only the type is logged, because the fields of such an event may be secret.
       default -> log.debug("round {}: {}", round, event.getClass().getSimpleName());
     }
@@ -83,11 +102,14 @@ public final class EventLogs {
     switch (event) {
       case KeyHolderEvent.RoundKeyIssued e -> log.info("round {}: key issued", e.round());
       case KeyHolderEvent.SharesDelivered e ->
-          log.info("received shares of {} sites; unopenable: {}", e.siteCount(), e.unopenableSiteIds());
-      case KeyHolderEvent.ManifestApproved e -> log.info("approved manifest {}", Hashes.toHex(e.manifestHash()));
+          log.info(
+              "received shares of {} sites; unopenable: {}", e.siteCount(), e.unopenableSiteIds());
+      case KeyHolderEvent.ManifestApproved e ->
+          log.info("approved manifest {}", Hashes.toHex(e.manifestHash()));
       case KeyHolderEvent.ShareSumReleased e ->
           log.info("released the share sum for manifest {}", Hashes.toHex(e.manifestHash()));
-      case KeyHolderEvent.Refused e -> log.warn("refused {}: {}", e.method(), Output.formatRefusal(e.refusal()));
+      case KeyHolderEvent.Refused e ->
+          log.warn("refused {}: {}", e.method(), Output.formatRefusal(e.refusal()));
     }
   }
 

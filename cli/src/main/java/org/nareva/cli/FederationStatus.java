@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
@@ -14,7 +15,6 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A summary of the nodes' answers, in the form that {@code status --json} prints.
@@ -56,7 +56,10 @@ record FederationStatus(
       if (refusal != null) {
         return "refused: " + refusal;
       }
-      return (version > 0 ? "saved version " + version : "sealed") + " with " + siteCount + " sites";
+      return (version > 0 ? "saved version " + version : "sealed")
+          + " with "
+          + siteCount
+          + " sites";
     }
   }
 
@@ -76,7 +79,8 @@ record FederationStatus(
   /** Both maps hold only the nodes that answered, by id. */
   static FederationStatus create(
       Roster roster, Map<String, ReplicaStatus> replicas, Map<String, KeyHolderStatus> holders) {
-    Optional<ReplicaStatus> newest = findNewest(roster.getReplicas(Roster.NATIONAL_GROUP), replicas);
+    Optional<ReplicaStatus> newest =
+        findNewest(roster.getReplicas(Roster.NATIONAL_GROUP), replicas);
     ReplicaStatus national = newest.orElse(ReplicaStatus.getDefaultInstance());
     return new FederationStatus(
         roster.getFederation(),
@@ -85,8 +89,12 @@ record FederationStatus(
         national.getPaused(),
         national.getPauseCause(),
         national.getView().getBarredSitesList(),
-        getGroupIds(roster).stream().map(id -> createGroup(id, roster.getReplicas(id), replicas)).toList(),
-        roster.getKeyHolders().stream().map(member -> createHolder(member.id(), holders, national)).toList());
+        getGroupIds(roster).stream()
+            .map(id -> createGroup(id, roster.getReplicas(id), replicas))
+            .toList(),
+        roster.getKeyHolders().stream()
+            .map(member -> createHolder(member.id(), holders, national))
+            .toList());
   }
 
   static List<String> getGroupIds(Roster roster) {
@@ -99,7 +107,9 @@ record FederationStatus(
 
   static Round createRound(RoundResult result) {
     Map<String, Cause> refusedChildren = new TreeMap<>();
-    result.getRefusedChildrenMap().forEach((id, refusal) -> refusedChildren.put(id, new Cause(refusal)));
+    result
+        .getRefusedChildrenMap()
+        .forEach((id, refusal) -> refusedChildren.put(id, new Cause(refusal)));
     return new Round(
         result.getRound(),
         result.getVersion(),
@@ -108,7 +118,8 @@ record FederationStatus(
         refusedChildren);
   }
 
-  private static Optional<ReplicaStatus> findNewest(List<Member> members, Map<String, ReplicaStatus> replicas) {
+  private static Optional<ReplicaStatus> findNewest(
+      List<Member> members, Map<String, ReplicaStatus> replicas) {
     return members.stream()
         .flatMap(member -> Stream.ofNullable(replicas.get(member.id())))
         .max(
@@ -116,7 +127,8 @@ record FederationStatus(
                 .thenComparing(ReplicaStatus::getAppliedIndex));
   }
 
-  private static Group createGroup(String id, List<Member> members, Map<String, ReplicaStatus> replicas) {
+  private static Group createGroup(
+      String id, List<Member> members, Map<String, ReplicaStatus> replicas) {
     ReplicaStatus newest = findNewest(members, replicas).orElse(ReplicaStatus.getDefaultInstance());
     return new Group(
         id,
@@ -131,7 +143,8 @@ record FederationStatus(
   }
 
   /** The others must be a majority, and the start-up fence needs an answer from each of them. */
-  private static Replica createReplica(Member member, List<Member> group, Map<String, ReplicaStatus> replicas) {
+  private static Replica createReplica(
+      Member member, List<Member> group, Map<String, ReplicaStatus> replicas) {
     ReplicaStatus status = replicas.get(member.id());
     if (status == null) {
       return new Replica(member.id(), "down", 0, 0, true);
@@ -150,7 +163,8 @@ record FederationStatus(
   }
 
   /** A restart erases the holder's key, so in a round 5 others must have theirs. */
-  private static Holder createHolder(String id, Map<String, KeyHolderStatus> holders, ReplicaStatus national) {
+  private static Holder createHolder(
+      String id, Map<String, KeyHolderStatus> holders, ReplicaStatus national) {
     KeyHolderStatus status = holders.get(id);
     if (status == null) {
       return new Holder(id, "down", 0, true);

@@ -2,8 +2,8 @@ package org.nareva.cli;
 
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Roster;
 import picocli.CommandLine.Command;

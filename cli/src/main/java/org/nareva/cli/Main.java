@@ -3,6 +3,8 @@ package org.nareva.cli;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.nareva.model.InvalidRecordsException;
 import org.nareva.model.InvalidTensorFileException;
 import org.slf4j.LoggerFactory;
@@ -13,7 +15,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
-/** The entry point. A failure is one line on stderr, with status 2 for bad input and otherwise 1. */
+/**
+ * The entry point. A failure is one line on stderr, with status 2 for bad input and otherwise 1.
+ */
 @Command(
     name = "nareva",
     description = "Tiered federated training with nested secure aggregation.",
@@ -46,6 +50,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // gRPC reports routine start-up steps through java.util.logging.
+    Logger.getLogger("").setLevel(Level.WARNING);
     String[] effectiveArguments = arguments.length == 0 ? new String[] {"--help"} : arguments;
     System.exit(createCommandLine().execute(effectiveArguments));
   }
@@ -67,7 +73,8 @@ public final class Main {
 
   private static int reportFailure(Exception failure, CommandLine command) {
     LoggerFactory.getLogger(Main.class).debug("command failed", failure);
-    Throwable cause = failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure;
+    Throwable cause =
+        failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure;
     printError(
         command,
         switch (cause) {

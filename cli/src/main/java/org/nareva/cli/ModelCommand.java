@@ -19,6 +19,7 @@ import org.nareva.model.RecordSchema;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
@@ -49,7 +50,12 @@ final class ModelCommand {
       if (versionNumber != null && versionNumber < 0) {
         throw new IllegalArgumentException("--version must be 0 or more, not " + versionNumber);
       }
-      OptionalLong number = versionNumber == null ? OptionalLong.empty() : OptionalLong.of(versionNumber);
+      if (config.getSelf().role() == Role.SITE) {
+        throw new ConfigException(
+            "a region serves a site only the model that it trains from; give the operator's directory, or get the weights from the HTTP read API and pass them as --model");
+      }
+      OptionalLong number =
+          versionNumber == null ? OptionalLong.empty() : OptionalLong.of(versionNumber);
       return ModelDownload.saveWeights(config, number, target, options.getTimeout());
     }
   }
@@ -67,7 +73,8 @@ final class ModelCommand {
     public Integer call() throws IOException, InterruptedException {
       Path directory = output.toAbsolutePath().resolveSibling("");
       if (Files.isDirectory(output)) {
-        throw new IllegalArgumentException("--output must name a file, but " + output + " is a directory");
+        throw new IllegalArgumentException(
+            "--output must name a file, but " + output + " is a directory");
       }
       if (!Files.isDirectory(directory)) {
         throw new NoSuchFileException(directory.toString());
@@ -88,26 +95,35 @@ final class ModelCommand {
 
   /** Reads a CSV file on this machine. No record is sent anywhere. */
   abstract static class Scoring extends Subcommand {
-    @Parameters(index = "1", paramLabel = "CSV", description = "Records with the federation's columns.")
+    @Parameters(
+        index = "1",
+        paramLabel = "CSV",
+        description = "Records with the federation's columns.")
     Path csvFile;
 
-    @Option(names = "--model", paramLabel = "FILE", description = "Use this file instead of a download.")
+    @Option(
+        names = "--model",
+        paramLabel = "FILE",
+        description = "Use this file instead of a download.")
     @Nullable Path modelFile;
 
-    abstract void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out) throws IOException;
+    abstract void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
+        throws IOException;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
       NodeConfig config = options.loadConfig();
       RecordSchema schema = config.getRoster().getSettings().records();
       if (schema == null) {
-        throw new ConfigException("the federation has no [records] table that describes CSV columns");
+        throw new ConfigException(
+            "the federation has no [records] table that describes CSV columns");
       }
       float[] weights = readWeights(config);
       int dimension = config.getRoster().getSettings().dimension();
       if (weights.length != dimension) {
         throw new IllegalArgumentException(
-            "the model has %d weights, but the federation's dimension is %d".formatted(weights.length, dimension));
+            "the model has %d weights, but the federation's dimension is %d"
+                .formatted(weights.length, dimension));
       }
       for (float weight : weights) {
         if (!Float.isFinite(weight)) {
@@ -128,10 +144,10 @@ final class ModelCommand {
           throw new IllegalArgumentException("give --model or --version, not both");
         }
         try {
-return ModelFile.read(modelFile);
-} catch (InvalidTensorFileException e) {
-throw new IllegalArgumentException(modelFile + ": " + e.getMessage(), e);
-}
+          return ModelFile.read(modelFile);
+        } catch (InvalidTensorFileException e) {
+          throw new IllegalArgumentException(modelFile + ": " + e.getMessage(), e);
+        }
       }
       Path directory = Files.createTempDirectory("nareva-model");
       try {
@@ -145,7 +161,9 @@ throw new IllegalArgumentException(modelFile + ": " + e.getMessage(), e);
     }
   }
 
-  @Command(name = "evaluate", description = "Print AUC, log loss and calibration on labelled records.")
+  @Command(
+      name = "evaluate",
+      description = "Print AUC, log loss and calibration on labelled records.")
   static final class Evaluate extends Scoring {
     @Option(names = "--json", description = "Print one JSON object.")
     boolean json;
@@ -184,7 +202,9 @@ throw new IllegalArgumentException(modelFile + ": " + e.getMessage(), e);
     }
   }
 
-  @Command(name = "predict", description = "Print each record's line number and probability as CSV.")
+  @Command(
+      name = "predict",
+      description = "Print each record's line number and probability as CSV.")
   static final class Predict extends Scoring {
     /** Prints nothing until the whole file is read, so an invalid row leaves no partial result. */
     @Override
@@ -193,7 +213,8 @@ throw new IllegalArgumentException(modelFile + ": " + e.getMessage(), e);
       Evaluation.predictRecords(
           weights,
           CsvRecords.createUnlabelled(csvFile, schema, weights.length),
-          (line, probability) -> text.append(line).append(',').append((float) probability).append('\n'));
+          (line, probability) ->
+              text.append(line).append(',').append((float) probability).append('\n'));
       out.append(text);
     }
   }

@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -39,8 +40,8 @@ final class ModelDownload {
     }
   }
 
-  private static void copyBlob(GroupClient client, BlobRef blob, OutputStream output, Duration timeout)
-      throws IOException {
+  private static void copyBlob(
+      GroupClient client, BlobRef blob, OutputStream output, Duration timeout) throws IOException {
     MessageDigest digest = Hashes.createDigest();
     WritableByteChannel channel = Channels.newChannel(new DigestOutputStream(output, digest));
     AtomicLong byteCount = new AtomicLong();
@@ -73,7 +74,7 @@ final class ModelDownload {
       } catch (TimeoutException _) {
         // A slow link gets as long as it needs.
       } catch (ExecutionException e) {
-        throw new IOException("download failed: " + e.getMessage(), e);
+        throw new IOException("download failed: " + Throwables.getRootCause(e).getMessage(), e);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("download interrupted");

@@ -35,7 +35,7 @@ abstract class NodeCommand implements Callable<Integer> {
     try {
       termination.get();
     } catch (ExecutionException e) {
-      throw new IllegalStateException("the node stopped: " + e.getMessage(), e);
+      throw new IllegalStateException("the node stopped: " + e.getCause(), e);
     }
     return ExitCode.OK;
   }
@@ -62,7 +62,8 @@ abstract class NodeCommand implements Callable<Integer> {
     Role role = config.getSelf().role();
     if (!getCommandName(role).equals(commandName)) {
       throw new ConfigException(
-          "%s has role %s; use 'nareva %s'".formatted(config.getSelf().id(), role, getCommandName(role)));
+          "%s has role %s; use 'nareva %s'"
+              .formatted(config.getSelf().id(), role, getCommandName(role)));
     }
     return config;
   }

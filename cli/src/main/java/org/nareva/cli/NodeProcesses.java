@@ -22,7 +22,9 @@ final class NodeProcesses implements AutoCloseable {
 
   record Child(String name, Process process, Path logFile) {
     String readLastLogLine() throws IOException {
-      try (var reader = new BufferedReader(new InputStreamReader(Files.newInputStream(logFile), StandardCharsets.UTF_8))) {
+      try (var reader =
+          new BufferedReader(
+              new InputStreamReader(Files.newInputStream(logFile), StandardCharsets.UTF_8))) {
         return Streams.findLast(reader.lines()).orElse("");
       }
     }
@@ -55,7 +57,8 @@ final class NodeProcesses implements AutoCloseable {
             .toList();
     Path logFile = Files.createDirectories(getLogDirectory()).resolve(name + ".log");
     Process process =
-        new ProcessBuilder(JvmCommand.create(role, dimension, members.size(), Main.class, arguments))
+        new ProcessBuilder(
+                JvmCommand.create(role, dimension, members.size(), Main.class, arguments))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .start();
@@ -68,7 +71,8 @@ final class NodeProcesses implements AutoCloseable {
 
   /** Returns each child that has ended since the last call, unless {@link #close} ended it. */
   synchronized List<Child> removeEndedChildren() {
-    List<Child> ended = children.stream().filter(child -> !closed && !child.process().isAlive()).toList();
+    List<Child> ended =
+        children.stream().filter(child -> !closed && !child.process().isAlive()).toList();
     children.removeAll(ended);
     return ended;
   }

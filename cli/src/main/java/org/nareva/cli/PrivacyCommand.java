@@ -11,7 +11,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-@Command(name = "privacy", description = "Convert between epsilon and noise over a number of rounds.")
+@Command(
+    name = "privacy",
+    description = "Convert between epsilon and noise over a number of rounds.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class PrivacyCommand implements Runnable {
   @Spec CommandSpec spec;
@@ -28,7 +30,11 @@ final class PrivacyCommand implements Runnable {
   @Option(names = "--rounds", paramLabel = "T", required = true, description = "Releases.")
   long rounds;
 
-  @Option(names = "--delta", paramLabel = "D", defaultValue = "1e-6", description = "Default: 1e-6.")
+  @Option(
+      names = "--delta",
+      paramLabel = "D",
+      defaultValue = "1e-6",
+      description = "Default: 1e-6.")
   double delta;
 
   @Option(names = "--json", description = "Print one JSON object.")

@@ -34,7 +34,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "status", description = "Show leaders, rounds, refusals and which nodes are safe to restart.")
+@Command(
+    name = "status",
+    description = "Show leaders, rounds, refusals and which nodes are safe to restart.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class StatusCommand implements Callable<Integer> {
   private static final int NATIONAL_ROUND_COUNT = 5;
@@ -67,7 +69,10 @@ final class StatusCommand implements Callable<Integer> {
             executor.submit(
                 () -> {
                   try (GroupClient client = new GroupClient(config, groupId, List.of())) {
-                    client.getStatuses(timeout).forEach((id, reply) -> reply.ifPresent(status -> replicas.put(id, status)));
+                    client
+                        .getStatuses(timeout)
+                        .forEach(
+                            (id, reply) -> reply.ifPresent(status -> replicas.put(id, status)));
                   }
                   return null;
                 }));
@@ -140,12 +145,18 @@ final class StatusCommand implements Callable<Integer> {
     for (Group group : status.groups()) {
       for (Replica replica : group.replicas()) {
         String position = "term " + replica.term() + ", index " + replica.appliedIndex();
-        rows.add(createRow(replica.id(), replica.state(), replica.term() == 0 ? "-" : position, replica.safeToRestart() ? "yes" : "no"));
+        rows.add(
+            createRow(
+                replica.id(),
+                replica.state(),
+                replica.term() == 0 ? "-" : position,
+                replica.safeToRestart() ? "yes" : "no"));
       }
     }
     for (Holder holder : status.keyHolders()) {
       String position = holder.round() == 0 ? "-" : "round " + holder.round();
-      rows.add(createRow(holder.id(), holder.state(), position, holder.safeToRestart() ? "yes" : "no"));
+      rows.add(
+          createRow(holder.id(), holder.state(), position, holder.safeToRestart() ? "yes" : "no"));
     }
     return rows;
   }
@@ -159,7 +170,9 @@ final class StatusCommand implements Callable<Integer> {
       int count = group.equals(status.getNationalGroup()) ? NATIONAL_ROUND_COUNT : 1;
       for (Round round : rounds.subList(Math.max(0, rounds.size() - count), rounds.size())) {
         rows.add(createRow(round.round(), group.id(), round.describeOutcome()));
-        round.refusedChildren().forEach((id, cause) -> rows.add(createRow("", "", "left out " + id + ": " + cause)));
+        round
+            .refusedChildren()
+            .forEach((id, cause) -> rows.add(createRow("", "", "left out " + id + ": " + cause)));
       }
     }
     return rows;

@@ -87,7 +87,8 @@ final class UpCommand implements Callable<Integer> {
     List<Address> addresses =
         switch (node.getSelf().role()) {
           case REGION, NATIONAL ->
-              List.of(node.getApiListenAddress(), node.getRaftListenAddress(), node.getHttp().listen());
+              List.of(
+                  node.getApiListenAddress(), node.getRaftListenAddress(), node.getHttp().listen());
           case KEY_HOLDER -> List.of(node.getApiListenAddress());
           case SITE, OPERATOR -> List.of();
         };
@@ -105,13 +106,17 @@ final class UpCommand implements Callable<Integer> {
     for (NodeProcesses.Child child : processes.removeEndedChildren()) {
       int status = child.process().exitValue();
       if (status == ExitCode.USAGE) {
-        throw new ConfigException(child.name() + ": " + child.readLastLogLine().replaceFirst("^nareva: ", ""));
+        throw new ConfigException(
+            child.name() + ": " + child.readLastLogLine().replaceFirst("^nareva: ", ""));
       }
-      spec.commandLine().getErr().printf("%s ended with status %d; see %s%n", child.name(), status, child.logFile());
+      spec.commandLine()
+          .getErr()
+          .printf("%s ended with status %d; see %s%n", child.name(), status, child.logFile());
     }
   }
 
-  private void reportProgress(FederationDirectory federation, ReplicaStatus leader, PrintWriter out) {
+  private void reportProgress(
+      FederationDirectory federation, ReplicaStatus leader, PrintWriter out) {
     if (!leader.getNodeId().equals(reportedLeader)) {
       reportedLeader = leader.getNodeId();
       var http = federation.loadNode(reportedLeader).getHttp();
@@ -122,11 +127,15 @@ final class UpCommand implements Callable<Integer> {
     for (RoundResult result : leader.getRecentRoundsList()) {
       if (result.getRound() > reportedRound) {
         reportedRound = result.getRound();
-        out.printf("Round %d: %s%n", reportedRound, FederationStatus.createRound(result).describeOutcome());
+        out.printf(
+            "Round %d: %s%n",
+            reportedRound, FederationStatus.createRound(result).describeOutcome());
       }
     }
     if (leader.getPaused() && !reportedPaused) {
-      out.printf("Paused (%s); 'nareva resume %s' continues.%n", Output.toSingleLine(leader.getPauseCause()), directory);
+      out.printf(
+          "Paused (%s); 'nareva resume %s' continues.%n",
+          Output.toSingleLine(leader.getPauseCause()), directory);
     }
     reportedPaused = leader.getPaused();
   }

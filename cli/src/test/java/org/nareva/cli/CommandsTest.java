@@ -38,9 +38,11 @@ class CommandsTest {
             """);
     Path federation = directory.resolve("federation");
     assertThat(runCommand("init", file, federation).status()).isZero();
-    Path csv = Files.writeString(directory.resolve("a.csv"), "ward,readmitted\nA,1\nB,0\nA,1\nB,0\n");
+    Path csv =
+        Files.writeString(directory.resolve("a.csv"), "ward,readmitted\nA,1\nB,0\nA,1\nB,0\n");
     Files.writeString(directory.resolve("invalid.csv"), "ward,readmitted\nA,1\nB,maybe\n");
-    Settings settings = new FederationDirectory(federation).loadOperator().getRoster().getSettings();
+    Settings settings =
+        new FederationDirectory(federation).loadOperator().getRoster().getSettings();
     writeModel(
         "model",
         new ReadmissionTrainer(new CsvRecords(csv, settings.records(), 1000), settings.training())
@@ -57,7 +59,9 @@ class CommandsTest {
   /** Splits at spaces. A leading slash marks a path in the test's directory. */
   private static CommandResult runLine(String line) {
     return runCommand(
-        Stream.of(line.split(" ")).map(word -> word.startsWith("/") ? directory + word : word).toArray());
+        Stream.of(line.split(" "))
+            .map(word -> word.startsWith("/") ? directory + word : word)
+            .toArray());
   }
 
   @Test
@@ -67,15 +71,18 @@ class CommandsTest {
 
   @Test
   void exampleFileIsValid() {
-    CommandResult result = runCommand("init", "../examples/federation.toml", directory.resolve("example"));
+    CommandResult result =
+        runCommand("init", "../examples/federation.toml", directory.resolve("example"));
 
     assertThat(result.out()).contains("24 sites in 2 regions");
   }
 
   @Test
   void privacyConvertsInBothDirections() {
-    JsonNode forward = runLine("privacy --noise-multiplier 10 --rounds 72 --delta 1e-6 --json").parseJson();
-    JsonNode inverse = runLine("privacy --rounds 72 --json --epsilon " + forward.get("epsilon")).parseJson();
+    JsonNode forward =
+        runLine("privacy --noise-multiplier 10 --rounds 72 --delta 1e-6 --json").parseJson();
+    JsonNode inverse =
+        runLine("privacy --rounds 72 --json --epsilon " + forward.get("epsilon")).parseJson();
 
     assertThat(forward.get("rho").doubleValue()).isCloseTo(72 / 200.0, within(1e-12));
     assertThat(inverse.get("noise_multiplier").doubleValue()).isCloseTo(10, within(1e-9));
@@ -83,7 +90,8 @@ class CommandsTest {
 
   @Test
   void evaluateReportsAuc() {
-    JsonNode report = runLine("model evaluate /federation /a.csv --model /model --json").parseJson();
+    JsonNode report =
+        runLine("model evaluate /federation /a.csv --model /model --json").parseJson();
 
     assertThat(report.get("record_count").intValue()).isEqualTo(4);
     assertThat(report.get("auc").doubleValue()).isEqualTo(1);
@@ -93,7 +101,8 @@ class CommandsTest {
   void predictNeedsNoLabelAndNamesLines() throws IOException {
     Files.writeString(directory.resolve("new.csv"), "id,ward\n1,B\n\n2,A\n");
 
-    assertThat(runLine("model predict /federation/nodes/north-site-0 /new.csv --model /model").out())
+    assertThat(
+            runLine("model predict /federation/nodes/north-site-0 /new.csv --model /model").out())
         .matches("line,probability\n2,0\\.[0-4]\\d*\n4,0\\.[5-9]\\d*\n");
   }
 
@@ -114,6 +123,7 @@ class CommandsTest {
           site /federation/nodes/national-0                       | nareva aggregator
           status /federation/nodes/north-site-0                   | operator
           readmit /federation national-0                          | has no site
+          model get /federation/nodes/north-site-0                | HTTP read API
           model get /federation -o /absent/model                  | absent: no such file
           model evaluate /federation /absent.csv --model /model   | absent.csv
           model evaluate /federation /invalid.csv --model /model  | invalid.csv

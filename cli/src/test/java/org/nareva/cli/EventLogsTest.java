@@ -17,12 +17,15 @@ class EventLogsTest {
     System.setProperty(levelProperty, "trace");
     System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
     try {
-      EventLogs.createSiteListener("traced-site").accept(new SiteEvent.ReleaseDrawn(3, new int[] {987_654_321}));
+      EventLogs.createSiteListener("traced-site")
+          .accept(new SiteEvent.ReleaseDrawn(3, new int[] {987_654_321}));
     } finally {
       System.setErr(originalErr);
       System.clearProperty(levelProperty);
     }
 
-    assertThat(log.toString(StandardCharsets.UTF_8).strip()).endsWith("traced-site - round 3: ReleaseDrawn").hasLineCount(1);
+    assertThat(log.toString(StandardCharsets.UTF_8).strip())
+        .endsWith("traced-site - round 3: ReleaseDrawn")
+        .hasLineCount(1);
   }
 }

@@ -35,12 +35,18 @@ class FederationStatusTest {
   @BeforeEach
   void createHealthyFederation(@TempDir Path directory) {
     Settings settings = Settings.create(10, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
-    roster = Provisioner.create(FederationFile.createLocal(settings, List.of(1), 1, 3), directory).loadOperator().getRoster();
+    roster =
+        Provisioner.create(FederationFile.createLocal(settings, List.of(1), 1, 3), directory)
+            .loadOperator()
+            .getRoster();
     for (String id : List.of("national-1", "national-2", "region-0-replica-0")) {
       replicas.put(id, ReplicaStatus.newBuilder().setNodeId(id).setReady(true).build());
     }
     replicas.put("national-0", createLeader(Phase.PHASE_COLLECTING).build());
-    roster.getKeyHolders().forEach(holder -> holders.put(holder.id(), KeyHolderStatus.newBuilder().setRound(4).build()));
+    roster
+        .getKeyHolders()
+        .forEach(
+            holder -> holders.put(holder.id(), KeyHolderStatus.newBuilder().setRound(4).build()));
   }
 
   private static ReplicaStatus.Builder createLeader(Phase phase) {
@@ -60,15 +66,21 @@ class FederationStatusTest {
     assertThat(createStatus().getNationalGroup().replicas()).allMatch(Replica::safeToRestart);
 
     replicas.put("national-2", ReplicaStatus.getDefaultInstance());
-    assertThat(createStatus().getNationalGroup().replicas()).map(Replica::safeToRestart).containsExactly(false, false, true);
+    assertThat(createStatus().getNationalGroup().replicas())
+        .map(Replica::safeToRestart)
+        .containsExactly(false, false, true);
 
     replicas.remove("national-2");
-    assertThat(createStatus().getNationalGroup().replicas()).map(Replica::safeToRestart).containsExactly(false, false, true);
+    assertThat(createStatus().getNationalGroup().replicas())
+        .map(Replica::safeToRestart)
+        .containsExactly(false, false, true);
   }
 
   @Test
   void onlyReplicaOfGroupIsNeverSafe() {
-    assertThat(createStatus().groups().getLast().replicas()).map(Replica::safeToRestart).containsExactly(false);
+    assertThat(createStatus().groups().getLast().replicas())
+        .map(Replica::safeToRestart)
+        .containsExactly(false);
   }
 
   @Test
@@ -77,7 +89,10 @@ class FederationStatusTest {
     assertThat(createStatus().keyHolders()).allMatch(Holder::safeToRestart);
 
     holders.put("keyholder-1", KeyHolderStatus.getDefaultInstance());
-    assertThat(createStatus().keyHolders()).filteredOn(Holder::safeToRestart).map(Holder::id).containsExactly("keyholder-0", "keyholder-1");
+    assertThat(createStatus().keyHolders())
+        .filteredOn(Holder::safeToRestart)
+        .map(Holder::id)
+        .containsExactly("keyholder-0", "keyholder-1");
 
     replicas.put("national-0", createLeader(Phase.PHASE_ENDED).build());
     assertThat(createStatus().keyHolders()).allMatch(Holder::safeToRestart);
@@ -89,11 +104,13 @@ class FederationStatusTest {
         RoundResult.newBuilder()
             .setRound(3)
             .setRefusal(RefusedException.createRefusal(Reason.BELOW_FLOOR, "7 of 8"))
-            .putRefusedChildren("region-0", RefusedException.createRefusal(Reason.REGION_TOO_SMALL, "a\n\033b"));
+            .putRefusedChildren(
+                "region-0", RefusedException.createRefusal(Reason.REGION_TOO_SMALL, "a\n\033b"));
     replicas.put("national-0", createLeader(Phase.PHASE_OPEN).addRecentRounds(result).build());
     StringWriter text = new StringWriter();
     StatusCommand.printStatus(new PrintWriter(text), createStatus());
 
-    assertThat(text.toString()).contains("refused: BELOW_FLOOR (7 of 8)", "left out region-0: REGION_TOO_SMALL (a  b)");
+    assertThat(text.toString())
+        .contains("refused: BELOW_FLOOR (7 of 8)", "left out region-0: REGION_TOO_SMALL (a  b)");
   }
 }

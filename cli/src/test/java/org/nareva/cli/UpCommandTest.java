@@ -36,7 +36,10 @@ class UpCommandTest {
     Duration timeout = Duration.ofMinutes(3);
     Schedule schedule = new Schedule(Duration.ZERO, timeout, timeout, timeout, timeout, 1, true);
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, 5), 8, schedule);
-    federation = Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), directory.resolve("federation"));
+    federation =
+        Provisioner.create(
+            FederationFile.createLocal(settings, List.of(8), 1, 1),
+            directory.resolve("federation"));
   }
 
   private static String readUntil(BufferedReader output, String prefix) {
@@ -48,7 +51,9 @@ class UpCommandTest {
   void trainsRoundAndLeavesNoProcessWhenKilled() throws IOException {
     Path path = federation.path();
     Process up =
-        new ProcessBuilder(JvmCommand.create(Role.OPERATOR, DIMENSION, 1, Main.class, List.of("up", path.toString())))
+        new ProcessBuilder(
+                JvmCommand.create(
+                    Role.OPERATOR, DIMENSION, 1, Main.class, List.of("up", path.toString())))
             .redirectErrorStream(true)
             .start();
     Runtime.getRuntime().addShutdownHook(new Thread(up::destroyForcibly));
@@ -67,16 +72,19 @@ class UpCommandTest {
       assertThat(status.at("/groups/0/leader").stringValue()).isEqualTo("national-0");
 
       Path model = directory.resolve("model");
-      Path site = federation.getNodeFile("region-0-site-0");
-      assertThat(runCommand("model", "get", site, "-o", model).out()).contains("version 1");
-      assertThat(runCommand("model", "get", path, "-o", model, "--version", 9).err()).contains("NOT_FOUND");
+
+      assertThat(runCommand("model", "get", path, "-o", model).out()).contains("version 1");
+      assertThat(runCommand("model", "get", path, "-o", model, "--version", 9).err())
+          .contains("NOT_FOUND");
       float[] weights = ModelFile.read(model);
       assertThat(IntStream.range(0, DIMENSION)).anyMatch(index -> weights[index] != 0);
     } finally {
       up.destroyForcibly();
     }
 
-    assertThat(children).hasSize(10).allSatisfy(child -> assertThat(child.onExit()).succeedsWithin(Duration.ofMinutes(1)));
+    assertThat(children)
+        .hasSize(10)
+        .allSatisfy(child -> assertThat(child.onExit()).succeedsWithin(Duration.ofMinutes(1)));
     assertThat(runCommand("status", path).status()).isEqualTo(1);
   }
 

@@ -39,7 +39,8 @@ final class AdmissionInterceptor implements ServerInterceptor {
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     Member caller =
-        identifyCaller(Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
+        identifyCaller(
+            Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
     if (!limits.callerRoles().contains(caller.role())) {
       throw Callers.createUnauthorized(caller);
     }
@@ -64,10 +65,12 @@ final class AdmissionInterceptor implements ServerInterceptor {
   /** gRPC cancels a call's context when the call ends, whatever its outcome. */
   private void acquirePermit(Member site) {
     Semaphore permits =
-        permitsBySite.computeIfAbsent(site.id(), _ -> new Semaphore(ServerLimits.MAX_CALLS_PER_SITE));
+        permitsBySite.computeIfAbsent(
+            site.id(), _ -> new Semaphore(ServerLimits.MAX_CALLS_PER_SITE));
     if (!permits.tryAcquire()) {
       throw new RefusedException(
-          Reason.BUSY, site.id() + " has " + ServerLimits.MAX_CALLS_PER_SITE + " calls in progress");
+          Reason.BUSY,
+          site.id() + " has " + ServerLimits.MAX_CALLS_PER_SITE + " calls in progress");
     }
     Context.current().addListener(_ -> permits.release(), Runnable::run);
   }

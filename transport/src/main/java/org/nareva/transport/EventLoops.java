@@ -27,10 +27,12 @@ public final class EventLoops {
   private EventLoops() {}
 
   static ServerChannel createServerChannel() {
-    return FrameSizeHandler.install(Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel());
+    return FrameSizeHandler.install(
+        Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel());
   }
 
   static Channel createChannel() {
-    return FrameSizeHandler.install(Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
+    return FrameSizeHandler.install(
+        Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel());
   }
 }

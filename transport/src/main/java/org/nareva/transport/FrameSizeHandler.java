@@ -33,7 +33,10 @@ final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
       context.pipeline().remove(this);
       Http2Settings settings = new Http2Settings().maxFrameSize(MAX_FRAME_SIZE);
       // A failed write closes the connection, which gRPC reports.
-      var _ = ((Http2ConnectionHandler) http2.handler()).encoder().writeSettings(http2, settings, http2.newPromise());
+      var _ =
+          ((Http2ConnectionHandler) http2.handler())
+              .encoder()
+              .writeSettings(http2, settings, http2.newPromise());
       http2.flush();
     }
   }

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
 
-/** The HTTP CONNECT proxy in {@code HTTPS_PROXY}, for hosts outside loopback and {@code NO_PROXY}. */
+/**
+ * The HTTP CONNECT proxy in {@code HTTPS_PROXY}, for hosts outside loopback and {@code NO_PROXY}.
+ */
 final class ProxySettings implements ProxyDetector {
   private static final int DEFAULT_PORT = 80;
 
@@ -46,7 +48,8 @@ final class ProxySettings implements ProxyDetector {
       return null;
     }
     InetSocketAddress proxyAddress =
-        new InetSocketAddress(proxy.getHost(), proxy.getPort() < 0 ? DEFAULT_PORT : proxy.getPort());
+        new InetSocketAddress(
+            proxy.getHost(), proxy.getPort() < 0 ? DEFAULT_PORT : proxy.getPort());
     if (proxyAddress.isUnresolved()) {
       throw new UnknownHostException("cannot resolve HTTPS_PROXY host " + proxy.getHost());
     }
@@ -66,7 +69,8 @@ final class ProxySettings implements ProxyDetector {
     String host = target.getHostString().toLowerCase(Locale.ROOT).replaceAll("[\\[\\]]", "");
     return new Address(host, target.getPort()).isLoopback()
         || directHosts.stream()
-            .anyMatch(entry -> entry.equals("*") || host.equals(entry) || host.endsWith("." + entry));
+            .anyMatch(
+                entry -> entry.equals("*") || host.equals(entry) || host.endsWith("." + entry));
   }
 
   private static String getVariable(Map<String, String> environment, String name) {

@@ -18,7 +18,8 @@ record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerCo
     return switch (role) {
       // An upload chunk of 256 KiB.
       case REGION ->
-          new ServerLimits(Set.of(Role.SITE, Role.REGION, Role.NATIONAL, Role.OPERATOR), 272 << 10, 16);
+          new ServerLimits(
+              Set.of(Role.SITE, Role.REGION, Role.NATIONAL, Role.OPERATOR), 272 << 10, 16);
       // A region's offer, at under 1 KiB for each site.
       case NATIONAL ->
           new ServerLimits(Set.of(Role.REGION, Role.NATIONAL, Role.OPERATOR), 16 << 20, 64);

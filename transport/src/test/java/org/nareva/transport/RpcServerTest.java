@@ -15,10 +15,10 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
-import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -159,7 +159,8 @@ class RpcServerTest {
   }
 
   private RpcServer startServer(NodeConfig config) throws IOException {
-    RpcServer started = RpcServer.start(config, List.of(new Service()), List.of(new SessionRecorder()));
+    RpcServer started =
+        RpcServer.start(config, List.of(new Service()), List.of(new SessionRecorder()));
     resources.add(started);
     return started;
   }
@@ -246,21 +247,26 @@ class RpcServerTest {
   void bothEndsAdvertiseLargeFrames() throws SSLException {
     NodeConfig site = federation.loadNode(SITE_ID);
     Channel socket = EventLoops.createChannel();
-    ManagedChannel channel = registerChannel(
-        NettyChannelBuilder.forAddress(federation.loadNode(SERVER_ID).getApiListenAddress().toSocketAddress())
-            .sslContext(Tls.createClientContext(site, SERVER_ID))
-            .eventLoopGroup(EventLoops.GROUP)
-            .channelFactory(() -> socket, InetSocketAddress.class)
-            .build());
+    ManagedChannel channel =
+        registerChannel(
+            NettyChannelBuilder.forAddress(
+                    federation.loadNode(SERVER_ID).getApiListenAddress().toSocketAddress())
+                .sslContext(Tls.createClientContext(site, SERVER_ID))
+                .eventLoopGroup(EventLoops.GROUP)
+                .channelFactory(() -> socket, InetSocketAddress.class)
+                .build());
     getStatus(channel);
     getStatus(channel);
     Http2ConnectionHandler http2 = socket.pipeline().get(Http2ConnectionHandler.class);
 
-    assertThat(http2.encoder().configuration().frameSizePolicy().maxFrameSize()).isEqualTo(FrameSizeHandler.MAX_FRAME_SIZE);
-    assertThat(http2.decoder().localSettings().maxFrameSize()).isEqualTo(FrameSizeHandler.MAX_FRAME_SIZE);
+    assertThat(http2.encoder().configuration().frameSizePolicy().maxFrameSize())
+        .isEqualTo(FrameSizeHandler.MAX_FRAME_SIZE);
+    assertThat(http2.decoder().localSettings().maxFrameSize())
+        .isEqualTo(FrameSizeHandler.MAX_FRAME_SIZE);
   }
 
-  @Test void admitsCustomClientWithListedCertificate() throws SSLException {
+  @Test
+  void admitsCustomClientWithListedCertificate() throws SSLException {
     Identity identity = federation.loadNode(SITE_ID).getIdentity();
 
     assertThat(getStatus(openCustomChannel(createClientTls(identity))).getNodeId())
@@ -310,7 +316,8 @@ class RpcServerTest {
             directory.resolve("b"));
     startServer(misrouted.loadNode(SERVER_ID));
 
-    assertThatThrownBy(() -> getStatus(openChannel(misrouted.loadNode(SITE_ID), "region-0-replica-1")))
+    assertThatThrownBy(
+            () -> getStatus(openChannel(misrouted.loadNode(SITE_ID), "region-0-replica-1")))
         .hasRootCauseMessage("peer " + SERVER_ID + " is not expected on this connection");
   }
 
@@ -320,7 +327,8 @@ class RpcServerTest {
       startServer(federation.loadNode(serverId));
       ManagedChannel channel = openChannel(federation.loadNode(SITE_ID), serverId);
 
-      assertThat(getReason(catchThrowable(() -> getStatus(channel)))).isEqualTo(Reason.UNAUTHORIZED);
+      assertThat(getReason(catchThrowable(() -> getStatus(channel))))
+          .isEqualTo(Reason.UNAUTHORIZED);
     }
     assertThat(admittedCallCount).hasValue(0);
   }
@@ -328,18 +336,21 @@ class RpcServerTest {
   @Test
   void authorizesByRole() {
     ControlRequest request = ControlRequest.getDefaultInstance();
-    var operator = AggregatorGrpc.newBlockingStub(openChannel(federation.loadOperator(), SERVER_ID));
+    var operator =
+        AggregatorGrpc.newBlockingStub(openChannel(federation.loadOperator(), SERVER_ID));
     var site = AggregatorGrpc.newBlockingStub(openSiteChannel());
 
     assertThat(operator.control(request)).isNotNull();
-    assertThat(getReason(catchThrowable(() -> site.control(request)))).isEqualTo(Reason.UNAUTHORIZED);
+    assertThat(getReason(catchThrowable(() -> site.control(request))))
+        .isEqualTo(Reason.UNAUTHORIZED);
   }
 
   @Test
   void deliversRefusalWithOversizedDetail() {
     var site = AggregatorGrpc.newBlockingStub(openSiteChannel());
 
-    assertThat(getReason(catchThrowable(() -> site.getVersion(VersionRequest.getDefaultInstance()))))
+    assertThat(
+            getReason(catchThrowable(() -> site.getVersion(VersionRequest.getDefaultInstance()))))
         .isEqualTo(Reason.NOT_LEADER);
   }
 
@@ -366,7 +377,9 @@ class RpcServerTest {
     ManagedChannel channel = openSiteChannel();
     List<ManagedChannel> others = List.of(openSiteChannel(), openSiteChannel());
     for (int index = 0; index < ServerLimits.MAX_CALLS_PER_SITE; index++) {
-      var _ = AggregatorGrpc.newFutureStub(others.get(index % 2)).poll(PollRequest.getDefaultInstance());
+      var _ =
+          AggregatorGrpc.newFutureStub(others.get(index % 2))
+              .poll(PollRequest.getDefaultInstance());
     }
     startedPolls.acquire(ServerLimits.MAX_CALLS_PER_SITE);
 
@@ -395,7 +408,10 @@ class RpcServerTest {
     }
     startServer(config);
 
-    var stub = AggregatorGrpc.newBlockingStub(channel).withWaitForReady().withDeadlineAfter(30, TimeUnit.SECONDS);
+    var stub =
+        AggregatorGrpc.newBlockingStub(channel)
+            .withWaitForReady()
+            .withDeadlineAfter(30, TimeUnit.SECONDS);
     assertThat(stub.getStatus(StatusRequest.getDefaultInstance()).getNodeId()).isEqualTo(SITE_ID);
   }
 
@@ -416,16 +432,20 @@ class RpcServerTest {
                           .setProxyAddress(proxy.getLocalSocketAddress())
                           .setTargetAddress((InetSocketAddress) destination)
                           .build()));
-      var status = AggregatorGrpc.newFutureStub(channel).getStatus(StatusRequest.getDefaultInstance());
+      var status =
+          AggregatorGrpc.newFutureStub(channel).getStatus(StatusRequest.getDefaultInstance());
       try (Socket client = proxy.accept();
           Socket upstream = new Socket(address.host(), address.port())) {
         BufferedReader request =
-            new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.UTF_8));
+            new BufferedReader(
+                new InputStreamReader(client.getInputStream(), StandardCharsets.UTF_8));
         assertThat(request.lines().takeWhile(line -> !line.isEmpty()))
             .startsWith("CONNECT " + address + " HTTP/1.1");
         client.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(StandardCharsets.UTF_8));
-        var _ = threads.submit(() -> client.getInputStream().transferTo(upstream.getOutputStream()));
-        var _ = threads.submit(() -> upstream.getInputStream().transferTo(client.getOutputStream()));
+        var _ =
+            threads.submit(() -> client.getInputStream().transferTo(upstream.getOutputStream()));
+        var _ =
+            threads.submit(() -> upstream.getInputStream().transferTo(client.getOutputStream()));
 
         assertThat(status.get().getNodeId()).isEqualTo(SITE_ID);
       }

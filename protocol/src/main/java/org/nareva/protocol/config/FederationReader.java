@@ -39,7 +39,11 @@ final class FederationReader {
     nodes.addAll(
         root.readTable("national", table -> reader.readReplicas(table, Roster.NATIONAL_GROUP)));
     nodes.addAll(
-        readNodes(root.getOrDefault("key_holders", Roster.KEY_HOLDER_COUNT), Roster.KEY_HOLDER_COUNT, Roster.KEY_HOLDER_COUNT, reader::readKeyHolder));
+        readNodes(
+            root.getOrDefault("key_holders", Roster.KEY_HOLDER_COUNT),
+            Roster.KEY_HOLDER_COUNT,
+            Roster.KEY_HOLDER_COUNT,
+            reader::readKeyHolder));
     for (TomlValue region : root.get("regions").asArray()) {
       nodes.addAll(region.asTable(reader::readRegion));
     }
@@ -66,20 +70,21 @@ final class FederationReader {
         privacy.floorFraction(),
         model.clipNorm(),
         model.serverRate(),
-        root.get(
-            "training",
-            value -> value.bind(TrainingSettings.class),
-            TrainingSettings.DEFAULT),
+        root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
         root.find("records").map(value -> value.bind(RecordSchema.class)).orElse(null),
         root.readTable("schedule", FederationReader::readSchedule));
   }
 
   private static Model readModel(TomlTable table, int siteCount, Budget budget) {
- double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
- ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
+    double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
+    ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
     return new Model(
-        table.get("dimension", TomlValue::asInt, ModelFile.DEFAULT_DIMENSION), clipNorm,
-        table.get("server_rate", TomlValue::asDouble, ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())));
+        table.get("dimension", TomlValue::asInt, ModelFile.DEFAULT_DIMENSION),
+        clipNorm,
+        table.get(
+            "server_rate",
+            TomlValue::asDouble,
+            ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())));
   }
 
   private static Privacy readPrivacy(TomlTable table, int siteCount) {
@@ -111,7 +116,8 @@ final class FederationReader {
         !id.equalsIgnoreCase(Roster.NATIONAL_GROUP), "region id \"%s\" is reserved", id);
     List<NodePlan> nodes = new ArrayList<>(readReplicas(table, id));
     nodes.addAll(
-        readNodes(table.get("sites"), 1, MAX_SITE_COUNT, (site, index) -> readSite(site, id, index)));
+        readNodes(
+            table.get("sites"), 1, MAX_SITE_COUNT, (site, index) -> readSite(site, id, index)));
     return nodes;
   }
 

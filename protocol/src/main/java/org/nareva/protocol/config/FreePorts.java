@@ -1,9 +1,9 @@
 package org.nareva.protocol.config;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.ServerSocket;
-import java.io.UncheckedIOException;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**

@@ -5,8 +5,8 @@ import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import org.nareva.protocol.Hashes;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.RosterMember;
 import org.nareva.protocol.v1.Signed;
 

@@ -40,7 +40,9 @@ public final class NodeConfig {
   private NodeConfig(Path file, TomlTable table) {
     this.file = file.toAbsolutePath().normalize();
     ByteString rootPublicKey =
-        table.get("root_public_key").convert(hex -> ByteString.copyFrom(HexFormat.of().parseHex(hex)));
+        table
+            .get("root_public_key")
+            .convert(hex -> ByteString.copyFrom(HexFormat.of().parseHex(hex)));
     roster = RosterFiles.load(table.get("roster").asPath(), rootPublicKey);
     self = table.get("id").convert(id -> requireMember(roster, id));
     identity = Identity.load(self.id(), this.file.resolveSibling(""));
@@ -49,7 +51,8 @@ public final class NodeConfig {
             && identity.getPublicSigningKey().equals(self.signingKey()),
         "the keys in this directory are not those that the roster lists for %s",
         self.id());
-    dataDirectory = table.get("data_directory", TomlValue::asPath, this.file.resolveSibling("data"));
+    dataDirectory =
+        table.get("data_directory", TomlValue::asPath, this.file.resolveSibling("data"));
     apiListenAddress = readListenAddress(table, "api_listen", self.apiAddress());
     raftListenAddress = readListenAddress(table, "raft_listen", self.raftAddress());
     http = self.role().isAggregator() ? table.readTable("http", NodeConfig::readHttp) : null;
@@ -107,13 +110,13 @@ public final class NodeConfig {
   }
 
   public Address getApiDialAddress(Member target) {
-    return dial.api().getOrDefault(
-        target.id(), requirePresent(target.apiAddress(), target, "API port"));
+    return dial.api()
+        .getOrDefault(target.id(), requirePresent(target.apiAddress(), target, "API port"));
   }
 
   public Address getRaftDialAddress(Member target) {
-    return dial.raft().getOrDefault(
-        target.id(), requirePresent(target.raftAddress(), target, "Raft port"));
+    return dial.raft()
+        .getOrDefault(target.id(), requirePresent(target.raftAddress(), target, "Raft port"));
   }
 
   public SitePolicy getPolicy() {

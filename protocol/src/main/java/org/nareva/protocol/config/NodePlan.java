@@ -35,9 +35,11 @@ public record NodePlan(
     raftDial = Map.copyOf(raftDial);
   }
 
-  public static NodePlan createSite(String regionId, int index, double weight, RecordsConfig records) {
+  public static NodePlan createSite(
+      String regionId, int index, double weight, RecordsConfig records) {
     String id = regionId + "-site-" + index;
-    return new NodePlan(id, Role.SITE, regionId, weight, null, null, null, Map.of(), Map.of(), records);
+    return new NodePlan(
+        id, Role.SITE, regionId, weight, null, null, null, Map.of(), Map.of(), records);
   }
 
   public static NodePlan createReplica(
@@ -55,7 +57,8 @@ public record NodePlan(
   }
 
   public static NodePlan createOperator() {
-    return new NodePlan(OPERATOR_ID, Role.OPERATOR, "", 0, null, null, null, Map.of(), Map.of(), null);
+    return new NodePlan(
+        OPERATOR_ID, Role.OPERATOR, "", 0, null, null, null, Map.of(), Map.of(), null);
   }
 
   public NodePlan withEndpoints(@Nullable Endpoint newApi, @Nullable Endpoint newRaft) {

@@ -8,9 +8,9 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.DEROctetString;
-import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
@@ -39,7 +39,10 @@ final class PemFiles {
         throw new IOException("no PEM block");
       }
       return decoder.decode(object.getContent());
-    } catch (IOException | GeneralSecurityException | IllegalArgumentException | DecoderException e) {
+    } catch (IOException
+        | GeneralSecurityException
+        | IllegalArgumentException
+        | DecoderException e) {
       throw new ConfigException(file + ": invalid PEM content; restore the file from a backup", e);
     }
   }

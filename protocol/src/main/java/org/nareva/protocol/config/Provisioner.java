@@ -11,9 +11,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.nareva.protocol.Hashes;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodePlan.Endpoint;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -55,7 +55,8 @@ public final class Provisioner {
           .parallel()
           .forEach(
               index ->
-                  writeNode(layout, nodes.get(index), identities.get(index), rootPublicKey, policy));
+                  writeNode(
+                      layout, nodes.get(index), identities.get(index), rootPublicKey, policy));
       Files.write(layout.getRosterFile(), roster.toBytes().toByteArray());
       return layout;
     } catch (IOException e) {
@@ -153,6 +154,9 @@ public final class Provisioner {
     new TreeMap<>(addresses)
         .forEach(
             (id, address) ->
-                table.withObjectProperty("dial").withObjectProperty(key).put(id, address.toString()));
+                table
+                    .withObjectProperty("dial")
+                    .withObjectProperty(key)
+                    .put(id, address.toString()));
   }
 }

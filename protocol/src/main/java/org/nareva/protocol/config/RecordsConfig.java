@@ -12,7 +12,8 @@ public sealed interface RecordsConfig {
     public Synthetic {
       ConfigException.require(
           hospitalIndex >= 0, "hospital_index must be 0 or more, not %d", hospitalIndex);
-      ConfigException.require(recordCount > 0, "record_count must be positive, not %d", recordCount);
+      ConfigException.require(
+          recordCount > 0, "record_count must be positive, not %d", recordCount);
     }
   }
 }

@@ -22,12 +22,11 @@ public record Settings(
     TrainingSettings training,
     @Nullable RecordSchema records,
     Schedule schedule) {
-  
+
   public static final int MAX_DIMENSION = 400_000_000;
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
   public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
   public static final double DEFAULT_CLIP_NORM = 0.3;
-  
 
   public Settings {
     ConfigException.require(
@@ -56,7 +55,8 @@ public record Settings(
         minSites,
         DEFAULT_FLOOR_FRACTION,
         DEFAULT_CLIP_NORM,
-        ServerOptimizer.computeDefaultRate(DEFAULT_CLIP_NORM, Math.max(1, 2 * minSites), budget.plannedRounds()),
+        ServerOptimizer.computeDefaultRate(
+            DEFAULT_CLIP_NORM, Math.max(1, 2 * minSites), budget.plannedRounds()),
         TrainingSettings.DEFAULT,
         null,
         schedule);
@@ -74,9 +74,7 @@ public record Settings(
     try {
       Calibration.compute(dimension, siteCount, floor, budget.getAllowance());
     } catch (IllegalArgumentException e) {
-      throw new ConfigException(
-          "privacy: " + e.getMessage(),
-          e);
+      throw new ConfigException("privacy: " + e.getMessage(), e);
     }
   }
 }

@@ -34,7 +34,10 @@ final class TomlTable {
       TokenStreamLocation location = e.getLocation();
       String line = location == null || location.getLineNr() < 1 ? "" : ":" + location.getLineNr();
       throw new ConfigException(
-          file + line + ": invalid TOML at or above this line: " + e.getOriginalMessage()
+          file
+              + line
+              + ": invalid TOML at or above this line: "
+              + e.getOriginalMessage()
               + "; expected UTF-8 lines of key = value, with text in straight quotes",
           e);
     }
@@ -47,7 +50,8 @@ final class TomlTable {
 
   Optional<TomlValue> find(String key) {
     knownKeys.add(key);
-    return Optional.ofNullable(node.get(key)).map(value -> new TomlValue(file, prefix + key, value));
+    return Optional.ofNullable(node.get(key))
+        .map(value -> new TomlValue(file, prefix + key, value));
   }
 
   TomlValue get(String key) {

@@ -76,17 +76,27 @@ class FederationFileTest {
     assertThat(national.getRoster().getTotalWeight()).isEqualTo(1.5);
     assertThat(settings)
         .isEqualTo(file.settings())
-        .extracting(Settings::dimension, Settings::clipNorm, Settings::serverRate, Settings::floorFraction)
+        .extracting(
+            Settings::dimension, Settings::clipNorm, Settings::serverRate, Settings::floorFraction)
         .containsExactly(1000, 2.0, 0.25, 0.5);
     assertThat(settings.training().localEpochs()).isEqualTo(4);
     assertThat(settings.records().positiveValues()).containsExactly("2");
     assertThat(settings.schedule())
         .isEqualTo(
-            new Schedule(Duration.ZERO, Duration.ofSeconds(90), Duration.ofMillis(250), Duration.ofHours(1), Duration.ofSeconds(7), 4, true));
+            new Schedule(
+                Duration.ZERO,
+                Duration.ofSeconds(90),
+                Duration.ofMillis(250),
+                Duration.ofHours(1),
+                Duration.ofSeconds(7),
+                4,
+                true));
     NodeConfig site = federation.loadNode("north-site-0");
     assertThat(site.getPolicy()).isEqualTo(new SitePolicy(new Budget(8, 1e-7, 5), 9));
-    assertThat(site.getRecords()).isEqualTo(new RecordsConfig.Csv(directory.resolve("it's data/a.csv")));
-    assertThat(federation.loadNode("north-site-1").getRecords()).isEqualTo(new RecordsConfig.Synthetic(0, 1, 77));
+    assertThat(site.getRecords())
+        .isEqualTo(new RecordsConfig.Csv(directory.resolve("it's data/a.csv")));
+    assertThat(federation.loadNode("north-site-1").getRecords())
+        .isEqualTo(new RecordsConfig.Synthetic(0, 1, 77));
   }
 
   @Test
@@ -152,7 +162,11 @@ class FederationFileTest {
   void acceptsRosterBelowItsFloor() throws IOException {
     FederationFile file = load(NAME + "privacy.min_sites = 99\nregions = [{id = 'a', sites = 3}]");
 
-    assertThat(Provisioner.create(file, directory.resolve("out")).loadOperator().getRoster().getSites())
+    assertThat(
+            Provisioner.create(file, directory.resolve("out"))
+                .loadOperator()
+                .getRoster()
+                .getSites())
         .hasSize(3);
   }
 }

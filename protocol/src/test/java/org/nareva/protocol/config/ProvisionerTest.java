@@ -49,7 +49,8 @@ class ProvisionerTest {
     assertThat(roster.getTotalWeight()).isEqualTo(11);
     assertThat(site.getPolicy()).isEqualTo(new SitePolicy(SETTINGS.budget(), 8));
     assertThat(site.getRecords()).isEqualTo(new RecordsConfig.Synthetic(0, 10, 20_000));
-    assertThat(site.getDataDirectory()).isEqualTo(directory.resolve("a/nodes/region-1-site-2/data"));
+    assertThat(site.getDataDirectory())
+        .isEqualTo(directory.resolve("a/nodes/region-1-site-2/data"));
   }
 
   @Test
@@ -131,7 +132,8 @@ class ProvisionerTest {
     Path file = federation.getNodeFile(SITE_ID);
     Files.writeString(file, Files.readString(file).replace(SITE_ID, "region-0-site-1"));
 
-    assertThatThrownBy(() -> NodeConfig.load(file)).hasMessageContaining("not those that the roster");
+    assertThatThrownBy(() -> NodeConfig.load(file))
+        .hasMessageContaining("not those that the roster");
   }
 
   @Test
