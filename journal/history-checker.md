@@ -37,3 +37,7 @@ connections it carried 3.3 to 3.7 GB/s at about 1 CPU second for each GB. Under 
 200 links took 1.14 to 1.45 s for the 1.00 s transfer. The guess was that pipes were too small to make up for a late event loop. Adding
 30 ms of buffer showed no gain at a higher load, so the cause is not established, and at 400 Mbit/s it broke the
 backpressure test; the extra buffer is now at most 384 KiB.
+
+With that limit and 3 connections on each link (one busy), 200 links moved 36 MB each in 2.93 to 2.99 s (ideal 2.92), and
+1,400 links with 4,200 connections saturated the 8 event loops at 4.7 GB/s. That is about 375 links at the full 100 Mbit/s,
+so on one machine the proxy, not the links, limits a round in which all 1,400 sites send at once.

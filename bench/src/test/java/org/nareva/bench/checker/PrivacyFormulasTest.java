@@ -28,6 +28,6 @@ class PrivacyFormulasTest {
     var spec = new SpecInfo("", 1, dimension, floor, calibration.sigma(), calibration.modulus());
 
     assertThat(PrivacyFormulas.computeCost(spec))
-        .isCloseTo(calibration.getCost(), withinPercentage(0.05));
+        .isCloseTo((double) calibration.getCost(), withinPercentage(0.05));
   }
 }
