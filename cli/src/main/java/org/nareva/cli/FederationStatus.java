@@ -124,7 +124,7 @@ record FederationStatus(
         .flatMap(member -> Stream.ofNullable(replicas.get(member.id())))
         .max(
             Comparator.comparing(ReplicaStatus::getLeader)
-                .thenComparing(ReplicaStatus::getAppliedIndex));
+                .thenComparingLong(ReplicaStatus::getAppliedIndex));
   }
 
   private static Group createGroup(

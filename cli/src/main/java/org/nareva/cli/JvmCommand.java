@@ -55,10 +55,10 @@ public final class JvmCommand {
   private static long computeHeapSize(Role role, int dimension, int nodeCount, int busyNodeCount) {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
-      case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 12 * vectorSize;
+      case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 12L * vectorSize;
       case REGION -> nodeCount * (256 * MIB + 6 * vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
-      case KEY_HOLDER -> nodeCount * 512 * MIB;
+      case KEY_HOLDER -> nodeCount * 512L * MIB;
     };
   }
 }

@@ -3,6 +3,7 @@ package org.nareva.cli;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.nareva.model.InvalidRecordsException;
@@ -74,7 +75,9 @@ public final class Main {
   private static int reportFailure(Exception failure, CommandLine command) {
     LoggerFactory.getLogger(Main.class).debug("command failed", failure);
     Throwable cause =
-        failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure;
+        failure instanceof UncheckedIOException
+            ? Objects.requireNonNull(failure.getCause())
+            : failure;
     printError(
         command,
         switch (cause) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.protocol.config.Address;
 
 /** Only selects a route; no test here resolves a target or opens a connection. */
 class ProxySettingsTest {
@@ -41,7 +42,7 @@ class ProxySettingsTest {
             ProxySettings.parse(Map.of("HTTPS_PROXY", "http://ann:p%40ss:word@127.0.0.1:1/"))
                 .proxyFor(createTarget("a.example"));
 
-    assertThat(route.getProxyAddress()).isEqualTo(new InetSocketAddress("127.0.0.1", 1));
+    assertThat(route.getProxyAddress()).isEqualTo(Address.createLoopback(1).toSocketAddress());
     assertThat(route.getUsername()).isEqualTo("ann");
     assertThat(route.getPassword()).isEqualTo("p@ss:word");
   }

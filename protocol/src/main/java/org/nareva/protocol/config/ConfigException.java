@@ -1,5 +1,6 @@
 package org.nareva.protocol.config;
 
+import com.google.errorprone.annotations.FormatMethod;
 import java.util.Locale;
 
 /** An unusable configuration, roster or key file. The message is one line for the operator. */
@@ -14,6 +15,7 @@ public final class ConfigException extends IllegalArgumentException {
     super(message, cause);
   }
 
+  @FormatMethod
   static void require(boolean condition, String format, Object... arguments) {
     if (!condition) {
       throw new ConfigException(String.format(Locale.ROOT, format, arguments));

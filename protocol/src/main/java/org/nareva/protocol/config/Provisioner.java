@@ -116,7 +116,8 @@ public final class Provisioner {
   private static void addLocalKeys(ObjectNode table, NodePlan node) {
     addListenAddress(table, "api_listen", node.api());
     addListenAddress(table, "raft_listen", node.raft());
-    if (node.http() instanceof HttpConfig http) {
+    HttpConfig http = node.http();
+    if (http != null) {
       ObjectNode httpTable = table.putObject("http").put("listen", http.listen().toString());
       addPath(httpTable, "certificate", http.certificate());
       addPath(httpTable, "key", http.key());
