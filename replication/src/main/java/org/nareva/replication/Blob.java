@@ -16,6 +16,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Blob {
   private static final Logger LOGGER = LoggerFactory.getLogger(Blob.class);
+
+  // The JDK adds a platform thread for each virtual thread that is blocked in an fsync.
+  private static final Semaphore FSYNC_PERMITS = new Semaphore(16, true);
 
   private final BlobId id;
   private final Path prefixFile;
@@ -163,7 +167,7 @@ final class Blob {
           deletePrefix();
           return false;
         }
-        channel.force(true);
+        forceFile(channel);
         adoptFile(prefixFile);
         return true;
       } catch (ClosedByInterruptException e) {
@@ -174,6 +178,15 @@ final class Blob {
         writeFailureHandler.accept(e);
         throw e;
       }
+    }
+  }
+
+  private static void forceFile(FileChannel channel) throws IOException {
+    FSYNC_PERMITS.acquireUninterruptibly();
+    try {
+      channel.force(true);
+    } finally {
+      FSYNC_PERMITS.release();
     }
   }
 

@@ -247,7 +247,7 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private <T> CompletableFuture<T> wakeOnCompletion(CompletableFuture<T> future) {
-    var unused = future.whenComplete((result, error) -> wakeUps.release());
+    var _ = future.whenComplete((_, _) -> wakeUps.release());
     return future;
   }
 

@@ -140,7 +140,7 @@ final class PayloadFetcher {
   private static BlockingQueue<Answer> requestStatuses(BlobId id, List<PeerClient> peers) {
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     for (PeerClient peer : peers) {
-      var unused =
+      var _ =
           PayloadService.requestStatus(peer, id)
               .orTimeout(2 * PayloadService.STATUS_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
               .whenComplete((status, error) -> answers.add(new Answer(peer, status)));

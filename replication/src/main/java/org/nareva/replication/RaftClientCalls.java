@@ -133,7 +133,7 @@ final class RaftClientCalls {
 
   /** Gives up leadership, if this replica has it. Does not wait. */
   void requestStepDown() throws IOException {
-    var unused =
+    var _ =
         division
             .getRaftServer()
             .transferLeadershipAsync(

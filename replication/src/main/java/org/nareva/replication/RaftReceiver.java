@@ -104,7 +104,7 @@ final class RaftReceiver {
       if (check.getResult() != AppendResult.SUCCESS) {
         return check.toByteArray();
       }
-      try (BlobStore.Pins unused = payloads.acquireForAppend(request)) {
+      try (BlobStore.Pins _ = payloads.acquireForAppend(request)) {
         return appendEntries(request).toByteArray();
       }
     } finally {

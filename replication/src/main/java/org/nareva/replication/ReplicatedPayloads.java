@@ -182,8 +182,9 @@ final class ReplicatedPayloads implements Payloads {
     if (PayloadFetcher.ensureComplete(blob, peers)) {
       return true;
     }
-    // A leader cannot withdraw an entry, so refusing this one would stop the group forever.
-    LOGGER.error("every replica has lost {}; appending its entry without it", blob.getId());
+    // Either the request is older than a cleanup, or every disk has lost the payload. A leader
+    // cannot withdraw an entry, so refusing this one would stop the group forever.
+    LOGGER.warn("no replica has {} any more; appending its entry without it", blob.getId());
     return false;
   }
 

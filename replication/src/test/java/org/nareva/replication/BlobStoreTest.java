@@ -28,7 +28,7 @@ class BlobStoreTest {
 
     store.endLease(id);
     long scanStartNanos = System.nanoTime() + 1;
-    try (BlobStore.Pin unused = store.acquirePin(id)) {
+    try (BlobStore.Pin _ = store.acquirePin(id)) {
       store.deleteUnused(Set.of(), Set.of(), System.nanoTime() + 1);
       assertThat(store.contains(id)).as("pinned").isTrue();
     }

@@ -66,7 +66,7 @@ class StorageTest {
 
   @Test
   void directoryHasOneLockHolderAtATime() throws IOException {
-    try (DirectoryLock unused = DirectoryLock.acquire(directory.resolve("data"))) {
+    try (DirectoryLock _ = DirectoryLock.acquire(directory.resolve("data"))) {
       assertThatThrownBy(() -> DirectoryLock.acquire(directory.resolve("data/.")))
           .hasMessageContaining("in use");
     }
