@@ -34,8 +34,7 @@ final class PayloadService {
   }
 
   static CompletableFuture<PayloadStatus> requestStatus(PeerClient peer, BlobId id) {
-    return peer.startCall(
-            PeerMethod.GET_PAYLOAD_STATUS, createRequest(id, 0, 0).array(), STATUS_TIMEOUT)
+    return peer.startCall(PeerMethod.GET_PAYLOAD_STATUS, createRequest(id, 0, 0), STATUS_TIMEOUT)
         .thenApply(PayloadStatus::decode);
   }
 
@@ -54,11 +53,11 @@ final class PayloadService {
             PeerMethod.PUSH_PAYLOAD,
             () -> {
               int size = Math.clamp(blob.getLength() - offset, 0, maxSize);
-              ByteBuffer request = createRequest(blob.getId(), offset, size);
+              byte[] request = createRequest(blob.getId(), offset, size);
               if (size > 0) {
-                blob.read(offset, request);
+                blob.read(offset, ByteBuffer.wrap(request, HEADER_SIZE, size));
               }
-              return request.array();
+              return request;
             }));
   }
 
@@ -78,7 +77,7 @@ final class PayloadService {
 
   /** Returns the peer's next chunk from {@code offset}, which is empty where its prefix ends. */
   static byte[] readChunk(PeerClient peer, BlobId id, long offset) throws IOException {
-    return peer.callBulk(PeerMethod.READ_PAYLOAD, () -> createRequest(id, offset, 0).array());
+    return peer.callBulk(PeerMethod.READ_PAYLOAD, () -> createRequest(id, offset, 0));
   }
 
   byte[] handleRead(byte[] request) throws IOException {
@@ -93,7 +92,9 @@ final class PayloadService {
     }
   }
 
-  private static ByteBuffer createRequest(BlobId id, long offset, int dataSize) {
-    return EntryFormat.writeBlobId(ByteBuffer.allocate(HEADER_SIZE + dataSize), id).putLong(offset);
+  private static byte[] createRequest(BlobId id, long offset, int dataSize) {
+    byte[] request = new byte[HEADER_SIZE + dataSize];
+    EntryFormat.writeBlobId(ByteBuffer.wrap(request), id).putLong(offset);
+    return request;
   }
 }

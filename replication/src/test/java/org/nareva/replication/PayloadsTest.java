@@ -225,8 +225,8 @@ class PayloadsTest {
       Node unreachable = cluster.nodes.getLast();
       Node follower = cluster.nodes.get(1);
       // The entry is in one log, as after a crash before replication. Its payload is on no disk.
-      TestLogs.appendEntry(
-          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), List.of(ID)));
+      TestLogs.appendEntries(
+          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), List.of(ID)), 1);
       holder.start(true);
       follower.start(true);
       TestCluster.assertRemainsTrue(

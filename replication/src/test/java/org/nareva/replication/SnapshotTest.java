@@ -1,5 +1,6 @@
 package org.nareva.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.replication.TestCluster.waitUntil;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.replication.TestCluster.Node;
@@ -80,16 +82,23 @@ class SnapshotTest {
   @Test
   void snapshotReplacesLongerUncommittedLog() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      Node oldLeader = cluster.awaitLeader();
-      oldLeader.setIsolated(true);
-      for (CompletableFuture<byte[]> proposal : proposeBatch(oldLeader, "lost-", 3500)) {
-        assertThat(proposal.handle((result, error) -> error).get()).isNotNull();
+      cluster.nodes.forEach(Node::stop);
+      Node diverged = cluster.nodes.getFirst();
+      ByteString entry = EntryFormat.encode("uncommitted".getBytes(UTF_8), List.of());
+      TestLogs.appendEntries(diverged.getDirectory(), entry, 2 * RaftSettings.SNAPSHOT_INTERVAL);
+      for (Node node : cluster.getOthers(diverged)) {
+        node.start(true);
       }
-      commitUntilPurged(cluster, oldLeader);
-      oldLeader.setIsolated(false);
-      assertSameState(cluster, oldLeader, "healed");
-      assertThat(oldLeader.state.restoreCount).hasValue(1);
-      assertThat(TestLogs.findFiles(oldLeader.getDirectory(), "log_0-.*")).isEmpty();
+      commitUntilPurged(cluster, diverged);
+
+      diverged.start();
+      assertSameState(cluster, diverged, "installed");
+      assertThat(diverged.state.restoreCount).hasValue(1);
+      diverged.stop();
+      for (Path segment : TestLogs.findFiles(diverged.getDirectory(), "log_.*")) {
+        assertThat(new String(Files.readAllBytes(segment), UTF_8).contains("uncommitted"))
+            .isFalse();
+      }
     }
   }
 

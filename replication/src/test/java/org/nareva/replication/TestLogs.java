@@ -33,8 +33,8 @@ final class TestLogs {
     return findFiles(dataDirectory, "log_inprogress_.*").getFirst();
   }
 
-  /** Appends an entry in the term of the last one. */
-  static void appendEntry(Path dataDirectory, ByteString data) throws IOException {
+  /** Appends {@code count} entries in the term of the last one. */
+  static void appendEntries(Path dataDirectory, ByteString data, int count) throws IOException {
     Path segment = findOpenSegment(dataDirectory);
     List<LogEntryProto> entries = new ArrayList<>();
     LogSegment.readSegmentFile(
@@ -47,15 +47,17 @@ final class TestLogs {
     try (SegmentedRaftLogOutputStream output =
         new SegmentedRaftLogOutputStream(
             segment.toFile(), true, BUFFER_SIZE, 1, ByteBuffer.allocateDirect(BUFFER_SIZE))) {
-      output.write(
-          LogEntryProto.newBuilder()
-              .setTerm(entries.getLast().getTerm())
-              .setIndex(entries.getLast().getIndex() + 1)
-              .setStateMachineLogEntry(
-                  StateMachineLogEntryProto.newBuilder()
-                      .setLogData(data)
-                      .setClientId(ClientId.randomId().toByteString()))
-              .build());
+      for (int offset = 1; offset <= count; offset++) {
+        output.write(
+            LogEntryProto.newBuilder()
+                .setTerm(entries.getLast().getTerm())
+                .setIndex(entries.getLast().getIndex() + offset)
+                .setStateMachineLogEntry(
+                    StateMachineLogEntryProto.newBuilder()
+                        .setLogData(data)
+                        .setClientId(ClientId.randomId().toByteString()))
+                .build());
+      }
     }
   }
 }
