@@ -68,3 +68,13 @@ in an fsync. Not tried yet: pooled direct buffers (each chunk is a new heap arra
   whose payload had been committed and cleaned up since. Appending it was right; the error message was not.
 - "A payload can go as soon as its cleanup is applied." A restart lowers the commit index to the last one in the log, and as a
   leader that replica would be asked for the payload again. Deletion now waits until the commit is recorded on disk.
+
+## Do the tests find bugs?
+
+Six bugs were planted together: no log check in the fence's vote rule, no quorum for reads, no payload check before an append, no
+repair of the open segment, no lowering of the match index, and no truncation before a snapshot. Twelve tests failed, at least one aimed at
+each of the first five. The sixth went unnoticed, because its test never checked which entries remained. That test now writes the
+conflicting log itself and reads the segments afterwards, and fails with that bug alone.
+
+`RandomFaultTest` with `-Dnareva.faultCount=36` (72 faults over 3 and 5 replicas) passed on its first run. Disk failures are tested
+by making a directory unusable; a really full disk and a failing fsync were not.

@@ -245,15 +245,15 @@ final class RaftReplica implements ReplicaGroup {
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> awaitLinearizable() {
-    return Futures.<@Nullable Void>startTask(
+  public CompletableFuture<Void> awaitLinearizable() {
+    return CompletableFuture.runAsync(
         () -> {
           if (!isReady()) {
             throw new NotLeaderException(config.selfId() + " has not caught up with its group");
           }
           calls.awaitLinearizable();
-          return null;
-        });
+        },
+        Thread::startVirtualThread);
   }
 
   @Override
@@ -282,8 +282,8 @@ final class RaftReplica implements ReplicaGroup {
   }
 
   @Override
-  public CompletableFuture<@Nullable Void> getTermination() {
-    return termination;
+  public CompletableFuture<Void> getTermination() {
+    return CompletableFuture.allOf(termination);
   }
 
   private void handlePayloadWriteFailure(IOException failure) {

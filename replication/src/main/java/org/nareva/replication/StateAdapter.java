@@ -109,7 +109,7 @@ final class StateAdapter extends BaseStateMachine {
     boolean hasPeers = server.getDivision(groupId).getGroup().getPeers().size() > 1;
     LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers);
     // Ratis takes whatever a killed process left in the page cache as durable.
-    DurableFiles.syncRecursively(getDirectory().getRoot().toPath().getParent());
+    DurableFiles.syncRecursively(getDirectory().getRoot().toPath().resolve(".."));
   }
 
   @Override

@@ -30,7 +30,8 @@ class SnapshotTest {
   private static void commitUntilPurged(TestCluster cluster, Node... absent) throws Exception {
     long target =
         cluster.awaitLeader(absent).group.getAppliedIndex() + RaftSettings.SNAPSHOT_INTERVAL + 200;
-    for (Node leader; (leader = cluster.awaitLeader(absent)).group.getAppliedIndex() < target; ) {
+    while (cluster.awaitLeader(absent).group.getAppliedIndex() < target) {
+      Node leader = cluster.awaitLeader(absent);
       for (CompletableFuture<byte[]> proposal : proposeBatch(leader, "filler-", 200)) {
         proposal.exceptionally(error -> null).get();
       }

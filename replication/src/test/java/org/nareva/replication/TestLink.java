@@ -1,6 +1,7 @@
 package org.nareva.replication;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -63,7 +64,8 @@ final class TestLink implements AutoCloseable {
   private void forwardBytes(Socket source, Socket target) {
     byte[] buffer = new byte[64 * 1024];
     try (target) {
-      for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
+      InputStream input = source.getInputStream();
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
         awaitHealed();
         target.getOutputStream().write(buffer, 0, count);
       }
