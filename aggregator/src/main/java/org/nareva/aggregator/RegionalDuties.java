@@ -4,14 +4,10 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
-import java.nio.channels.WritableByteChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
@@ -139,27 +135,10 @@ final class RegionalDuties implements TierDuties {
   @Override
   public void copyArtifact(BlobRef artifact, OutputStream output)
       throws IOException, InterruptedException {
-    WritableByteChannel channel = Channels.newChannel(output);
-    AtomicBoolean progressed = new AtomicBoolean();
-    FutureTask<Boolean> download =
-        new FutureTask<>(
-            () -> {
-              national.download(artifact, 0, data -> progressed.set(channel.write(data) > 0));
-              return true;
-            });
-    Thread thread = Thread.startVirtualThread(download);
     try {
-      // The client retries for ever, so a download that stops making progress is ended here.
-      while (!thread.join(RELAY_STALL_TIMEOUT)) {
-        if (!progressed.getAndSet(false)) {
-          throw new RefusedException(Reason.BUSY, "the national tier did not send the file");
-        }
-      }
-      download.get();
-    } catch (ExecutionException e) {
-      throw new IOException("cannot relay a file of the national tier", e);
-    } finally {
-      thread.interrupt();
+      national.download(artifact, 0, Channels.newChannel(output)::write, RELAY_STALL_TIMEOUT);
+    } catch (UnavailableException e) {
+      throw new RefusedException(Reason.BUSY, "the national tier did not send the file");
     }
   }
 

@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -12,13 +11,6 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodeConfig;
@@ -44,42 +36,14 @@ final class ModelDownload {
       GroupClient client, BlobRef blob, OutputStream output, Duration timeout) throws IOException {
     MessageDigest digest = Hashes.createDigest();
     WritableByteChannel channel = Channels.newChannel(new DigestOutputStream(output, digest));
-    AtomicLong byteCount = new AtomicLong();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      Future<?> download =
-          executor.submit(
-              () -> {
-                client.download(blob, 0, data -> byteCount.addAndGet(channel.write(data)));
-                return null;
-              });
-      try {
-        awaitDownload(download, byteCount, timeout);
-      } finally {
-        download.cancel(true);
-      }
+    try {
+      client.download(blob, 0, channel::write, timeout);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("download interrupted");
     }
     if (!ByteString.copyFrom(digest.digest()).equals(blob.getHash())) {
       throw new IOException("the downloaded weights do not have the version's hash");
     }
-  }
-
-  private static void awaitDownload(Future<?> download, AtomicLong byteCount, Duration timeout)
-      throws IOException {
-    long previousCount;
-    do {
-      previousCount = byteCount.get();
-      try {
-        download.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-        return;
-      } catch (TimeoutException _) {
-        // A slow link gets as long as it needs.
-      } catch (ExecutionException e) {
-        throw new IOException("download failed: " + Throwables.getRootCause(e).getMessage(), e);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("download interrupted");
-      }
-    } while (byteCount.get() > previousCount);
-    throw new IOException("download received no data for " + timeout.toSeconds() + " s");
   }
 }

@@ -116,11 +116,21 @@ public final class GroupClient implements Upstream {
   @Override
   public void download(BlobRef blob, long offset, Sink sink)
       throws IOException, InterruptedException {
+    download(blob, offset, sink, Operation.NO_TIMEOUT);
+  }
+
+  /**
+   * Downloads for as long as bytes keep arriving.
+   *
+   * @throws UnavailableException once {@code stallTimeout} passes without a byte
+   */
+  public void download(BlobRef blob, long offset, Sink sink, Duration stallTimeout)
+      throws IOException, InterruptedException {
     if (offset < 0 || offset > blob.getSize()) {
       throw new IllegalArgumentException(
           "offset %d is outside [0, %d]".formatted(offset, blob.getSize()));
     }
-    Operation operation = createOperation("Download", Operation.NO_TIMEOUT);
+    Operation operation = createOperation("Download", stallTimeout);
     var nextOffset = new AtomicLong(offset);
     Sink countingSink =
         data -> {

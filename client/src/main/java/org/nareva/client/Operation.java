@@ -42,8 +42,7 @@ final class Operation {
   private final BooleanSupplier isClosed;
   private final Duration maxDelay;
   private final Duration timeout;
-  private final long startNanos = System.nanoTime();
-  private long lastProgressNanos = startNanos;
+  private long lastProgressNanos = System.nanoTime();
   private @Nullable Throwable lastFailure;
   private boolean outageLogged;
 
@@ -62,10 +61,10 @@ final class Operation {
 
   /** Returns {@code limit}, or the time that the operation has left if that is shorter. */
   Duration limitTimeout(Duration limit) {
-    return selectShorter(limit, timeout.minusNanos(System.nanoTime() - startNanos));
+    return selectShorter(limit, timeout.minusNanos(System.nanoTime() - lastProgressNanos));
   }
 
-  /** Restarts the backoff, so that a long transfer does not count as an outage. */
+  /** Restarts the timeout and the backoff, so that a long transfer does not count as an outage. */
   void recordProgress() {
     lastProgressNanos = System.nanoTime();
   }
@@ -115,9 +114,9 @@ final class Operation {
               .max(Comparator.comparing(tracker::isLeader))
               .orElseThrow();
       long term = leader == null ? -1 : leader.term();
+      Duration limit = limitTimeout(stallTimeout);
       try {
-        return attempt.call(
-            new Target(tracker, replica, term, stallTimeout.dividedBy(4), stallTimeout));
+        return attempt.call(new Target(tracker, replica, term, limit.dividedBy(4), limit));
       } catch (StatusException failure) {
         Optional<RefusedException> refusal = Refusals.find(failure);
         if (refusal.isPresent() && isFinalForRead(refusal.get(), replica)) {
