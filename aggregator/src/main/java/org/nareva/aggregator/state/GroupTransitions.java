@@ -177,6 +177,11 @@ public final class GroupTransitions {
 
   private static GroupState refuse(Tier tier, GroupState state, long number, Refusal refusal) {
     Rounds.requirePhase(state.getRound(), number, Phase.PHASE_OPEN, Phase.PHASE_SEALED);
+    if (refusal.getReason() == Reason.REGION_TOO_SMALL
+        && Rounds.countAcceptedSites(state.getRound()) >= Roster.MIN_REGION_SITES) {
+      // An acceptance that was in flight when the leader decided has been committed first.
+      throw new RefusedException(Reason.ROUND_NOT_READY, "8 sites hold receipts");
+    }
     GroupState ended = endRound(state, 0, refusal);
     long windowStart = Math.max(number - INTEGRITY_WINDOW_ROUNDS, state.getResumedAfterRound());
     List<Long> failedRounds =

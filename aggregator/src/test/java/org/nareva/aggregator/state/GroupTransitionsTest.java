@@ -81,6 +81,16 @@ class GroupTransitionsTest {
   }
 
   @Test
+  void refusalAsTooSmallLosesToTheEighthAcceptance() {
+    region.openWithSpec(1, 8, 8);
+    for (int index = 0; index < 8; index++) {
+      region.deliver(index, 1);
+    }
+    region.assertRefused(
+        Commands.createRefusal(1, Reason.REGION_TOO_SMALL, "").toBuilder(), Reason.ROUND_NOT_READY);
+  }
+
+  @Test
   void sealedListNeverChanges() {
     national.openWithSpec(1, 2, 8);
     national.deliver(0, 8);
