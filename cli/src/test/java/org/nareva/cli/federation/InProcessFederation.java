@@ -39,7 +39,7 @@ import org.nareva.site.SiteNode;
 /** The real roles in one JVM, over real sockets and disks. Training starts paused. */
 final class InProcessFederation implements AutoCloseable {
   static final int DIMENSION = 3000;
-  static final Duration TIMEOUT = Duration.ofSeconds(120);
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   final FederationDirectory directory;
   final Roster roster;
