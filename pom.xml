@@ -29,6 +29,7 @@
     <module>site</module>
     <module>cli</module>
     <module>bench</module>
+    <module>simulation</module>
   </modules>
 
   <properties>

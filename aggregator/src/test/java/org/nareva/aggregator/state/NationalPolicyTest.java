@@ -1,0 +1,242 @@
+package org.nareva.aggregator.state;
+
+import static java.time.Duration.ZERO;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
+import static org.nareva.aggregator.state.TestRoster.getProposals;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
+
+class NationalPolicyTest {
+  private static final Duration PERIOD = Duration.ofMinutes(20);
+  private static final Duration DEADLINE = Duration.ofMinutes(15);
+  private static final Duration GRACE = Duration.ofMinutes(3);
+  private static final Duration CHECK_IN_WINDOW = Duration.ofMinutes(1);
+  private static final int MAX_ROUNDS = 2;
+  private static final BlobRef MODEL =
+      BlobRef.newBuilder().setHash(Hashes.compute(new byte[0])).build();
+
+  private static Roster roster;
+  private static List<Signed> roundKeys;
+
+  private final TestGroup national = new TestGroup(Tier.NATIONAL);
+  private int keyCount = Roster.KEY_HOLDER_COUNT;
+
+  @BeforeAll
+  static void createRoster(@TempDir Path directory) {
+    Schedule schedule =
+        new Schedule(
+            PERIOD, DEADLINE, GRACE, CHECK_IN_WINDOW, Duration.ofSeconds(30), MAX_ROUNDS, false);
+    TestRoster fixture = new TestRoster(directory, schedule);
+    roster = fixture.roster;
+    roundKeys = fixture.createRoundKeys(1);
+  }
+
+  @Test
+  void versionZeroComesFirst() {
+    national.state = GroupTransitions.INITIAL_STATE;
+
+    assertThat(decideActions(PERIOD)).containsExactly(new Action.Initialize());
+  }
+
+  @Test
+  void firstRoundOpensAtOnceWithEveryRegionAndTheBarredSites() {
+    national.apply(Commands.forRound(0).setBarSite("barred"));
+
+    Command open = getOnlyProposal(decideActions(ZERO));
+
+    assertThat(open.getRound()).isEqualTo(1);
+    assertThat(open.getOpen().getBarredSitesList()).containsExactly("barred");
+    assertThat(open.getOpen().getChildrenList())
+        .extracting(region -> region.getId() + ":" + region.getRosterSiteCount())
+        .containsExactly("region-0:10", "region-1:10");
+  }
+
+  @Test
+  void nextRoundWaitsForThePeriod() {
+    openAndRefuse(1);
+
+    assertThat(decideActions(PERIOD.minusNanos(1))).isEmpty();
+    assertThat(getOnlyProposal(decideActions(PERIOD)).getRound()).isEqualTo(2);
+  }
+
+  @Test
+  void noRoundOpensWhilePaused() {
+    national.apply(Commands.forRound(0).setControl(ControlRequest.newBuilder().setSetPaused(true)));
+
+    assertThat(decideActions(PERIOD)).isEmpty();
+  }
+
+  @Test
+  void noRoundOpensAfterMaxRounds() {
+    openAndRefuse(MAX_ROUNDS);
+
+    assertThat(decideActions(PERIOD)).isEmpty();
+  }
+
+  @Test
+  void specIsProposedAsSoonAsEveryRegionHasAnswered() {
+    openAndReport(true, 10, 10);
+
+    RoundSpec spec = RoundSpec.verify(getOnlyProposal(decideActions(ZERO)).getSetSpec(), roster);
+
+    assertThat(spec.getMessage().getCheckedIn()).isEqualTo(20);
+    assertThat(spec.getMessage().getFloor()).isEqualTo(14);
+    assertThat(spec.getMessage().getModelHash()).isEqualTo(MODEL.getHash());
+    assertThat(spec.getMessage().getRoundKeysList()).isEqualTo(roundKeys);
+  }
+
+  @Test
+  void specWaitsForTheCheckInWindowWhileSitesMayAnswer() {
+    openAndReport(false, 8, 8);
+
+    assertThat(decideActions(CHECK_IN_WINDOW.minusNanos(1)))
+        .containsExactly(new Action.CollectKeys(1));
+    assertThat(getOnlyProposal(decideActions(CHECK_IN_WINDOW)).hasSetSpec()).isTrue();
+  }
+
+  @Test
+  void specNeedsFiveKeysBeforeTheDeadline() {
+    openAndReport(true, 10, 10);
+    keyCount = 4;
+    assertThat(decideActions(DEADLINE.minusNanos(1))).containsExactly(new Action.CollectKeys(1));
+    assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_KEY_HOLDERS);
+
+    keyCount = 5;
+
+    assertThat(getOnlyProposal(decideActions(DEADLINE.minusNanos(1))).hasSetSpec()).isTrue();
+    assertProposesRefusal(decideActions(DEADLINE), Reason.DEADLINE_MISSED);
+  }
+
+  @Test
+  void checkInBelowTheFloorIsRefusedAtTheDeadline() {
+    openAndReport(false, 10, 7);
+
+    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
+    assertProposesRefusal(decideActions(DEADLINE), Reason.BELOW_FLOOR);
+  }
+
+  @Test
+  void checkInBelowTheFloorIsRefusedOnceEveryRegionHasAnswered() {
+    openAndReport(true, 10, 7);
+
+    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
+  }
+
+  @Test
+  void checkInIsRefusedOnceTheRemainingRegionsCannotReachTheFloor() {
+    openAndReport(false, 0, 0);
+    national.checkIn(0, createRegionRefusal());
+
+    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
+  }
+
+  @Test
+  void trainingFinishesWhenNoSiteCanPay() {
+    openAndReport(false, 0, 0);
+    national.checkIn(0, createRegionRefusal().setExhaustedSiteCount(10));
+    national.checkIn(1, createRegionRefusal().setExhaustedSiteCount(10));
+
+    assertProposesRefusal(decideActions(ZERO), Reason.BUDGET_EXHAUSTED);
+  }
+
+  @Test
+  void listIsSealedOnceEveryRegionHasDeliveredOrRefused() {
+    national.openWithSpec(1, 2, 8);
+    national.deliver(0, 8);
+    assertThat(decideActions(ZERO)).containsExactly(new Action.Accumulate(1));
+
+    national.checkIn(1, createRegionRefusal());
+
+    assertThat(getOnlyProposal(decideActions(ZERO))).isEqualTo(Commands.createSeal(1));
+  }
+
+  @Test
+  void graceCountsFromTheAnnouncementOfTheDeadline() {
+    national.openWithSpec(1, 2, 8);
+    national.deliver(0, 8);
+    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1), PERIOD))).isEmpty();
+    Command announcement = getOnlyProposal(decideActions(DEADLINE, PERIOD));
+    assertThat(announcement.hasAnnounceDeadline()).isTrue();
+
+    national.apply(announcement.toBuilder());
+
+    assertThat(getProposals(decideActions(PERIOD, GRACE.minusNanos(1)))).isEmpty();
+    assertThat(getOnlyProposal(decideActions(PERIOD, GRACE))).isEqualTo(Commands.createSeal(1));
+  }
+
+  @Test
+  void collectionIsRefusedOnceASmallSummaryPutsTheFloorOutOfReach() {
+    national.openWithSpec(1, 2, 19);
+    assertThat(getProposals(decideActions(ZERO))).isEmpty();
+
+    national.deliver(0, 8);
+
+    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
+  }
+
+  @Test
+  void sealedRoundIsPublishedUntilItsTimeLimit() {
+    national.openWithSpec(1, 1, 8);
+    national.deliver(0, 8);
+    national.apply(Commands.createSeal(1).toBuilder());
+    Duration limit = DEADLINE.plus(GRACE).plus(GRACE);
+
+    assertThat(decideActions(Duration.ofDays(1), limit.minusNanos(1)))
+        .containsExactlyInAnyOrder(new Action.Accumulate(1), new Action.Publish(1));
+    assertProposesRefusal(decideActions(limit, limit), Reason.DEADLINE_MISSED);
+  }
+
+  private void openAndRefuse(long round) {
+    national.apply(national.createOpen(round, 2));
+    national.apply(Commands.createRefusal(round, Reason.BELOW_FLOOR, "").toBuilder());
+  }
+
+  private void openAndReport(boolean allAnswered, int... siteCounts) {
+    Command.Builder open = national.createOpen(1, siteCounts.length);
+    open.getOpenBuilder().setModel(MODEL);
+    national.apply(open);
+    for (int index = 0; index < siteCounts.length; index++) {
+      national.checkIn(
+          index,
+          CheckInRequest.newBuilder().setSiteCount(siteCounts[index]).setAllAnswered(allAnswered));
+    }
+  }
+
+  private Set<Action> decideActions(Duration sinceOpening) {
+    return decideActions(sinceOpening, ZERO);
+  }
+
+  private Set<Action> decideActions(Duration sinceOpening, Duration inPhase) {
+    return NationalPolicy.decide(
+        national.state,
+        new NationalPolicy.Inputs(roster, roundKeys.subList(0, keyCount), sinceOpening, inPhase));
+  }
+
+  private static Command getOnlyProposal(Set<Action> actions) {
+    assertThat(getProposals(actions)).hasSize(1);
+    return getProposals(actions).getFirst();
+  }
+
+  private static CheckInRequest.Builder createRegionRefusal() {
+    return CheckInRequest.newBuilder()
+        .setRefusal(RefusedException.createRefusal(Reason.REGION_TOO_SMALL, ""));
+  }
+}
