@@ -42,6 +42,7 @@ final class Federation {
   final Map<String, Identity> identities = new HashMap<>();
   final Map<String, SiteStateMachine> siteMachines = new HashMap<>();
   final Map<String, Long> siteCaps = new HashMap<>();
+  final List<String> fullBudgetSiteIds;
 
   /** The machine of a site that ignores its own policy, for {@link Mutation#IGNORE_CAP}. */
   final Map<String, SiteStateMachine> uncappedMachines = new HashMap<>();
@@ -54,8 +55,9 @@ final class Federation {
     for (Member member : Iterables.concat(roster.getSites(), roster.getKeyHolders())) {
       identities.put(member.id(), directory.loadNode(member.id()).getIdentity());
     }
+    fullBudgetSiteIds = roster.getSites().stream().skip(1).map(Member::id).toList();
     for (Member site : roster.getSites()) {
-      Budget budget = site.equals(roster.getSites().getFirst()) ? SMALL_BUDGET : BUDGET;
+      Budget budget = fullBudgetSiteIds.contains(site.id()) ? BUDGET : SMALL_BUDGET;
       siteMachines.put(site.id(), createMachine(site, budget));
       uncappedMachines.put(site.id(), createMachine(site, BUDGET));
       siteCaps.put(site.id(), budget.getCap());

@@ -64,14 +64,16 @@ final class Oracle {
   private final Map<ByteString, Artifacts> artifactsByVersion = new HashMap<>();
   private final Map<String, GroupState> previousStates = new HashMap<>();
   private long lastSavedRound;
+  private long lastCompleteRound;
 
   Oracle(Scheduler scheduler, Federation federation) {
     this.scheduler = scheduler;
     this.federation = federation;
   }
 
-  long getLastSavedRound() {
-    return lastSavedRound;
+  /** Returns the last saved round that lists every site with enough budget for any schedule. */
+  long getLastCompleteRound() {
+    return lastCompleteRound;
   }
 
   /** Numbers manifests in order of appearance, so that a trace holds no hash. */
@@ -258,6 +260,12 @@ final class Oracle {
         "version %d is not the sum of its %d listed releases",
         version.getNumber(),
         listed.size());
+    if (listed.stream()
+        .map(draw -> draw.header().getSiteId())
+        .toList()
+        .containsAll(federation.fullBudgetSiteIds)) {
+      lastCompleteRound = version.getRound();
+    }
     for (ManifestRegion region : artifacts.manifest().getRegionsList()) {
       Round round = regionalRounds.get(new RegionRound(region.getRegionId(), version.getRound()));
       scheduler.checkRule(

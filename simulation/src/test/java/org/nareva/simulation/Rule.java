@@ -20,6 +20,6 @@ enum Rule {
   DETERMINISTIC_REPLAY,
   /** A state machine throws nothing but refusals. */
   NO_EXCEPTION,
-  /** A round that opens after the faults stop is saved. */
+  /** A round that opens after the faults stop is saved, and no site is locked out of it. */
   PROGRESS
 }

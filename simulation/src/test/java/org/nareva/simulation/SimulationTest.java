@@ -40,7 +40,11 @@ class SimulationTest {
     long firstSeed = Long.getLong("simulation.firstSeed", 0);
     long scheduleCount = Long.getLong("simulation.schedules", SCHEDULES_PER_CORE * CORE_COUNT);
 
-    List<Outcome> outcomes = runSchedules(firstSeed, scheduleCount, null);
+    List<Outcome> outcomes =
+        LongStream.range(firstSeed, firstSeed + scheduleCount)
+            .parallel()
+            .mapToObj(seed -> runSchedule(federations, seed, null, null))
+            .toList();
 
     Map<String, Long> counters = new TreeMap<>();
     outcomes.forEach(
@@ -54,7 +58,7 @@ class SimulationTest {
         failures.add("seed " + outcome.seed() + ": " + outcome.violation() + traceFile);
       }
     }
-    assertThat(failures).as("replay with -Dtest='*#replaySeed' -Dsimulation.seed=SEED").isEmpty();
+    assertThat(failures).as("see simulation/README.md to replay a seed").isEmpty();
     if (scheduleCount >= 2 * SCHEDULES_PER_CORE) {
       assertThat(counters.keySet())
           .containsAll(Arrays.stream(Fault.values()).map(Fault::name).toList())
@@ -115,14 +119,6 @@ class SimulationTest {
     return List.of(
         new Federation(directory.resolve("one-region"), List.of(10)),
         new Federation(directory.resolve("two-regions"), List.of(10, 8)));
-  }
-
-  private static List<Outcome> runSchedules(
-      long firstSeed, long count, @Nullable Mutation mutation) {
-    return LongStream.range(firstSeed, firstSeed + count)
-        .parallel()
-        .mapToObj(seed -> runSchedule(federations, seed, mutation, null))
-        .toList();
   }
 
   private static Outcome runSchedule(

@@ -41,15 +41,18 @@ final class World {
     }
   }
 
-  /** Runs up to 3 rounds with faults, then requires that a later round is saved. */
+  /** Runs up to 3 rounds with faults, then requires that a later round is saved with all sites. */
   void runSchedule() {
     scheduler.runUntil(scheduler.random.nextInt(12_000, 30_000), () -> false);
     scheduler.stopFaults();
     long lastFaultyRound = national.getState().getRound().getNumber();
-    BooleanSupplier recovered = () -> oracle.getLastSavedRound() > lastFaultyRound;
+    BooleanSupplier recovered = () -> oracle.getLastCompleteRound() > lastFaultyRound;
     scheduler.runUntil(scheduler.getNowMillis() + RECOVERY_MILLIS, recovered);
     scheduler.checkRule(
-        Rule.PROGRESS, recovered.getAsBoolean(), "no round after %d was saved", lastFaultyRound);
+        Rule.PROGRESS,
+        recovered.getAsBoolean(),
+        "no round after %d was saved with all sites",
+        lastFaultyRound);
   }
 
   RoundSpec verifySpec(ByteString spec) {
