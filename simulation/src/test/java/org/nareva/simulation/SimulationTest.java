@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class SimulationTest {
-  private static final int SCHEDULES_PER_CORE = 64;
+  private static final long SCHEDULES_PER_CORE = 64;
   private static final int MAX_SEEDS_PER_MUTATION = 1000;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
