@@ -1,6 +1,7 @@
 package org.nareva.aggregator;
 
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.Version;
 
 /**
  * What an aggregator replica reports to logs, metrics and other listeners.
@@ -50,4 +51,7 @@ public sealed interface AggregatorEvent {
 
   /** A step failed and will be retried. */
   record StepFailed(String step, Throwable cause) implements AggregatorEvent {}
+
+  /** An operator's version was saved after {@code round}. */
+  record ModelPublished(long round, Version version) implements AggregatorEvent {}
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.http.ReadApi;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.transport.RpcServer;
 
 /** A running replica of a regional or the national aggregator group. */
@@ -25,6 +26,10 @@ public final class AggregatorNode implements AutoCloseable {
   /** Starts the replica that {@code config} describes. Does not wait for its peers. */
   public static AggregatorNode start(NodeConfig config, AggregatorOptions options)
       throws IOException {
+    if (config.getSelf().role() == Role.NATIONAL) {
+      // Any replica may be the first leader, so a missing or wrong file must stop it now.
+      var _ = config.readInitialModel();
+    }
     AggregatorNode node = new AggregatorNode(new Replica(config, options));
     try {
       node.startServices(options);
@@ -53,14 +58,16 @@ public final class AggregatorNode implements AutoCloseable {
   private void startServices(AggregatorOptions options) throws IOException {
     Presence presence = new Presence();
     RunningSum sum = new RunningSum(replica);
+    ModelPublisher publisher = new ModelPublisher(replica);
     TierDuties duties =
         replica.tier == Tier.NATIONAL
-            ? new NationalDuties(replica, sum)
+            ? new NationalDuties(replica, sum, publisher)
             : new RegionalDuties(replica, presence, sum);
     closers.push(duties::close);
     Intake intake = new Intake(replica, duties);
     Uploads uploads = new Uploads(replica, intake, presence);
-    AggregatorService service = new AggregatorService(replica, duties, presence, intake, uploads);
+    AggregatorService service =
+        new AggregatorService(replica, duties, presence, intake, uploads, publisher);
     closers.push(RpcServer.start(replica.config, List.of(service), options.interceptors())::close);
     closers.push(ReadApi.start(replica.config.getHttp(), duties)::close);
     closers.push(new LeaderLoop(replica, duties, sum, uploads)::close);

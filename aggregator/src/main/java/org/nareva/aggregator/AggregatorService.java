@@ -22,6 +22,8 @@ import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.PollRequest;
+import org.nareva.protocol.v1.PublishChunk;
+import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -53,9 +55,16 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private final Intake intake;
   private final Uploads uploads;
   private final Downloads downloads;
+  private final ModelPublisher publisher;
 
   AggregatorService(
-      Replica replica, TierDuties duties, Presence presence, Intake intake, Uploads uploads) {
+      Replica replica,
+      TierDuties duties,
+      Presence presence,
+      Intake intake,
+      Uploads uploads,
+      ModelPublisher publisher) {
+    this.publisher = publisher;
     this.replica = replica;
     this.duties = duties;
     this.presence = presence;
@@ -146,14 +155,36 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
   @Override
   public void control(ControlRequest request, StreamObserver<ControlReply> response) {
-    Callers.require(caller -> caller.role() == Role.OPERATOR && replica.tier == Tier.NATIONAL);
-    replica.requireLeader();
+    requireOperatorAtLeader();
     respond(
         response,
         () -> {
           replica.commit(Commands.forRound(0).setControl(request).build());
           return ControlReply.getDefaultInstance();
         });
+  }
+
+  @Override
+  public StreamObserver<PublishChunk> publishModel(StreamObserver<PublishReply> response) {
+    requireOperatorAtLeader();
+    ModelPublisher.Call call = publisher.openCall(Callers.getCaller().id());
+    ((ServerCallStreamObserver<PublishReply>) response).setOnCancelHandler(() -> {});
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(PublishChunk chunk) {
+        call.receiveChunk(chunk);
+      }
+
+      @Override
+      public void onCompleted() {
+        respond(response, call::finish);
+      }
+
+      @Override
+      public void onError(Throwable cause) {
+        // Nothing is stored before the stream completes.
+      }
+    };
   }
 
   ReplicaStatus createStatus() {
@@ -191,6 +222,11 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       duties.getChildId(caller);
     }
     return caller;
+  }
+
+  private void requireOperatorAtLeader() {
+    Callers.require(caller -> caller.role() == Role.OPERATOR && replica.tier == Tier.NATIONAL);
+    replica.requireLeader();
   }
 
   private String requireChildAtLeader() {

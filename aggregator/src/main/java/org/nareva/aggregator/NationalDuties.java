@@ -38,9 +38,11 @@ final class NationalDuties implements TierDuties {
   private final RunningSum sum;
   private final KeyHolders keyHolders;
   private final VersionWriter versionWriter;
+  private final ModelPublisher publisher;
   private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
 
-  NationalDuties(Replica replica, RunningSum sum) {
+  NationalDuties(Replica replica, RunningSum sum, ModelPublisher publisher) {
+    this.publisher = publisher;
     this.replica = replica;
     this.sum = sum;
     keyHolders = new KeyHolders(replica.config);
@@ -87,6 +89,11 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public Set<Action> decide(AppliedState.Timed timed, long activeSinceNanos, long nowNanos) {
+    if (publisher.isWaiting(nowNanos)
+        && timed.state().getVersionsCount() > 0
+        && !Rounds.isInProgress(timed.state().getRound())) {
+      return Set.of();
+    }
     CollectedKeys collected = collectedKeys;
     return NationalPolicy.decide(
         timed.state(),

@@ -50,6 +50,8 @@ final class TransitionEvents {
         events.add(
             new AggregatorEvent.VersionSaved(number, version.getNumber(), version.getSiteCount()));
       }
+      case PUBLISH_MODEL ->
+          events.add(new AggregatorEvent.ModelPublished(number, Rounds.getLatestVersion(after)));
       case BAR_SITE -> events.add(new AggregatorEvent.SiteBarred(number, command.getBarSite()));
       default -> {}
     }

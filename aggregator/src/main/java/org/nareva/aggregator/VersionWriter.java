@@ -3,12 +3,14 @@ package org.nareva.aggregator;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
@@ -36,10 +38,13 @@ final class VersionWriter {
 
   void saveInitial() throws IOException, InterruptedException {
     Settings settings = replica.getRoster().getSettings();
+    Optional<FloatTensors> supplied = replica.config.readInitialModel();
     Version version =
-        putModel(
-                (weights, state) ->
-                    ServerOptimizer.writeInitial(settings.dimension(), weights, state))
+        (supplied.isPresent()
+                ? putSupplied(supplied.get())
+                : putModel(
+                    (weights, state) ->
+                        ServerOptimizer.writeInitial(settings.dimension(), weights, state)))
             .build();
     Initialize.Builder initialize =
         Initialize.newBuilder()
@@ -88,11 +93,29 @@ final class VersionWriter {
         Commands.forRound(round.getNumber()).setSave(version.toByteString()).build(), version);
   }
 
+  /** Commits an operator's version after the latest version of {@code state}. */
+  void savePublished(GroupState state, Version.Builder model) throws InterruptedException {
+    Version version =
+        model
+            .setNumber(state.getVersionsCount())
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .build();
+    commitVersion(Commands.forRound(0).setPublishModel(version.toByteString()).build(), version);
+  }
+
+  /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
+  Version.Builder putSupplied(FloatTensors model) throws IOException {
+    return putModel((weights, state) -> ServerOptimizer.writeInitial(model, weights, state));
+  }
+
+  Version.Builder createVersion() {
+    return Version.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setFederation(replica.getRoster().getFederation());
+  }
+
   private Version.Builder putModel(ModelWriter writer) throws IOException {
-    Version.Builder version =
-        Version.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setFederation(replica.getRoster().getFederation());
+    Version.Builder version = createVersion();
     BlobRef weightsFile =
         putFile(
             weights -> version.setOptimizerState(putFile(state -> writer.writeTo(weights, state))));

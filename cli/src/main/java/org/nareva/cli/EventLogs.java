@@ -61,6 +61,12 @@ public final class EventLogs {
       case AggregatorEvent.VersionSaved e ->
           log.info(
               "round {}: saved version {} with {} sites", e.round(), e.version(), e.siteCount());
+      case AggregatorEvent.ModelPublished e ->
+          log.info(
+              "saved version {}: {} by {}",
+              e.version().getNumber(),
+              e.version().getOrigin(),
+              e.version().getOperatorId());
       case AggregatorEvent.RoundRefused e ->
           log.warn("round {}: refused: {}", e.round(), Output.formatRefusal(e.refusal()));
       case AggregatorEvent.SiteBarred e ->

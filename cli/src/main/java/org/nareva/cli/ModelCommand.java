@@ -32,12 +32,30 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "model",
-    description = "Download a saved version, or score a local CSV file with one.",
+    description = "Download, score with, fine-tune or publish a model.",
     synopsisSubcommandLabel = "COMMAND",
-    subcommands = {ModelCommand.Get.class, ModelCommand.Evaluate.class, ModelCommand.Predict.class})
+    subcommands = {
+      ModelCommand.Get.class,
+      ModelCommand.Evaluate.class,
+      ModelCommand.Predict.class,
+      PublishCommand.Publish.class,
+      PublishCommand.Republish.class,
+      FinetuneCommand.class
+    })
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ModelCommand {
   private ModelCommand() {}
+
+  static void requireOutputFile(Path output) throws NoSuchFileException {
+    Path directory = output.toAbsolutePath().resolveSibling("");
+    if (Files.isDirectory(output)) {
+      throw new IllegalArgumentException(
+          "--output must name a file, but " + output + " is a directory");
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new NoSuchFileException(directory.toString());
+    }
+  }
 
   abstract static class Subcommand implements Callable<Integer> {
     @Spec CommandSpec spec;
@@ -71,14 +89,7 @@ final class ModelCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      Path directory = output.toAbsolutePath().resolveSibling("");
-      if (Files.isDirectory(output)) {
-        throw new IllegalArgumentException(
-            "--output must name a file, but " + output + " is a directory");
-      }
-      if (!Files.isDirectory(directory)) {
-        throw new NoSuchFileException(directory.toString());
-      }
+      requireOutputFile(output);
       Version version = saveWeights(options.loadConfig(), output);
       spec.commandLine()
           .getOut()

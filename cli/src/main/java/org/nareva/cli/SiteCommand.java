@@ -1,6 +1,7 @@
 package org.nareva.cli;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.nareva.client.GroupClient;
@@ -21,12 +22,24 @@ final class SiteCommand extends NodeCommand {
 
   @Override
   void startNodes() throws IOException {
-    for (NodeConfig config : paths.stream().map(path -> loadConfig(path, "site")).toList()) {
+    List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
+    // No site starts, and so none spends, unless every trainer has passed its trial.
+    List<Trainer> trainers = configs.parallelStream().map(SiteCommand::createTrainer).toList();
+    for (int index = 0; index < configs.size(); index++) {
+      NodeConfig config = configs.get(index);
       String id = config.getSelf().id();
-      Trainer trainer = SiteNode.createTrainer(config);
+      Trainer trainer = trainers.get(index);
       GroupClient upstream = registerResource(ClientOptions.openClient(config));
       registerResource(SiteNode.start(config, trainer, upstream, EventLogs.createSiteListener(id)));
       EventLogs.getLogger(id).info("started in region {}", config.getSelf().group());
+    }
+  }
+
+  private static Trainer createTrainer(NodeConfig config) {
+    try {
+      return SiteNode.createTrainer(config);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

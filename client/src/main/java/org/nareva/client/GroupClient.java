@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Member;
@@ -30,6 +31,7 @@ import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.PollRequest;
+import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -176,6 +178,24 @@ public final class GroupClient implements Upstream {
    */
   public void control(ControlRequest request, Duration timeout) throws InterruptedException {
     callLeader(AggregatorGrpc.getControlMethod(), request, Duration.ZERO, timeout);
+  }
+
+  /**
+   * Saves an operator's model as the next version, waiting for the round in progress. Retries carry
+   * the same request id, so at most one version is saved.
+   *
+   * @param file the file that {@code request} names, or null to republish a version
+   * @return the serialized Version
+   * @throws UnavailableException if it is not confirmed within {@code timeout}
+   */
+  public ByteString publishModel(PublishRequest request, @Nullable Path file, Duration timeout)
+      throws IOException, InterruptedException {
+    return createOperation("PublishModel", timeout)
+        .callLeader(
+            target -> {
+              ByteString version = Transfers.publishModel(target, request, null);
+              return version.isEmpty() ? Transfers.publishModel(target, request, file) : version;
+            });
   }
 
   /** Asks all replicas at once. The map is in roster order, with empty for one that failed. */

@@ -5,15 +5,20 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.PublishChunk;
+import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.UploadChunk;
 
@@ -53,6 +58,26 @@ final class Transfers {
         call.finishRequests();
         return call.receiveOnlyResponse(Duration.ZERO);
       }
+    }
+  }
+
+  /** Returns the saved Version, or nothing if the leader needs the file and none was sent. */
+  static ByteString publishModel(Target target, PublishRequest request, @Nullable Path file)
+      throws IOException, StatusException, InterruptedException {
+    try (InputStream input =
+            file == null ? InputStream.nullInputStream() : Files.newInputStream(file);
+        var call =
+            new ReplicaCall<>(target, AggregatorGrpc.getPublishModelMethod(), STREAM_TIMEOUT)) {
+      PublishChunk chunk = PublishChunk.newBuilder().setRequest(request).build();
+      while (call.sendRequest(chunk)) {
+        byte[] data = input.readNBytes(CHUNK_SIZE);
+        if (data.length == 0) {
+          break;
+        }
+        chunk = PublishChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(data)).build();
+      }
+      call.finishRequests();
+      return call.receiveOnlyResponse(Duration.ZERO).getVersion();
     }
   }
 

@@ -2,6 +2,7 @@ package org.nareva.model;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -16,10 +17,49 @@ public final class ModelFile {
     return Safetensors.readFloats(file).values();
   }
 
+  /** Reads a model that a user supplies. Every failure names {@code file}. */
+  public static FloatTensors readFinite(Path file) throws IOException {
+    try {
+      if (Files.isDirectory(file)) {
+        throw new InvalidTensorFileException("expected a safetensors file, found a directory");
+      }
+      return requireFinite(Safetensors.readFloats(file));
+    } catch (InvalidTensorFileException e) {
+      throw new InvalidTensorFileException(file + ": " + e.getMessage());
+    }
+  }
+
+  /** Returns {@code model} if it has at least one value, and no NaN or infinity. */
+  public static FloatTensors requireFinite(FloatTensors model) throws InvalidTensorFileException {
+    float[] values = model.values();
+    if (values.length == 0) {
+      throw new InvalidTensorFileException("no floating-point tensor has a value");
+    }
+    int index = 0;
+    for (TensorLayout.Tensor tensor : model.layout().tensors()) {
+      for (int end = index + tensor.getValueCount(); index < end; index++) {
+        if (!Float.isFinite(values[index])) {
+          throw new InvalidTensorFileException(
+              "tensor \"" + tensor.name() + "\" holds " + values[index]);
+        }
+      }
+    }
+    return model;
+  }
+
+  /** Writes the bytes that a version saved from {@code model} has as its weights. */
+  public static void writeCanonical(OutputStream output, FloatTensors model) throws IOException {
+    ServerOptimizer.writeInitial(model, output, OutputStream.nullOutputStream());
+  }
+
   /** Writes the readmission model's layout: one F32 tensor called "weights". */
   public static void write(OutputStream output, float[] weights) throws IOException {
-    Safetensors.writeFloats(
-        output, new FloatTensors(createLayout(weights.length), weights, Map.of()));
+    Safetensors.writeFloats(output, createTensors(weights));
+  }
+
+  /** Gives {@code weights} the readmission model's layout, without copying them. */
+  public static FloatTensors createTensors(float[] weights) {
+    return new FloatTensors(createLayout(weights.length), weights, Map.of());
   }
 
   static TensorLayout createLayout(int dimension) {

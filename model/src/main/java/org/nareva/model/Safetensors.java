@@ -62,6 +62,20 @@ public final class Safetensors {
     return new FloatTensors(layout, values, header.metadata());
   }
 
+  /** Reads only the names and shapes of the floating-point tensors. */
+  public static TensorLayout readLayout(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return createFloatLayout(SafetensorsHeader.read(input, Files.size(file)));
+    }
+  }
+
+  /**
+   * Returns the size of the largest file with {@code valueCount} values of {@code valueSize} bytes.
+   */
+  public static long computeMaxSize(int valueCount, int valueSize) {
+    return Long.BYTES + SafetensorsHeader.MAX_HEADER_SIZE + (long) valueCount * valueSize;
+  }
+
   /** Reads the I32 tensor called {@code name}. */
   public static int[] readInts(Path file, String name) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {

@@ -2,6 +2,8 @@ package org.nareva.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * The names and shapes that give structure to a flat vector. The vector holds the tensors in name
@@ -50,5 +52,19 @@ public record TensorLayout(List<Tensor> tensors) {
 
   public int getValueCount() {
     return tensors.stream().mapToInt(Tensor::getValueCount).sum();
+  }
+
+  /**
+   * Describes the first tensor of {@code expected} that this layout lacks or shapes differently.
+   */
+  public Optional<String> findMissing(TensorLayout expected) {
+    Set<Tensor> present = Set.copyOf(tensors);
+    return expected.tensors.stream()
+        .filter(tensor -> !present.contains(tensor))
+        .findFirst()
+        .map(
+            tensor ->
+                "no floating-point tensor \"%s\" of shape %s"
+                    .formatted(tensor.name(), tensor.shape()));
   }
 }

@@ -8,4 +8,9 @@ public interface Trainer {
    * modify {@code model}, and throws if the thread is interrupted.
    */
   float[] computeUpdate(float[] model, long round) throws Exception;
+
+  /** For a trainer that needs the tensors' names and shapes. Sites call this method. */
+  default float[] computeUpdate(FloatTensors model, long round) throws Exception {
+    return computeUpdate(model.values(), round);
+  }
 }

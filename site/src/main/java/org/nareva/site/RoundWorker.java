@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import org.nareva.model.FloatTensors;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
@@ -123,7 +124,7 @@ final class RoundWorker implements Runnable {
   private void trainModel(BlobRef modelRef, Workspace workspace)
       throws IOException, InterruptedException {
     workspace.acquirePermit();
-    float[] model =
+    FloatTensors model =
         PlatformTask.call(() -> site.training().readModel(site.models().getPath(modelRef)));
     Duration timeout =
         Training.computeTimeout(

@@ -84,12 +84,17 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /**
-   * Returns the readmission trainer on the site's configured records.
+   * Returns the site's own command, after a trial, or else the readmission trainer on its records.
    *
    * @throws IOException if the site's CSV file is invalid. It is read now, because a failure during
    *     a round would cost budget.
    */
   public static Trainer createTrainer(NodeConfig config) throws IOException {
+    if (config.getTrainer().isPresent()) {
+      var trainer = new CommandTrainer(config, config.getTrainer().get());
+      trainer.runTrial();
+      return trainer;
+    }
     Settings settings = config.getRoster().getSettings();
     RecordSource records =
         switch (config.getRecords()) {

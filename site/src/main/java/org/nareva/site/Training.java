@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,8 +9,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
-import org.nareva.model.ModelFile;
+import org.nareva.model.Safetensors;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
@@ -20,6 +22,8 @@ import org.nareva.protocol.v1.Reason;
  * an {@link ExecutionException}, which must not change what the site sends.
  */
 final class Training {
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
+
   private final Trainer trainer;
   private final int dimension;
 
@@ -42,14 +46,14 @@ final class Training {
   }
 
   /** Reads a finite model of the right dimension, or refuses it with {@code INVALID_MODEL}. */
-  float[] readModel(Path file) throws IOException {
-    float[] model;
+  FloatTensors readModel(Path file) throws IOException {
+    FloatTensors model;
     try {
-      model = ModelFile.read(file);
+      model = Safetensors.readFloats(file);
     } catch (InvalidTensorFileException _) {
       throw new RefusedException(Reason.INVALID_MODEL, "the model is not a valid safetensors file");
     }
-    if (!isValid(model)) {
+    if (!isValid(model.values())) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model does not consist of " + dimension + " finite values");
     }
@@ -57,7 +61,7 @@ final class Training {
   }
 
   /** Returns a finite update. An interrupt or the timeout interrupts the trainer. */
-  float[] computeUpdate(float[] model, long round, Duration timeout)
+  float[] computeUpdate(FloatTensors model, long round, Duration timeout)
       throws ExecutionException, InterruptedException {
     Future<float[]> result = PlatformTask.EXECUTOR.submit(() -> runTrainer(model, round));
     try {
@@ -66,11 +70,16 @@ final class Training {
       throw new ExecutionException(
           new TimeoutException("training exceeded its timeout of " + timeout.toMillis() + " ms"));
     } finally {
-      result.cancel(true);
+      // A command is killed, and its files are deleted, before the site writes its payload or
+      // exits.
+      if (result.cancel(true)
+          && Uninterruptibles.tryAcquireUninterruptibly(trainerLock, CLEANUP_TIMEOUT)) {
+        trainerLock.release();
+      }
     }
   }
 
-  private float[] runTrainer(float[] model, long round) throws Exception {
+  private float[] runTrainer(FloatTensors model, long round) throws Exception {
     trainerLock.acquire();
     try {
       float[] update = trainer.computeUpdate(model, round);

@@ -49,6 +49,7 @@ final class VersionJson {
             .put("hash", computeHexHash(record))
             .put("previous_hash", Hashes.toHex(version.getPreviousHash()))
             .put("site_count", version.getSiteCount());
+    addOrigin(json, version);
     ObjectNode artifacts = json.putObject("artifacts");
     for (Artifact artifact : Artifact.values()) {
       artifact
@@ -73,6 +74,18 @@ final class VersionJson {
           .put("spec_sha256", computeHexHash(manifest.getSpec()));
     }
     return json;
+  }
+
+  private static void addOrigin(ObjectNode json, Version version) {
+    switch (version.getOrigin()) {
+      case ORIGIN_UNSPECIFIED -> json.put("origin", version.getNumber() == 0 ? "initial" : "round");
+      case SUPPLIED -> json.put("origin", "supplied").put("operator", version.getOperatorId());
+      case REPUBLISHED ->
+          json.put("origin", "republished")
+              .put("operator", version.getOperatorId())
+              .put("republished_version", version.getRepublishedVersion());
+      case UNRECOGNIZED -> json.put("origin", "unknown");
+    }
   }
 
   private Manifest readManifest(Version version) throws IOException, InterruptedException {

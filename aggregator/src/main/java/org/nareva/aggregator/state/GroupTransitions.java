@@ -61,6 +61,7 @@ public final class GroupTransitions {
       case REFUSE -> refuse(tier, state, round, command.getRefuse());
       case BAR_SITE -> barSite(state, command.getBarSite());
       case CONTROL -> control(state, command.getControl());
+      case PUBLISH_MODEL -> publishModel(state, command.getPublishModel());
       case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
     };
   }
@@ -89,10 +90,15 @@ public final class GroupTransitions {
     if (number <= previous.getNumber()) {
       throw new RefusedException(Reason.ROUND_CLOSED, "round " + number + " has already opened");
     }
-    boolean inProgress = previous.getNumber() > 0 && previous.getPhase() != Phase.PHASE_ENDED;
+    boolean inProgress = Rounds.isInProgress(previous);
     if (tier == Tier.NATIONAL && (inProgress || !state.getPauseCause().isEmpty())) {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "training is paused, or the previous round has not ended");
+    }
+    if (state.getVersionsCount() > 0
+        && !open.getModel().equals(Rounds.getLatestVersion(state).getWeights())) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "round " + number + " does not start from the latest version");
     }
     GroupState base = inProgress ? supersede(state, number) : state;
     Round.Builder round =
@@ -166,13 +172,30 @@ public final class GroupTransitions {
   private static GroupState save(GroupState state, long number, ByteString bytes) {
     Rounds.requirePhase(state.getRound(), number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
     Version version = Rounds.parseVersion(bytes);
-    if (version.getNumber() != state.getVersionsCount()
-        || version.getRound() != number
-        || !version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()))) {
+    if (version.getRound() != number || !extendsChain(state, version)) {
       throw new RefusedException(
           Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
     }
     return endRound(state.toBuilder().addVersions(bytes).build(), version.getNumber(), null);
+  }
+
+  private static GroupState publishModel(GroupState state, ByteString bytes) {
+    Version version = Rounds.parseVersion(bytes);
+    if (Rounds.findPublished(state, version.getRequestId()).isPresent()) {
+      return state;
+    }
+    Rounds.requireBetweenRounds(state);
+    if (!extendsChain(state, version)) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY,
+          "version " + version.getNumber() + " does not extend the hash chain");
+    }
+    return state.toBuilder().addVersions(bytes).build();
+  }
+
+  private static boolean extendsChain(GroupState state, Version version) {
+    return version.getNumber() == state.getVersionsCount()
+        && version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()));
   }
 
   private static GroupState refuse(Tier tier, GroupState state, long number, Refusal refusal) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
@@ -57,6 +58,28 @@ public final class Rounds {
   /** Throws unless round {@code number} has a spec and its list is not sealed. */
   public static void requireCollecting(Round round, long number) {
     requirePhase(round, number, Phase.PHASE_COLLECTING, Phase.PHASE_DEADLINE_PASSED);
+  }
+
+  public static boolean isInProgress(Round round) {
+    return round.getNumber() > 0 && round.getPhase() != Phase.PHASE_ENDED;
+  }
+
+  /** Throws unless version 0 is saved and no round is in progress. */
+  public static void requireBetweenRounds(GroupState state) {
+    if (state.getVersionsCount() == 0) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, "version 0 is not saved yet");
+    }
+    if (isInProgress(state.getRound())) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "round " + state.getRound().getNumber() + " is in progress");
+    }
+  }
+
+  /** Returns the serialized version that an operator's request saved. */
+  public static Optional<ByteString> findPublished(GroupState state, ByteString requestId) {
+    return state.getVersionsList().stream()
+        .filter(version -> parseVersion(version).getRequestId().equals(requestId))
+        .findAny();
   }
 
   public static int getChildIndex(Round round, String childId) {
@@ -127,7 +150,7 @@ public final class Rounds {
     return parseVersion(state.getVersionsList().getLast());
   }
 
-  /** Returns the files of {@code version}. Version 0 has only two. */
+  /** Returns the files of {@code version}. One that no round produced has only two. */
   public static List<BlobRef> getArtifacts(Version version) {
     return List.of(
             version.getWeights(),

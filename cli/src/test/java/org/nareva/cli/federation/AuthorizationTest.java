@@ -40,7 +40,7 @@ class AuthorizationTest {
   @Test
   void everyMethodAdmitsExactlyItsCallers() throws Exception {
     Set<String> operatorMethods = new TreeSet<>(READ_METHODS);
-    operatorMethods.add("Control");
+    operatorMethods.addAll(List.of("Control", "PublishModel"));
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,

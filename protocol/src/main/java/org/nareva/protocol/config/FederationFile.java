@@ -7,10 +7,25 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.NodePlan.Endpoint;
 
-/** Everything that {@link Provisioner} needs to create a federation. Nodes are in roster order. */
-public record FederationFile(String name, Settings settings, List<NodePlan> nodes) {
+/**
+ * Everything that {@link Provisioner} needs to create a federation. Nodes are in roster order.
+ *
+ * @param initialModel the supplied version 0, which {@code settings} names by its hash
+ * @param trainer for each site's own file. It is never part of the roster.
+ */
+public record FederationFile(
+    String name,
+    Settings settings,
+    List<NodePlan> nodes,
+    @Nullable InitialModel initialModel,
+    @Nullable TrainerConfig trainer) {
+  public FederationFile(String name, Settings settings, List<NodePlan> nodes) {
+    this(name, settings, nodes, null, null);
+  }
+
   public FederationFile {
     ConfigException.require(!name.isBlank(), "name must not be blank");
     nodes = List.copyOf(nodes);
@@ -21,7 +36,9 @@ public record FederationFile(String name, Settings settings, List<NodePlan> node
           "node id %s occurs twice; give each region its own id",
           node.id());
       ConfigException.require(
-          !(node.records() instanceof RecordsConfig.Csv) || settings.records() != null,
+          !(node.records() instanceof RecordsConfig.Csv)
+              || settings.records() != null
+              || trainer != null,
           "%s has a CSV file; add a [records] table that describes its columns",
           node.id());
     }
@@ -64,7 +81,8 @@ public record FederationFile(String name, Settings settings, List<NodePlan> node
   }
 
   public FederationFile mapNodes(UnaryOperator<NodePlan> mapper) {
-    return new FederationFile(name, settings, nodes.stream().map(mapper).toList());
+    return new FederationFile(
+        name, settings, nodes.stream().map(mapper).toList(), initialModel, trainer);
   }
 
   private static void addLocalReplicas(List<NodePlan> nodes, String groupId, int replicaCount) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.model.ServerOptimizer;
@@ -50,19 +51,22 @@ final class FederationReader {
     nodes.add(NodePlan.createOperator());
     ConfigException.require(reader.siteCount > 0, "regions must hold at least one site");
     String name = root.get("name").asString();
-    Settings settings = readSettings(root, reader.siteCount);
+    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, reader.siteCount));
+    Model model =
+        root.readTable("model", table -> readModel(table, reader.siteCount, privacy.budget()));
+    Settings settings = readSettings(root, privacy, model);
+    TrainerConfig trainer = TrainerConfig.find(root).orElse(null);
     // A misspelled table leaves defaults in place, which must not be blamed for a missing modulus.
     root.rejectUnknownKeys();
-    return new FederationFile(name, settings, nodes);
+    return new FederationFile(name, settings, nodes, model.initial(), trainer);
   }
 
   private record Privacy(Budget budget, int minSites, double floorFraction) {}
 
-  private record Model(int dimension, double clipNorm, double serverRate) {}
+  private record Model(
+      int dimension, double clipNorm, double serverRate, @Nullable InitialModel initial) {}
 
-  private static Settings readSettings(TomlTable root, int siteCount) {
-    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
-    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy.budget()));
+  private static Settings readSettings(TomlTable root, Privacy privacy, Model model) {
     return new Settings(
         model.dimension(),
         privacy.budget(),
@@ -72,19 +76,31 @@ final class FederationReader {
         model.serverRate(),
         root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
         root.find("records").map(value -> value.bind(RecordSchema.class)).orElse(null),
-        root.readTable("schedule", FederationReader::readSchedule));
+        root.readTable("schedule", FederationReader::readSchedule),
+        model.initial() == null ? null : model.initial().sha256());
   }
 
   private static Model readModel(TomlTable table, int siteCount, Budget budget) {
     double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
     ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
+    InitialModel initial =
+        table.find("initial").map(value -> InitialModel.read(value.asPath())).orElse(null);
+    int defaultDimension =
+        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().values().length;
+    int dimension = table.get("dimension", TomlValue::asInt, defaultDimension);
+    ConfigException.require(
+        initial == null || dimension == defaultDimension,
+        "dimension is %d, but the initial model has %d values; remove dimension",
+        dimension,
+        defaultDimension);
     return new Model(
-        table.get("dimension", TomlValue::asInt, ModelFile.DEFAULT_DIMENSION),
+        dimension,
         clipNorm,
         table.get(
             "server_rate",
             TomlValue::asDouble,
-            ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())));
+            ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())),
+        initial);
   }
 
   private static Privacy readPrivacy(TomlTable table, int siteCount) {

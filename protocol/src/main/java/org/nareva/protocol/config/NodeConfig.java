@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.FloatTensors;
 
 /**
  * One node's configuration file, keys and roster. Thread-safe.
@@ -28,6 +30,8 @@ public final class NodeConfig {
   private final DialOverrides dial;
   private final @Nullable SitePolicy policy;
   private final @Nullable RecordsConfig records;
+  private final @Nullable TrainerConfig trainer;
+  private final Path initialModelFile;
 
   private record DialOverrides(Map<String, Address> api, Map<String, Address> raft) {
     static DialOverrides read(TomlTable table, Roster roster) {
@@ -60,8 +64,12 @@ public final class NodeConfig {
     boolean isSite = self.role() == Role.SITE;
     policy = isSite ? SitePolicy.load(this.file.resolveSibling(POLICY_FILE_NAME)) : null;
     records = isSite ? table.readTable("records", NodeConfig::readRecords) : null;
+    trainer = isSite ? TrainerConfig.find(table).orElse(null) : null;
+    initialModelFile = InitialModel.getFile(table.get("roster").asPath());
     ConfigException.require(
-        !(records instanceof RecordsConfig.Csv) || roster.getSettings().records() != null,
+        !(records instanceof RecordsConfig.Csv)
+            || roster.getSettings().records() != null
+            || trainer != null,
         "records.csv is set, but the federation has no [records] table to describe its columns");
   }
 
@@ -125,6 +133,21 @@ public final class NodeConfig {
 
   public RecordsConfig getRecords() {
     return requirePresent(records, self, "records");
+  }
+
+  /** Returns the command that replaces the built-in trainer at this site. */
+  public Optional<TrainerConfig> getTrainer() {
+    return Optional.ofNullable(trainer);
+  }
+
+  /**
+   * Reads the supplied version 0, if the federation has one.
+   *
+   * @throws ConfigException if the file beside the roster is not the one that the roster names
+   */
+  public Optional<FloatTensors> readInitialModel() {
+    return Optional.ofNullable(getRoster().getSettings().initialModelSha256())
+        .map(sha256 -> InitialModel.readVerified(initialModelFile, sha256));
   }
 
   private static <T> T requirePresent(@Nullable T value, Member member, String name) {

@@ -56,7 +56,15 @@ public final class Provisioner {
           .forEach(
               index ->
                   writeNode(
-                      layout, nodes.get(index), identities.get(index), rootPublicKey, policy));
+                      layout,
+                      nodes.get(index),
+                      identities.get(index),
+                      rootPublicKey,
+                      policy,
+                      federation.trainer()));
+      if (federation.initialModel() instanceof InitialModel model) {
+        model.write(InitialModel.getFile(layout.getRosterFile()));
+      }
       Files.write(layout.getRosterFile(), roster.toBytes().toByteArray());
       return layout;
     } catch (IOException e) {
@@ -91,7 +99,8 @@ public final class Provisioner {
       NodePlan node,
       Identity identity,
       ByteString rootPublicKey,
-      String policy) {
+      String policy,
+      @Nullable TrainerConfig trainer) {
     Path file = layout.getNodeFile(node.id());
     Path directory = file.resolveSibling("");
     ObjectNode table =
@@ -101,6 +110,9 @@ public final class Provisioner {
             .put("roster", directory.relativize(layout.getRosterFile()).toString())
             .put("root_public_key", Hashes.toHex(rootPublicKey));
     addLocalKeys(table, node);
+    if (trainer != null && node.role() == Role.SITE) {
+      trainer.writeTo(table);
+    }
     try {
       Files.createDirectories(directory);
       identity.save(directory);

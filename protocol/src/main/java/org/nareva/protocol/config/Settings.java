@@ -11,6 +11,7 @@ import org.nareva.privacy.Calibration;
  * The parameters of a federation, signed as part of its roster.
  *
  * @param records the columns of sites' CSV files; null if no site trains on one
+ * @param initialModelSha256 in hex, of version 0's weights; null for the built-in model of zeros
  */
 public record Settings(
     int dimension,
@@ -21,7 +22,8 @@ public record Settings(
     double serverRate,
     TrainingSettings training,
     @Nullable RecordSchema records,
-    Schedule schedule) {
+    Schedule schedule,
+    @Nullable String initialModelSha256) {
 
   public static final int MAX_DIMENSION = 400_000_000;
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
@@ -45,6 +47,30 @@ public record Settings(
         serverRate > 0 && Double.isFinite(serverRate),
         "server_rate must be positive, not %s",
         serverRate);
+  }
+
+  /** Creates settings for the built-in model. */
+  public Settings(
+      int dimension,
+      Budget budget,
+      int minSites,
+      double floorFraction,
+      double clipNorm,
+      double serverRate,
+      TrainingSettings training,
+      @Nullable RecordSchema records,
+      Schedule schedule) {
+    this(
+        dimension,
+        budget,
+        minSites,
+        floorFraction,
+        clipNorm,
+        serverRate,
+        training,
+        records,
+        schedule,
+        null);
   }
 
   /** Returns the defaults for a roster of twice {@code minSites}. */

@@ -1,0 +1,179 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.ModelFile;
+import org.nareva.model.Safetensors;
+import org.nareva.model.TensorLayout;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.PublishChunk;
+import org.nareva.protocol.v1.PublishReply;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
+
+/**
+ * Saves an operator's supplied or republished model as the next version, between two rounds.
+ *
+ * <p>A request that arrives during a round is refused and retried. Each attempt renews a lease
+ * during which the leader opens no round, so the request succeeds even if rounds run back to back,
+ * and an abandoned one leaves nothing behind. The lease affects progress only.
+ */
+final class ModelPublisher {
+  private static final Duration LEASE = Duration.ofSeconds(5);
+  private static final int REQUEST_ID_SIZE = 16;
+
+  private final Replica replica;
+  private final VersionWriter versionWriter;
+  private volatile long leaseEndNanos = System.nanoTime();
+
+  ModelPublisher(Replica replica) {
+    this.replica = replica;
+    versionWriter = new VersionWriter(replica);
+  }
+
+  /** Returns whether an operator is waiting for the interval between two rounds. */
+  boolean isWaiting(long nowNanos) {
+    return nowNanos - leaseEndNanos < 0;
+  }
+
+  Call openCall(String operatorId) {
+    return new Call(operatorId);
+  }
+
+  /** One attempt. It holds at most one model's file in memory. */
+  final class Call {
+    private final String operatorId;
+    private @Nullable PublishRequest request;
+    private ByteString file = ByteString.EMPTY;
+
+    private Call(String operatorId) {
+      this.operatorId = operatorId;
+    }
+
+    void receiveChunk(PublishChunk chunk) {
+      if (request == null) {
+        request = validateRequest(chunk.getRequest());
+      } else if (!chunk.getData().isEmpty()
+          && chunk.getData().size() <= request.getFile().getSize() - file.size()) {
+        file = file.concat(chunk.getData());
+      } else {
+        throw new RefusedException(Reason.MALFORMED, "a chunk is empty or exceeds the file's size");
+      }
+      leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+    }
+
+    PublishReply finish() throws IOException, InterruptedException {
+      if (request == null) {
+        throw new RefusedException(Reason.MALFORMED, "the call has no request");
+      }
+      GroupState state = replica.getState();
+      if (Rounds.findPublished(state, request.getRequestId()).isEmpty()) {
+        Rounds.requireBetweenRounds(state);
+        if (request.hasFile() && file.isEmpty()) {
+          return PublishReply.getDefaultInstance();
+        }
+        Version.Builder version =
+            request.hasFile()
+                ? prepareSupplied(state, request, file)
+                : prepareRepublished(state, request);
+        versionWriter.savePublished(
+            state, version.setOperatorId(operatorId).setRequestId(request.getRequestId()));
+      }
+      leaseEndNanos = System.nanoTime();
+      return PublishReply.newBuilder()
+          .setVersion(
+              Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow())
+          .build();
+    }
+  }
+
+  private PublishRequest validateRequest(PublishRequest request) {
+    if (request.getRequestId().size() != REQUEST_ID_SIZE
+        || !(request.hasFile() || request.hasRepublishedVersion())) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "the request needs a source and a request_id of " + REQUEST_ID_SIZE + " bytes");
+    }
+    long size = request.getFile().getSize();
+    long maxSize = Safetensors.computeMaxSize(getDimension(), Float.BYTES);
+    if (request.hasFile() && (size < 1 || size > maxSize)) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the file has %d bytes, expected 1 to %d".formatted(size, maxSize));
+    }
+    int versionCount = replica.getState().getVersionsCount();
+    long number = request.getRepublishedVersion();
+    if (number < 0 || number >= Math.max(1, versionCount)) {
+      throw new RefusedException(Reason.NOT_FOUND, "version " + number + " does not exist");
+    }
+    return request;
+  }
+
+  private Version.Builder prepareSupplied(GroupState state, PublishRequest request, ByteString file)
+      throws IOException {
+    if (!Hashes.compute(file).equals(request.getFile().getHash())) {
+      throw new RefusedException(Reason.HASH_MISMATCH, "the file does not have the request's hash");
+    }
+    FloatTensors model;
+    try {
+      model = ModelFile.requireFinite(Safetensors.readFloats(file.newInput(), file.size()));
+    } catch (InvalidTensorFileException e) {
+      throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
+    }
+    checkLayout(state, request, model.layout());
+    return versionWriter.putSupplied(model).setOrigin(Version.Origin.SUPPLIED);
+  }
+
+  private Version.Builder prepareRepublished(GroupState state, PublishRequest request)
+      throws IOException {
+    Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
+    checkLayout(state, request, readLayout(earlier));
+    // Repairs this replica's copy, from which the others get theirs if they lack one.
+    replica.getPayloads().getVerified(Blobs.toId(earlier.getOptimizerState()));
+    return versionWriter
+        .createVersion()
+        .setWeights(earlier.getWeights())
+        .setOptimizerState(earlier.getOptimizerState())
+        .setOrigin(Version.Origin.REPUBLISHED)
+        .setRepublishedVersion(earlier.getNumber());
+  }
+
+  /** A layout that the sites' trainers do not expect would spend their budgets on noise alone. */
+  private void checkLayout(GroupState state, PublishRequest request, TensorLayout layout)
+      throws IOException {
+    if (layout.getValueCount() != getDimension()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "the model has %d values, but the federation's dimension is %d"
+              .formatted(layout.getValueCount(), getDimension()));
+    }
+    if (request.getAllowNewLayout()) {
+      return;
+    }
+    Optional<String> difference = layout.findMissing(readLayout(Rounds.getLatestVersion(state)));
+    if (difference.isPresent()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "unlike the latest version, the model has "
+              + difference.get()
+              + "; add --new-layout once every site's trainer expects the new tensors");
+    }
+  }
+
+  private TensorLayout readLayout(Version version) throws IOException {
+    return Safetensors.readLayout(
+        replica.getPayloads().getVerified(Blobs.toId(version.getWeights())));
+  }
+
+  private int getDimension() {
+    return replica.getRoster().getSettings().dimension();
+  }
+}

@@ -1,0 +1,46 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.nareva.model.CsvRecords;
+import org.nareva.model.FineTuning;
+import org.nareva.model.ModelFile;
+import org.nareva.model.RecordSchema;
+import org.nareva.storage.DurableFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "finetune",
+    description = "Adapt a version to local records. The result must stay at the site.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class FinetuneCommand extends ModelCommand.Scoring {
+  @Option(
+      names = {"-o", "--output"},
+      paramLabel = "FILE",
+      defaultValue = "finetuned.safetensors",
+      description = "Default: finetuned.safetensors.")
+  Path output;
+
+  @Option(
+      names = "--prior-deviation",
+      paramLabel = "LOG_ODDS",
+      description = "How far a weight is expected to move. Default: ${DEFAULT-VALUE}.")
+  double priorDeviation = FineTuning.DEFAULT_PRIOR_DEVIATION;
+
+  @Override
+  void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out) throws IOException {
+    ModelCommand.requireOutputFile(output);
+    if (Files.exists(output) && Files.isSameFile(output, csvFile)) {
+      throw new IllegalArgumentException("--output " + output + " would replace the records");
+    }
+    var records = new CsvRecords(csvFile, schema, weights.length);
+    float[] adapted = FineTuning.fitWeights(weights, records, priorDeviation);
+    DurableFiles.write(output, stream -> ModelFile.write(stream, adapted));
+    out.printf(
+        "Saved %s, adapted to %d records. It has no privacy guarantee: keep it at the site.%n",
+        output, records.countRecords());
+  }
+}

@@ -1,0 +1,144 @@
+package org.nareva.cli;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.GroupClient;
+import org.nareva.client.UnavailableException;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelFile;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Saves an operator's model as the next version. One run of the command saves at most one. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class PublishCommand implements Callable<Integer> {
+  private static final int REQUEST_ID_SIZE = 16;
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions options;
+
+  @Option(
+      names = "--new-layout",
+      description = "Accept tensor names or shapes that differ from the latest version's.")
+  boolean allowNewLayout;
+
+  int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
+      throws IOException, InterruptedException {
+    byte[] requestId = new byte[REQUEST_ID_SIZE];
+    new SecureRandom().nextBytes(requestId);
+    request.setRequestId(ByteString.copyFrom(requestId)).setAllowNewLayout(allowNewLayout);
+    Version version;
+    try (GroupClient client = ClientOptions.openClient(config)) {
+      // Fails within --timeout if the federation is down, instead of after a round's duration.
+      Version latest =
+          Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "The latest version is %d. Waiting for any round in progress to end.%n",
+              latest.getNumber());
+      version = sendRequest(client, request.build(), file, computeTimeout(config));
+    }
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Saved version %d (SHA-256 %s). The next round trains from it.%n",
+            version.getNumber(), Hashes.toHex(version.getWeights().getHash()));
+    return ExitCode.OK;
+  }
+
+  /** A round collects for a deadline and a grace, and may publish for a deadline and two more. */
+  private Duration computeTimeout(NodeConfig config) {
+    Schedule schedule = config.getRoster().getSettings().schedule();
+    return schedule
+        .deadline()
+        .multipliedBy(2)
+        .plus(schedule.grace().multipliedBy(3))
+        .plus(options.getTimeout());
+  }
+
+  private static Version sendRequest(
+      GroupClient client, PublishRequest request, @Nullable Path file, Duration timeout)
+      throws IOException, InterruptedException {
+    try {
+      return Version.parseFrom(client.publishModel(request, file, timeout));
+    } catch (RefusedException e) {
+      if (e.getReason() == Reason.INVALID_MODEL || e.getReason() == Reason.NOT_FOUND) {
+        throw new IllegalArgumentException(e.getRefusal().getDetail(), e);
+      }
+      throw e;
+    } catch (UnavailableException e) {
+      throw new IOException(
+          e.getMessage() + "; the version may have been saved, so check 'nareva status' first", e);
+    }
+  }
+
+  @Command(name = "publish", description = "Start a new run from a supplied model.")
+  static final class Publish extends PublishCommand {
+    @Parameters(
+        index = "1",
+        paramLabel = "FILE",
+        description = "A safetensors file with the federation's dimension.")
+    Path modelFile;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      NodeConfig config = options.loadOperatorConfig();
+      FloatTensors model = ModelFile.readFinite(modelFile);
+      int dimension = config.getRoster().getSettings().dimension();
+      if (model.values().length != dimension) {
+        throw new IllegalArgumentException(
+            "%s has %d floating-point values, but the federation's dimension is %d"
+                .formatted(modelFile, model.values().length, dimension));
+      }
+      Path canonicalFile = Files.createTempFile("nareva-model", ".safetensors");
+      try {
+        try (OutputStream output = Files.newOutputStream(canonicalFile)) {
+          ModelFile.writeCanonical(output, model);
+        }
+        BlobId id = BlobId.compute(canonicalFile);
+        BlobRef.Builder file =
+            BlobRef.newBuilder().setHash(ByteString.copyFrom(id.getHashBytes())).setSize(id.size());
+        return publishModel(config, PublishRequest.newBuilder().setFile(file), canonicalFile);
+      } finally {
+        Files.delete(canonicalFile);
+      }
+    }
+  }
+
+  @Command(name = "republish", description = "Restore an earlier model as the next version.")
+  static final class Republish extends PublishCommand {
+    @Parameters(index = "1", paramLabel = "VERSION", description = "The version to restore.")
+    long versionNumber;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      return publishModel(
+          options.loadOperatorConfig(),
+          PublishRequest.newBuilder().setRepublishedVersion(versionNumber),
+          null);
+    }
+  }
+}

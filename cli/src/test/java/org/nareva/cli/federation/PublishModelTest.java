@@ -1,0 +1,155 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.cli.federation.InProcessFederation.DIMENSION;
+import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.client.GroupClient;
+import org.nareva.client.ModelReader;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelFile;
+import org.nareva.model.Safetensors;
+import org.nareva.model.TensorLayout;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Version;
+
+class PublishModelTest {
+  @TempDir Path directory;
+
+  @Test
+  void savesSuppliedAndRepublishedModelsBetweenRoundsAndOnceAcrossAFailover() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 3, 2);
+        var operator = openOperator(federation);
+        var reader =
+            new ModelReader(List.of(federation.getHttpUri("region-0-replica-0")), TIMEOUT)) {
+      var leaderId = new CompletableFuture<String>();
+      var opened = new CompletableFuture<Void>();
+      federation.aggregatorListener =
+          (id, event) -> {
+            if (event instanceof AggregatorEvent.RoundOpened) {
+              opened.complete(null);
+            } else if (event instanceof AggregatorEvent.ModelPublished) {
+              leaderId.complete(id);
+            }
+          };
+      // Round 1 cannot end until the last site starts, and round 2 is due at once.
+      federation.startNodes("region-0-site-0");
+      federation.resumeTraining();
+      opened.get();
+      Path file = writeModel("weights", DIMENSION, 100);
+      PublishRequest request = createRequest(1, file).build();
+      var publication = new FutureTask<>(() -> operator.publishModel(request, file, TIMEOUT));
+      Thread.startVirtualThread(publication);
+      assertThatThrownBy(() -> operator.publishModel(request, file, Duration.ofSeconds(3)))
+          .hasMessageContaining("PublishModel");
+      federation.startNode("region-0-site-0");
+
+      ByteString supplied = publication.get();
+      assertThat(Version.parseFrom(supplied).getNumber()).isEqualTo(2);
+      assertThat(federation.awaitResult(2).getVersion()).isEqualTo(3);
+      Version trained = reader.getVersion(3).version();
+      assertThat(trained.getPreviousHash()).isEqualTo(Hashes.compute(supplied));
+      Path weights = directory.resolve("trained");
+      reader.downloadArtifact(trained, ModelReader.Artifact.WEIGHTS, weights);
+      for (float weight : ModelFile.read(weights)) {
+        assertThat(weight).isBetween(90f, 110f);
+      }
+      assertThat(reader.getVersion(2).description().get("origin").asString()).isEqualTo("supplied");
+      assertThat(reader.getVersion(3).description().get("origin").asString()).isEqualTo("round");
+      Version first = reader.getVersion(1).version();
+
+      federation.stopNode(leaderId.getNow(""));
+      assertThat(operator.publishModel(request, file, TIMEOUT)).isEqualTo(supplied);
+      Version restored =
+          Version.parseFrom(
+              operator.publishModel(
+                  createRequest(2).setRepublishedVersion(1).build(), null, TIMEOUT));
+      assertThat(restored.getNumber()).isEqualTo(4);
+      assertThat(restored.getOrigin()).isEqualTo(Version.Origin.REPUBLISHED);
+      assertThat(restored.getOperatorId()).isEqualTo("operator");
+      assertThat(restored.getWeights()).isEqualTo(first.getWeights());
+      assertThat(restored.getOptimizerState()).isEqualTo(first.getOptimizerState());
+    }
+  }
+
+  @Test
+  void refusesInvalidModelsAndSavesNothing() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1);
+        var operator = openOperator(federation)) {
+      federation.startNode("national-0");
+      Path renamed = writeModel("layer", DIMENSION, 1);
+      Map.of(
+              writeModel("weights", DIMENSION + 1, 1),
+              "dimension is 3000",
+              writeModel("weights", DIMENSION, Float.NaN),
+              "holds NaN",
+              writeModel("weights", 2_000_000, 1),
+              "bytes, expected",
+              Files.writeString(directory.resolve("text"), "not a model"),
+              "header size",
+              renamed,
+              "--new-layout")
+          .forEach(
+              (file, message) ->
+                  assertThatThrownBy(
+                          () ->
+                              operator.publishModel(createRequest(1, file).build(), file, TIMEOUT))
+                      .hasMessageContaining(message));
+      assertThatThrownBy(
+              () ->
+                  operator.publishModel(
+                      createRequest(1).setRepublishedVersion(1).build(), null, TIMEOUT))
+          .hasMessageContaining("version 1 does not exist");
+      assertThat(Version.parseFrom(operator.getVersion(OptionalLong.empty(), TIMEOUT)).getNumber())
+          .isZero();
+
+      PublishRequest request = createRequest(1, renamed).setAllowNewLayout(true).build();
+      assertThat(Version.parseFrom(operator.publishModel(request, renamed, TIMEOUT)).getWeights())
+          .isEqualTo(request.getFile());
+    }
+  }
+
+  private static GroupClient openOperator(InProcessFederation federation) {
+    return new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of());
+  }
+
+  private Path writeModel(String name, int dimension, float value) throws IOException {
+    float[] values = new float[dimension];
+    Arrays.fill(values, value);
+    Path file = Files.createTempFile(directory, name, ".safetensors");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Safetensors.writeFloats(
+          output, new FloatTensors(TensorLayout.ofVector(name, dimension), values, Map.of()));
+    }
+    return file;
+  }
+
+  private static PublishRequest.Builder createRequest(int id) {
+    return PublishRequest.newBuilder().setRequestId(ByteString.copyFromUtf8("%016d".formatted(id)));
+  }
+
+  private static PublishRequest.Builder createRequest(int id, Path file) throws IOException {
+    ByteString content = ByteString.copyFrom(Files.readAllBytes(file));
+    return createRequest(id)
+        .setFile(BlobRef.newBuilder().setHash(Hashes.compute(content)).setSize(content.size()));
+  }
+}

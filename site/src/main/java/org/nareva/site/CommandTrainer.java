@@ -1,0 +1,194 @@
+package org.nareva.site;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.ModelFile;
+import org.nareva.model.Safetensors;
+import org.nareva.model.Trainer;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.TrainerConfig;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Trains by running the site's own command: a safetensors file in, a safetensors file out.
+ *
+ * <p>Everything that the command produces may depend on records. So its output goes to a log file
+ * of its own, and no exception quotes it, not even a tensor's name.
+ */
+final class CommandTrainer implements Trainer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommandTrainer.class);
+  private static final long TRIAL_ROUND = 0;
+  private static final String RUN_PREFIX = "run-";
+
+  private final NodeConfig node;
+  private final TrainerConfig config;
+  private final TrainerSandbox sandbox;
+  private final Path directory;
+
+  CommandTrainer(NodeConfig node, TrainerConfig config) throws IOException {
+    this.node = node;
+    this.config = config;
+    directory = Files.createDirectories(node.getDataDirectory().resolve("trainer"));
+    sandbox = new TrainerSandbox(node, config);
+  }
+
+  /**
+   * Trains once and discards the result, at no cost in budget. The model is a local file and never
+   * a download: an aggregator could craft one that stops the site if it has a certain record.
+   *
+   * @throws ConfigException if the command fails
+   */
+  void runTrial() throws IOException {
+    FloatTensors model = readTrialModel();
+    long startNanos = System.nanoTime();
+    try {
+      new Training(this, model.values().length)
+          .computeUpdate(model, TRIAL_ROUND, config.trialTimeout());
+    } catch (ExecutionException e) {
+      Throwable cause = e.getCause() == null ? e : e.getCause();
+      throw new ConfigException(
+          "%s: the trainer failed its start-up trial: %s; its output is in %s"
+              .formatted(node.getSelf().id(), cause.getMessage(), getLogFile(TRIAL_ROUND)),
+          e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the trainer's trial was interrupted");
+    }
+    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+    Duration roundTimeout =
+        Training.computeTimeout(
+            node.getRoster().getSettings().schedule().deadline(), Duration.ZERO);
+    LOGGER.info(
+        "{}: the trainer passed its trial in {} ms; a round allows it at most {} ms",
+        node.getSelf().id(),
+        elapsed.toMillis(),
+        roundTimeout.toMillis());
+  }
+
+  @Override
+  public float[] computeUpdate(float[] model, long round) throws IOException, InterruptedException {
+    return computeUpdate(ModelFile.createTensors(model), round);
+  }
+
+  @Override
+  public float[] computeUpdate(FloatTensors model, long round)
+      throws IOException, InterruptedException {
+    if (round != TRIAL_ROUND) {
+      // Only the process that holds the data directory's lock runs rounds.
+      deleteStaleRuns();
+    }
+    Path runDirectory = Files.createTempDirectory(directory, RUN_PREFIX);
+    try {
+      Path input = runDirectory.resolve("model.safetensors");
+      Path output = runDirectory.resolve("trained.safetensors");
+      try (OutputStream stream = Files.newOutputStream(input)) {
+        Safetensors.writeFloats(stream, model);
+      }
+      ProcessBuilder builder =
+          new ProcessBuilder(sandbox.createCommand(runDirectory))
+              .directory(config.directory().toFile());
+      builder.environment().clear();
+      builder.environment().putAll(createEnvironment(input, output, round));
+      int status = TrainerProcess.run(builder, getLogFile(round));
+      if (status != 0) {
+        throw new IOException("the command exited with status " + status);
+      }
+      return readUpdate(output, model);
+    } finally {
+      deleteRun(runDirectory);
+    }
+  }
+
+  private FloatTensors readTrialModel() throws IOException {
+    int dimension = node.getRoster().getSettings().dimension();
+    Path file = config.trialModel();
+    if (file == null) {
+      return node.readInitialModel().orElseGet(() -> ModelFile.createTensors(new float[dimension]));
+    }
+    FloatTensors model = ModelFile.readFinite(file);
+    if (model.values().length != dimension) {
+      throw new ConfigException(
+          "trainer.trial_model %s has %d values, but the federation's dimension is %d"
+              .formatted(file, model.values().length, dimension));
+    }
+    return model;
+  }
+
+  private Map<String, String> createEnvironment(Path input, Path output, long round) {
+    Map<String, String> environment = new HashMap<>();
+    environment.put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
+    environment.put("LANG", "C.UTF-8");
+    environment.put("HOME", input.resolveSibling("").toString());
+    environment.putAll(config.environment());
+    environment.put("NAREVA_MODEL", input.toString());
+    environment.put("NAREVA_OUTPUT", output.toString());
+    environment.put("NAREVA_ROUND", Long.toString(round));
+    environment.put("NAREVA_SITE", node.getSelf().id());
+    if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
+      environment.put("NAREVA_RECORDS", path.toString());
+    }
+    return environment;
+  }
+
+  private static float[] readUpdate(Path output, FloatTensors model) throws IOException {
+    // A link could name the site's keys, and a pipe would block the read.
+    if (!Files.isRegularFile(output, LinkOption.NOFOLLOW_LINKS)) {
+      throw new IOException("the command wrote no regular file at NAREVA_OUTPUT");
+    }
+    float[] update;
+    try {
+      // Checked before any value is read, so the file cannot decide how much memory is allocated.
+      var layout = Safetensors.readLayout(output);
+      Optional<String> missing = layout.findMissing(model.layout());
+      if (missing.isPresent()) {
+        throw new IOException("NAREVA_OUTPUT has " + missing.get());
+      }
+      if (!layout.equals(model.layout())) {
+        throw new IOException("NAREVA_OUTPUT has a floating-point tensor that the model lacks");
+      }
+      update = ModelFile.read(output);
+    } catch (InvalidTensorFileException _) {
+      throw new IOException("NAREVA_OUTPUT is not a valid safetensors file");
+    }
+    float[] weights = model.values();
+    for (int index = 0; index < update.length; index++) {
+      update[index] -= weights[index];
+    }
+    return update;
+  }
+
+  private Path getLogFile(long round) {
+    return directory.resolve(round == TRIAL_ROUND ? "trial.log" : "round.log");
+  }
+
+  private void deleteStaleRuns() throws IOException {
+    try (DirectoryStream<Path> runs = Files.newDirectoryStream(directory, RUN_PREFIX + "*")) {
+      runs.forEach(CommandTrainer::deleteRun);
+    }
+  }
+
+  private static void deleteRun(Path runDirectory) {
+    try {
+      DurableFiles.deleteRecursively(runDirectory);
+    } catch (IOException | RuntimeException _) {
+      // The cause would quote a file name that the command chose.
+      LOGGER.warn("cannot delete {}", runDirectory);
+    }
+  }
+}

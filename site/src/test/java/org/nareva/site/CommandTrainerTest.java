@@ -1,0 +1,235 @@
+package org.nareva.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
+import org.nareva.model.TensorLayout;
+import org.nareva.model.TensorLayout.Tensor;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Provisioner;
+
+@Timeout(120)
+class CommandTrainerTest {
+  private static final List<Tensor> TENSORS =
+      List.of(new Tensor("bias", List.of()), new Tensor("weight", List.of(1, 2)));
+  private static final FloatTensors MODEL = createModel(TENSORS, 1, 2, 3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String COPY_TRAINED = "cp trained \"$NAREVA_OUTPUT\"";
+
+  @TempDir Path directory;
+  private Path code;
+
+  @BeforeEach
+  void writeFiles() throws IOException {
+    code = Files.createDirectory(directory.resolve("code"));
+    Files.writeString(directory.resolve("records.csv"), "secret-row\n");
+    writeModel("initial", MODEL);
+    writeModel("trained", createModel(TENSORS, 1.5f, 2, 1));
+    writeModel("nan", createModel(TENSORS, 1, Float.NaN, 1));
+    writeModel(
+        "transposed",
+        createModel(List.of(TENSORS.getFirst(), new Tensor("weight", List.of(2, 1))), 1, 2, 3));
+    writeModel(
+        "extra",
+        createModel(
+            List.of(TENSORS.getFirst(), TENSORS.getLast(), new Tensor("secret-name", List.of())),
+            1,
+            2,
+            3,
+            4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "bubblewrap"})
+  void returnsTrainedMinusInitialWeightsAndKeepsOnlyTheLog(String sandbox) throws Exception {
+    NodeConfig site =
+        createSite(
+            sandbox,
+            "cmp initial \"$NAREVA_MODEL\"; echo $NAREVA_SITE $NAREVA_ROUND $OPTION; cat \"$NAREVA_RECORDS\" >&2; "
+                + COPY_TRAINED);
+    assertThat(createTraining(site).computeUpdate(MODEL, 7, TIMEOUT)).containsExactly(0.5f, 0, -2);
+    assertThat(getTrainerDirectory(site).resolve("round.log"))
+        .hasContent("north-site-0 7 value\nsecret-row");
+    assertThat(getTrainerDirectory(site).toFile().list())
+        .containsExactlyInAnyOrder("trial.log", "round.log");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      cat "$NAREVA_RECORDS"; exit 3      | exited with status 3
+      kill -9 $$                         | exited with status 137
+      true                               | wrote no regular file
+      ln -s "$PWD/trained" "$NAREVA_OUTPUT" | wrote no regular file
+      mkfifo "$NAREVA_OUTPUT"            | wrote no regular file
+      cp "$NAREVA_RECORDS" "$NAREVA_OUTPUT" | not a valid safetensors file
+      cp transposed "$NAREVA_OUTPUT"     | tensor "weight" of shape [1, 2]
+      cp extra "$NAREVA_OUTPUT"          | tensor that the model lacks
+      cp nan "$NAREVA_OUTPUT"            | 3 finite values
+      """)
+  void failsItsTrialWithoutQuotingTheOutput(String script, String message) throws Exception {
+    NodeConfig site = createSite("none", script);
+    assertThatThrownBy(() -> SiteNode.createTrainer(site))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll(message, "trial.log")
+        .hasMessageNotContaining("secret");
+    assertThat(site.getDataDirectory().resolve("ledger.db")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "bubblewrap"})
+  void killsTheProcessTreeWhenTheRoundCloses(String sandbox) throws Exception {
+    NodeConfig site =
+        createSite(
+            sandbox,
+            "if [ $NAREVA_ROUND = 1 ]; then (sleep 600; true) & sleep 600; fi; " + COPY_TRAINED);
+    Training training = createTraining(site);
+    Thread worker =
+        Thread.startVirtualThread(
+            new FutureTask<>(() -> training.computeUpdate(MODEL, 1, TIMEOUT)));
+    waitUntil(() -> listSleepingProcesses().size() == 2);
+    List<ProcessHandle> processes = listSleepingProcesses();
+    worker.interrupt();
+    worker.join();
+    // A zombie is alive until it is reaped, but has no command.
+    waitUntil(() -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
+    assertThat(training.computeUpdate(MODEL, 2, TIMEOUT)).containsExactly(0.5f, 0, -2);
+  }
+
+  @Test
+  void boundsTheLogAndKeepsItsEnd() throws Exception {
+    NodeConfig site = createSite("none", "seq 1000000; " + COPY_TRAINED);
+    createTraining(site);
+    Path log = getTrainerDirectory(site).resolve("trial.log");
+    assertThat(Files.readString(log))
+        .endsWith("1000000\n")
+        .hasSizeLessThan(2 * TrainerProcess.MAX_LOG_SIZE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, key network write", "bubblewrap, ''"})
+  void sandboxHidesTheKeysAndTheNetwork(String sandbox, String expectedAccess) throws Exception {
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String script =
+          """
+          exec 2>/dev/null
+          if [ -r '%s' ]; then echo key; fi
+          if (: <>/dev/tcp/127.0.0.1/%d); then echo network; fi
+          if touch new-file; then echo write; fi
+          """
+              .formatted(
+                  directory.resolve("federation/nodes/north-site-0/signing.key"),
+                  server.getLocalPort());
+      NodeConfig site = createSite(sandbox, script + COPY_TRAINED);
+      createTraining(site);
+      assertThat(
+              String.join(" ", Files.readAllLines(getTrainerDirectory(site).resolve("trial.log"))))
+          .isEqualTo(expectedAccess);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", "link", "federation/nodes/north-site-0/tls.key"})
+  void refusesToShowTheNodesFiles(String path) throws Exception {
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("federation"));
+    NodeConfig site = createSite("bubblewrap", COPY_TRAINED, "read_paths = ['" + path + "']");
+    assertThatThrownBy(() -> SiteNode.createTrainer(site)).hasMessageContaining("holds the keys");
+  }
+
+  @Test
+  void refusesAnInitialModelThatTheRosterDoesNotName() throws Exception {
+    NodeConfig site = createSite("none", COPY_TRAINED);
+    Files.write(
+        directory.resolve("federation/initial.safetensors"),
+        Files.readAllBytes(code.resolve("trained")));
+    assertThatThrownBy(() -> SiteNode.createTrainer(site))
+        .hasMessageContaining("is not the initial model that the roster names");
+  }
+
+  @Test
+  void failsATrialThatHangs() throws Exception {
+    NodeConfig site = createSite("none", "sleep 600", "trial_timeout = '200ms'");
+    assertThatThrownBy(() -> SiteNode.createTrainer(site))
+        .hasMessageContaining("timeout of 200 ms");
+  }
+
+  private NodeConfig createSite(String sandbox, String script, String... trainerLines)
+      throws IOException {
+    assumeTrue(
+        sandbox.equals("none") || TrainerSandbox.findBubblewrap().isPresent(),
+        "bwrap is not on PATH");
+    Files.writeString(code.resolve("train.sh"), script);
+    String toml =
+        """
+        name = "test"
+        model.initial = "code/initial"
+        regions = [{ id = "north", sites = [{ csv = "records.csv" }] }]
+        [trainer]
+        command = ["bash", "-e", "train.sh"]
+        directory = "code"
+        environment.OPTION = "value"
+        sandbox = "%s"
+        %s
+        """
+            .formatted(sandbox, String.join("\n", trainerLines));
+    Path file = Files.writeString(directory.resolve("federation.toml"), toml);
+    return Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
+        .loadNode("north-site-0");
+  }
+
+  private static Training createTraining(NodeConfig site) throws IOException {
+    return new Training(SiteNode.createTrainer(site), MODEL.values().length);
+  }
+
+  private static Path getTrainerDirectory(NodeConfig site) {
+    return site.getDataDirectory().resolve("trainer");
+  }
+
+  private static List<ProcessHandle> listSleepingProcesses() {
+    return ProcessHandle.current()
+        .descendants()
+        .filter(process -> process.info().command().orElse("").endsWith("/sleep"))
+        .toList();
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(20);
+    }
+  }
+
+  private static FloatTensors createModel(List<Tensor> tensors, float... values) {
+    return new FloatTensors(new TensorLayout(tensors), values, Map.of());
+  }
+
+  private void writeModel(String name, FloatTensors model) throws IOException {
+    try (OutputStream output = Files.newOutputStream(code.resolve(name))) {
+      Safetensors.writeFloats(output, model);
+    }
+  }
+}
