@@ -13,7 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.Evaluation;
-import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.protocol.Hashes;
@@ -136,11 +136,7 @@ final class ModelCommand {
             "the model has %d weights, but the federation's dimension is %d"
                 .formatted(weights.length, dimension));
       }
-      for (float weight : weights) {
-        if (!Float.isFinite(weight)) {
-          throw new IllegalArgumentException("the model has a weight that is " + weight);
-        }
-      }
+
       PrintWriter out = spec.commandLine().getOut();
       scoreRecords(weights, schema, out);
       if (out.checkError()) {
@@ -149,23 +145,28 @@ final class ModelCommand {
       return ExitCode.OK;
     }
 
+    private static float[] readBuiltInModel(Path file) throws IOException {
+      FloatTensors model = ModelFile.readFinite(file);
+      if (!ModelFile.isBuiltIn(model)) {
+        throw new IllegalArgumentException(
+            "this command needs the built-in model, which is one vector called \"weights\"; score your own model with your own code");
+      }
+      return model.values();
+    }
+
     private float[] readWeights(NodeConfig config) throws IOException, InterruptedException {
       if (modelFile != null) {
         if (versionNumber != null) {
           throw new IllegalArgumentException("give --model or --version, not both");
         }
-        try {
-          return ModelFile.read(modelFile);
-        } catch (InvalidTensorFileException e) {
-          throw new IllegalArgumentException(modelFile + ": " + e.getMessage(), e);
-        }
+        return readBuiltInModel(modelFile);
       }
       Path directory = Files.createTempDirectory("nareva-model");
       try {
         Path file = directory.resolve("model.safetensors");
         Version version = saveWeights(config, file);
         spec.commandLine().getErr().println("Using version " + version.getNumber());
-        return ModelFile.read(file);
+        return readBuiltInModel(file);
       } finally {
         DurableFiles.deleteRecursively(directory);
       }

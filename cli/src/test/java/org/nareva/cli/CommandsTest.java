@@ -106,6 +106,18 @@ class CommandsTest {
         .matches("line,probability\n2,0\\.[0-4]\\d*\n4,0\\.[5-9]\\d*\n");
   }
 
+  @Test
+  void finetuneLowersTheLogLossOnLocalRecords() {
+    assertThat(
+            runLine("model finetune /federation/nodes/north-site-0 /a.csv --model /model -o /tuned")
+                .out())
+        .contains("4 records", "no privacy guarantee");
+
+    String evaluation = "model evaluate /federation /a.csv --json --model ";
+    assertThat(runLine(evaluation + "/tuned").parseJson().get("log_loss").doubleValue())
+        .isLessThan(runLine(evaluation + "/model").parseJson().get("log_loss").doubleValue());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -129,6 +141,10 @@ class CommandsTest {
           model evaluate /federation /invalid.csv --model /model  | invalid.csv
           model evaluate /federation /a.csv --model /a.csv        | a.csv
           model predict /federation /a.csv --model /small-model   | has 10 weights
+          model finetune /federation /a.csv --model /model -o /a.csv | would replace the records
+          model publish /federation /small-model                  | dimension is 1000
+          model publish /federation /a.csv                        | a.csv
+          model republish /federation/nodes/north-site-0 1        | operator
           """)
   void badInputGivesOneLineAndStatus2(String line, String expectedMessage) {
     CommandResult result = runLine(line);

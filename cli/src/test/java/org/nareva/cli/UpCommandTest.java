@@ -78,6 +78,12 @@ class UpCommandTest {
           .contains("NOT_FOUND");
       float[] weights = ModelFile.read(model);
       assertThat(IntStream.range(0, DIMENSION)).anyMatch(index -> weights[index] != 0);
+
+      assertThat(runCommand("model", "republish", path, 0).out()).startsWith("Saved version 2");
+      assertThat(runCommand("model", "publish", path, model).out()).startsWith("Saved version 3");
+      Path published = directory.resolve("published");
+      assertThat(runCommand("model", "get", path, "-o", published).out()).contains("version 3");
+      assertThat(published).hasSameBinaryContentAs(model);
     } finally {
       up.destroyForcibly();
     }

@@ -62,6 +62,11 @@ public final class ModelFile {
     return new FloatTensors(createLayout(weights.length), weights, Map.of());
   }
 
+  /** Returns whether {@code model} has the layout that the built-in trainer and scoring expect. */
+  public static boolean isBuiltIn(FloatTensors model) {
+    return model.layout().equals(createLayout(model.values().length));
+  }
+
   static TensorLayout createLayout(int dimension) {
     return TensorLayout.ofVector("weights", dimension);
   }

@@ -9,10 +9,12 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.nareva.client.Upstream;
 import org.nareva.model.CsvRecords;
+import org.nareva.model.ModelFile;
 import org.nareva.model.ReadmissionTrainer;
 import org.nareva.model.RecordSource;
 import org.nareva.model.SyntheticRecords;
 import org.nareva.model.Trainer;
+import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Settings;
@@ -94,6 +96,10 @@ public final class SiteNode implements AutoCloseable {
       var trainer = new CommandTrainer(config, config.getTrainer().get());
       trainer.runTrial();
       return trainer;
+    }
+    if (!config.readInitialModel().map(ModelFile::isBuiltIn).orElse(true)) {
+      throw new ConfigException(
+          "the federation has its own model, so " + config.getFile() + " needs a [trainer] table");
     }
     Settings settings = config.getRoster().getSettings();
     RecordSource records =

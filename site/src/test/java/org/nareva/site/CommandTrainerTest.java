@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,22 @@ class CommandTrainerTest {
         Files.readAllBytes(code.resolve("trained")));
     assertThatThrownBy(() -> SiteNode.createTrainer(site))
         .hasMessageContaining("is not the initial model that the roster names");
+  }
+
+  @Test
+  void refusesTheBuiltInTrainerForAnotherModel() throws Exception {
+    Path file = createSite("none", COPY_TRAINED).getFile();
+    Files.write(
+        file,
+        Files.readAllLines(file).stream()
+            .filter(line -> !line.matches("(trainer|records)\\..*"))
+            .toList());
+    Files.writeString(
+        file,
+        "records = { synthetic_seed = 0, hospital_index = 0, record_count = 1 }",
+        StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> SiteNode.createTrainer(NodeConfig.load(file)))
+        .hasMessageContaining("needs a [trainer] table");
   }
 
   @Test
