@@ -14,7 +14,10 @@ final class ExpectationCheck {
 
   /** Returns one message for each expectation that does not hold. */
   static List<String> listFailures(
-      Expectations expected, List<Report.Round> rounds, double includedFraction) {
+      Expectations expected,
+      List<Report.Round> rounds,
+      double includedFraction,
+      List<Report.FaultOutcome> faults) {
     var check = new ExpectationCheck();
     List<Report.Round> saved = rounds.stream().filter(round -> round.version() != null).toList();
     check.requireAtLeast("min_saved_versions", expected.minSavedVersions(), saved.size());
@@ -33,6 +36,13 @@ final class ExpectationCheck {
               "expect.refused_regions: region %d is listed%s".formatted(refused.region(), suffix));
         }
       }
+    }
+    for (Report.FaultOutcome fault : faults) {
+      check.requireAtMost(
+          "max_recovery_s after %s on %s in round %d"
+              .formatted(fault.action(), fault.target(), fault.round()),
+          expected.maxRecoverySeconds(),
+          fault.recoveryS());
     }
     return check.failures;
   }

@@ -56,7 +56,7 @@ public final class ReportBuilder {
                     .formatted(fault.action(), fault.target(), fault.round()))
         .forEach(failures::add);
     failures.addAll(
-        ExpectationCheck.listFailures(workload.expectations(), rounds, includedFraction));
+        ExpectationCheck.listFailures(workload.expectations(), rounds, includedFraction, outcomes));
     List<Violation> violations = HistoryChecker.check(history);
     return new Report(
         workload.description(),

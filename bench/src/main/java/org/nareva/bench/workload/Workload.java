@@ -56,6 +56,7 @@ public record Workload(
       @Nullable Double minIncludedFraction,
       @Nullable Double maxRoundSeconds,
       @Nullable Double maxPublishSeconds,
+      @Nullable Double maxRecoverySeconds,
       @Nullable Double minAuc,
       List<RoundRegion> refusedRegions) {}
 

@@ -151,6 +151,7 @@ public final class WorkloadParser {
         "min_included_fraction",
         "max_round_s",
         "max_publish_s",
+        "max_recovery_s",
         "min_auc",
         "refused_regions");
     return new Expectations(
@@ -159,6 +160,7 @@ public final class WorkloadParser {
         field.find("min_included_fraction").map(f -> f.asDouble(0, 1)).orElse(null),
         field.find("max_round_s").map(f -> f.asDouble(0, 1e9)).orElse(null),
         field.find("max_publish_s").map(f -> f.asDouble(0, 1e9)).orElse(null),
+        field.find("max_recovery_s").map(f -> f.asDouble(0, 1e9)).orElse(null),
         field.find("min_auc").map(f -> f.asDouble(0, 1)).orElse(null),
         listElements(field.find("refused_regions")).stream()
             .map(Field::asPair)

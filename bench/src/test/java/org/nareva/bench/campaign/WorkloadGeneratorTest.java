@@ -1,0 +1,62 @@
+package org.nareva.bench.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.nareva.bench.workload.Dropout;
+import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.Workload;
+
+class WorkloadGeneratorTest {
+  private static final List<Workload> WORKLOADS =
+      LongStream.rangeClosed(1, 200)
+          .mapToObj(WorkloadGenerator::generateWorkload)
+          .map(WorkloadGenerator::parseWorkload)
+          .toList();
+  private static final List<Fault> FAULTS =
+      WORKLOADS.stream().flatMap(workload -> workload.faults().stream()).toList();
+
+  @Test
+  void seedDeterminesWorkload() {
+    assertThat(WorkloadGenerator.parseWorkload(WorkloadGenerator.generateWorkload(1)))
+        .isEqualTo(WORKLOADS.getFirst());
+    assertThat(WORKLOADS.stream().map(Workload::faults)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void startsNoFaultInLastRound() {
+    assertThat(WORKLOADS)
+        .allMatch(
+            workload -> workload.faults().stream().allMatch(f -> f.round() < workload.rounds()));
+  }
+
+  @Test
+  void combinesEveryActionWithEveryTargetAndTrigger() {
+    assertThat(FAULTS).hasSizeGreaterThan(6 * WORKLOADS.size());
+    for (Fault.Action action : Fault.Action.values()) {
+      List<Fault> faults = FAULTS.stream().filter(fault -> fault.action() == action).toList();
+      assertThat(faults.stream().map(f -> f.target().format().replaceAll(":\\d+", "")))
+          .contains("site", "keyholder", "region:leader", "region:follower")
+          .contains("national:leader", "national:follower");
+      assertThat(faults.stream().map(fault -> fault.trigger().getClass()).distinct()).hasSize(4);
+      for (Fault.Phase phase : Fault.Phase.values()) {
+        assertThat(faults.stream().map(Fault::trigger)).contains(new Fault.AtPhase(phase));
+      }
+    }
+    assertThat(FAULTS.stream().map(f -> f.target().format()))
+        .contains("national:all", "region:0:all");
+    assertThat(FAULTS).anyMatch(fault -> fault.duration() == null);
+  }
+
+  @Test
+  void variesTopologyAndDropouts() {
+    assertThat(WORKLOADS.stream().flatMap(w -> w.dropouts().stream()).map(Dropout::phase))
+        .contains(Dropout.Phase.values());
+    assertThat(WORKLOADS.stream().flatMap(workload -> workload.regions().stream())).contains(7, 8);
+    assertThat(WORKLOADS.stream().map(Workload::regionalReplicas)).contains(1, 3, 5);
+    assertThat(WORKLOADS.stream().map(Workload::nationalReplicas)).contains(1, 3, 5);
+    assertThat(WORKLOADS.stream().map(Workload::dimension)).contains(1, 4_000_000);
+  }
+}
