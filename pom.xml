@@ -27,6 +27,7 @@
     <module>keyholder</module>
     <module>aggregator</module>
     <module>site</module>
+    <module>audit</module>
     <module>cli</module>
     <module>bench</module>
     <module>simulation</module>

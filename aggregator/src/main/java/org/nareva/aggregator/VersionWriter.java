@@ -15,7 +15,7 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
@@ -57,27 +57,16 @@ final class VersionWriter {
   void saveNext(GroupState state, ManifestUnmasking.Outcome outcome)
       throws IOException, InterruptedException {
     Round round = state.getRound();
-    Roster roster = replica.getRoster();
-    Settings settings = roster.getSettings();
     Calibration calibration = replica.getSpec(round.getSpec()).getCalibration();
     int siteCount = Rounds.countAcceptedSites(round);
     int[] aggregate = outcome.result().aggregate();
-    ServerOptimizer.Step step =
-        new ServerOptimizer.Step(
-            aggregate,
-            settings.dimension(),
-            settings.clipNorm() / calibration.getGrid(),
-            roster.getTotalWeight(),
-            calibration.sigma() * Math.sqrt(siteCount));
+    ServerStep step = new ServerStep(replica.getRoster(), calibration, aggregate, siteCount);
     Path previousState =
         replica
             .getPayloads()
             .getVerified(Blobs.toId(Rounds.getLatestVersion(state).getOptimizerState()));
-    ServerOptimizer optimizer = new ServerOptimizer(settings.serverRate());
     Version version =
-        putModel(
-                (weights, nextState) ->
-                    optimizer.applyStep(previousState, step, weights, nextState))
+        putModel((weights, nextState) -> step.apply(previousState, weights, nextState))
             .setNumber(state.getVersionsCount())
             .setRound(round.getNumber())
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))

@@ -27,7 +27,7 @@ class ArchitectureTest {
       List.of(
           List.of("bench"),
           List.of("cli"),
-          List.of("site", "aggregator", "keyholder"),
+          List.of("site", "aggregator", "keyholder", "audit"),
           List.of("replication"),
           List.of("client"),
           List.of("transport", "storage"),

@@ -72,6 +72,15 @@ public final class ModelReader implements AutoCloseable {
     }
   }
 
+  /** The cause of an {@link UnavailableException} if an endpoint's answer had a wrong hash. */
+  public static final class ContentMismatchException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ContentMismatchException(String message) {
+      super(message);
+    }
+  }
+
   @FunctionalInterface
   private interface Read<T> {
     T readFrom(URI endpoint) throws IOException, InterruptedException;
@@ -162,7 +171,7 @@ public final class ModelReader implements AutoCloseable {
                 BodyHandlers.limiting(BodyHandlers.ofFile(partialFile), blob.getSize()),
                 timeout.plusSeconds(blob.getSize() / MIN_BYTES_PER_SECOND));
             if (!BlobId.compute(partialFile).equals(expected)) {
-              throw new IOException(path + " does not have the hash " + expected.hash());
+              throw new ContentMismatchException(path + " does not have the hash " + expected.hash());
             }
             return partialFile;
           });
@@ -170,6 +179,12 @@ public final class ModelReader implements AutoCloseable {
     } finally {
       Files.deleteIfExists(partialFile);
     }
+  }
+
+  /** Returns the signed roster that a version's spec names. The caller must verify it. */
+  public ByteString getRosterFile(long number) throws InterruptedException {
+    return readFromAnyEndpoint(
+        endpoint -> ByteString.copyFrom(fetchDocument(endpoint, number + "/roster")));
   }
 
   @Override
@@ -180,6 +195,7 @@ public final class ModelReader implements AutoCloseable {
   private <T> T readFromAnyEndpoint(Read<T> read) throws InterruptedException {
     int firstIndex = preferredIndex.get();
     RefusedException refusal = null;
+    ContentMismatchException mismatch = null;
     var failures = new StringBuilder("no endpoint gave a valid answer");
     for (int count = 0; count < endpoints.size(); count++) {
       int index = (firstIndex + count) % endpoints.size();
@@ -190,10 +206,11 @@ public final class ModelReader implements AutoCloseable {
       } catch (RefusedException failure) {
         refusal = failure;
       } catch (IOException | JacksonException failure) {
+        mismatch = failure instanceof ContentMismatchException cause ? cause : mismatch;
         failures.append("; ").append(endpoints.get(index)).append(": ").append(failure);
       }
     }
-    throw refusal != null ? refusal : new UnavailableException(failures.toString(), null);
+    throw refusal != null ? refusal : new UnavailableException(failures.toString(), mismatch);
   }
 
   private PublishedVersion fetchVersion(URI endpoint, String name)
@@ -205,7 +222,7 @@ public final class ModelReader implements AutoCloseable {
     Version version = Version.parseFrom(record);
     if (version.getNumber() != number
         || !id.hash().equals(description.required("hash").asString())) {
-      throw new IOException("the record of version " + number + " does not match its description");
+      throw new ContentMismatchException("the record of version " + number + " does not match its description");
     }
     return new PublishedVersion(version, ByteString.copyFrom(id.getHashBytes()), description);
   }

@@ -1,0 +1,159 @@
+package org.nareva.audit;
+
+import static org.nareva.audit.ViolationException.require;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.audit.VerifiedVersion.Kind;
+import org.nareva.audit.ViolationException.Rule;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Version;
+
+/**
+ * The verified prefix of a history, and the checks that need more than a version's predecessor.
+ * Performs no I/O. Not thread-safe.
+ */
+public final class AuditState {
+  /**
+   * One verified version. Hashes are hexadecimal.
+   *
+   * @param round of the newest trained version up to this one, or 0
+   * @param rosterVersion of that round, or 0
+   * @param isSupplied whether this is a version 0 whose weights are not the default
+   * @param copyOf the earlier version whose model this one republishes
+   */
+  public record VersionEntry(
+      String hash,
+      String weightsHash,
+      String optimizerStateHash,
+      long round,
+      long rosterVersion,
+      boolean isSupplied,
+      @Nullable Integer copyOf) {}
+
+  /**
+   * One site's contributions.
+   *
+   * @param totalSpent in its newest listed header, in units of 1e-12 rho
+   * @param versions the versions that list it; callers must not modify the set
+   */
+  public record SiteEntry(long totalSpent, BitSet versions) {}
+
+  private final List<VersionEntry> versions;
+  private final SortedMap<String, SiteEntry> sites;
+
+  AuditState(List<VersionEntry> versions, Map<String, SiteEntry> sites) {
+    this.versions = new ArrayList<>(versions);
+    this.sites = new TreeMap<>(sites);
+  }
+
+  /** Returns the verified versions. An entry's index is its version number. */
+  public List<VersionEntry> getVersions() {
+    return Collections.unmodifiableList(versions);
+  }
+
+  /** Returns every site that a verified version lists, by id. */
+  public SortedMap<String, SiteEntry> getSites() {
+    return Collections.unmodifiableSortedMap(sites);
+  }
+
+  /**
+   * Adds the next version, or throws {@link ViolationException} and changes nothing.
+   *
+   * @param capOverride replaces the cap of the version's roster, in units of 1e-12 rho
+   */
+  void appendVersion(VerifiedVersion next, OptionalLong capOverride) {
+    int number = versions.size();
+    long round = number == 0 ? 0 : versions.getLast().round();
+    long rosterVersion = number == 0 ? 0 : versions.getLast().rosterVersion();
+    Version record = next.record();
+    if (next.kind() == Kind.TRAINED) {
+      verifyOrder(next, round, rosterVersion);
+      verifySpend(
+          next.headers(), capOverride.orElseGet(next.roster().getSettings().budget()::getCap));
+      round = record.getRound();
+      rosterVersion = next.roster().getVersion();
+    }
+    String weightsHash = Hashes.toHex(record.getWeights().getHash());
+    String stateHash = Hashes.toHex(record.getOptimizerState().getHash());
+    versions.add(
+        new VersionEntry(
+            Hashes.toHex(next.hash()),
+            weightsHash,
+            stateHash,
+            round,
+            rosterVersion,
+            next.kind() == Kind.SUPPLIED,
+            next.kind() == Kind.REPUBLISHED ? findOriginal(weightsHash, stateHash) : null));
+    for (Header header : next.headers()) {
+      SiteEntry previous = sites.get(header.getSiteId());
+      BitSet listedVersions = previous == null ? new BitSet() : previous.versions();
+      listedVersions.set(number);
+      sites.put(header.getSiteId(), new SiteEntry(header.getTotalSpent(), listedVersions));
+    }
+  }
+
+  private void verifyOrder(VerifiedVersion next, long previousRound, long previousRosterVersion) {
+    require(
+        next.record().getRound() > previousRound,
+        versions.size(),
+        Rule.RECORD,
+        "its round %d does not follow round %d",
+        next.record().getRound(),
+        previousRound);
+    require(
+        next.roster().getVersion() >= previousRosterVersion,
+        versions.size(),
+        Rule.ROSTER,
+        "it uses roster version %d, which version %d had replaced",
+        next.roster().getVersion(),
+        previousRosterVersion);
+  }
+
+  /** A total may rise by more than the cost, since a site also pays for unlisted releases. */
+  private void verifySpend(List<Header> headers, long cap) {
+    for (Header header : headers) {
+      SiteEntry previous = sites.get(header.getSiteId());
+      long previousTotal = previous == null ? 0 : previous.totalSpent();
+      require(
+          header.getTotalSpent() - header.getCost() >= previousTotal,
+          versions.size(),
+          Rule.SPEND,
+          "total_spent %d of %s is below its earlier total %d plus the cost %d",
+          header.getTotalSpent(),
+          header.getSiteId(),
+          previousTotal,
+          header.getCost());
+      require(
+          header.getTotalSpent() <= cap,
+          versions.size(),
+          Rule.SPEND,
+          "total_spent %d of %s exceeds the cap %d",
+          header.getTotalSpent(),
+          header.getSiteId(),
+          cap);
+    }
+  }
+
+  private int findOriginal(String weightsHash, String stateHash) {
+    return IntStream.range(0, versions.size())
+        .filter(number -> versions.get(number).weightsHash().equals(weightsHash))
+        .filter(number -> versions.get(number).optimizerStateHash().equals(stateHash))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ViolationException(
+                    versions.size(),
+                    Rule.MODEL,
+                    "it has no manifest, and its model is not that of an earlier version"));
+  }
+}

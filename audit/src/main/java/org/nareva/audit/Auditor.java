@@ -1,0 +1,188 @@
+package org.nareva.audit;
+
+import static org.nareva.audit.ViolationException.require;
+
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.nareva.audit.ViolationException.Rule;
+import org.nareva.client.ModelReader;
+import org.nareva.client.ModelReader.Artifact;
+import org.nareva.client.ModelReader.PublishedVersion;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.Roster;
+
+/**
+ * One audit, from the version after the last verified one to the latest.
+ *
+ * <p>A bounded window of versions is downloaded and verified in parallel. Results are applied in
+ * order, so the reported violation is the earliest, and the state file holds a verified prefix.
+ */
+public final class Auditor {
+  private static final int MAX_WINDOW_SIZE = 8;
+  private static final int VERSIONS_PER_CHECKPOINT = 32;
+
+  /**
+   * The inputs of an audit.
+   *
+   * @param roster verified with {@code rootPublicKey}
+   * @param temporaryDirectory an empty directory for downloads, which the caller deletes
+   * @param capOverride replaces the rosters' cap on each site's spend, in units of 1e-12 rho
+   */
+  public record Options(
+      Roster roster,
+      ByteString rootPublicKey,
+      Path stateFile,
+      Path temporaryDirectory,
+      OptionalLong capOverride) {}
+
+  /** {@code newVersionCount} excludes the versions that earlier audits verified. */
+  public record Result(AuditState state, int newVersionCount) {}
+
+  private final Options options;
+  private final PublishedHistory history;
+  private final TrustedRosters rosters;
+  private final StateFile stateFile;
+  private final AuditState state;
+
+  private Auditor(ModelReader reader, Options options) {
+    this.options = options;
+    Roster roster = options.roster();
+    history =
+        new PublishedHistory(
+            reader, options.temporaryDirectory(), roster.getSettings().dimension());
+    rosters = new TrustedRosters(options.rootPublicKey(), roster, history);
+    stateFile =
+        new StateFile(
+            options.stateFile(), roster.getFederation(), Hashes.toHex(options.rootPublicKey()));
+    state = stateFile.read();
+  }
+
+  /**
+   * Verifies the history. Progress is saved also after a failure, so a retry continues.
+   *
+   * @throws ViolationException if the history breaks a rule; any other exception is no verdict
+   */
+  public static Result verifyHistory(ModelReader reader, Options options)
+      throws IOException, InterruptedException {
+    return new Auditor(reader, options).verifyUpTo(reader.getLatestVersion());
+  }
+
+  private Result verifyUpTo(PublishedVersion latest) throws IOException, InterruptedException {
+    int firstNumber = state.getVersions().size();
+    long lastNumber = latest.version().getNumber();
+    require(
+        lastNumber >= Math.max(0, firstNumber - 1),
+        lastNumber,
+        Rule.HISTORY,
+        "it is served as the latest, but %d versions were verified earlier",
+        firstNumber);
+    PublishedVersion previous = null;
+    if (firstNumber > 0) {
+      previous = history.getVersion(firstNumber - 1);
+      requireVerified(previous);
+      if (lastNumber >= firstNumber) {
+        history.downloadFile(previous.version(), Artifact.OPTIMIZER_STATE);
+      }
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        verifyRange(executor, previous, lastNumber);
+      } finally {
+        executor.shutdownNow();
+        if (state.getVersions().size() > firstNumber) {
+          stateFile.write(state);
+        }
+      }
+    }
+    requireVerified(latest);
+    return new Result(state, state.getVersions().size() - firstNumber);
+  }
+
+  private void verifyRange(
+      ExecutorService executor, @Nullable PublishedVersion lastVerified, long lastNumber)
+      throws IOException, InterruptedException {
+    int windowSize = computeWindowSize();
+    Queue<Future<VerifiedVersion>> window = new ArrayDeque<>();
+    Future<PublishedVersion> previous =
+        lastVerified == null ? null : CompletableFuture.completedFuture(lastVerified);
+    for (long number = state.getVersions().size(); number <= lastNumber; number++) {
+      if (window.size() == windowSize) {
+        applyResult(window.remove());
+      }
+      long currentNumber = number;
+      Future<PublishedVersion> predecessor = previous;
+      Future<PublishedVersion> download =
+          executor.submit(() -> history.downloadVersion(currentNumber));
+      window.add(executor.submit(() -> verifyVersion(download, predecessor)));
+      previous = download;
+    }
+    while (!window.isEmpty()) {
+      applyResult(window.remove());
+    }
+  }
+
+  private VerifiedVersion verifyVersion(
+      Future<PublishedVersion> download, @Nullable Future<PublishedVersion> predecessor)
+      throws IOException, InterruptedException {
+    var verifier = new VersionVerifier(history, options.roster(), awaitResult(download));
+    return predecessor == null
+        ? verifier.verifyInitial()
+        : verifier.verifyNext(awaitResult(predecessor), rosters);
+  }
+
+  private void applyResult(Future<VerifiedVersion> pending)
+      throws IOException, InterruptedException {
+    VerifiedVersion verified = awaitResult(pending);
+    state.appendVersion(verified, options.capOverride());
+    history.deleteFiles(verified.record().getNumber() - 1);
+    if (state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
+      stateFile.write(state);
+    }
+  }
+
+  private void requireVerified(PublishedVersion published) {
+    int number = Math.toIntExact(published.version().getNumber());
+    String servedHash = Hashes.toHex(published.hash());
+    String verifiedHash = state.getVersions().get(number).hash();
+    require(
+        servedHash.equals(verifiedHash),
+        number,
+        Rule.HISTORY,
+        "it was verified with hash %s, and is now served with hash %s",
+        verifiedHash,
+        servedHash);
+  }
+
+  /** A verification holds two vectors; the window uses at most half of the heap. */
+  private int computeWindowSize() {
+    Runtime runtime = Runtime.getRuntime();
+    long vectorSize = (long) Integer.BYTES * options.roster().getSettings().dimension();
+    return Math.clamp(
+        Math.min(runtime.maxMemory() / (4 * vectorSize), runtime.availableProcessors() + 1),
+        1,
+        MAX_WINDOW_SIZE);
+  }
+
+  private static <T> T awaitResult(Future<T> future) throws IOException, InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.nareva.audit;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.nareva.audit.AuditState.SiteEntry;
+import org.nareva.audit.AuditState.VersionEntry;
+import org.nareva.storage.DurableFiles;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Stores an {@link AuditState} as JSON. A write is atomic, and an unusable file is left intact. */
+record StateFile(Path path, String federation, String rootPublicKey) {
+  private static final int FORMAT_VERSION = 1;
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .build();
+
+  private record Content(
+      int formatVersion,
+      String federation,
+      String rootPublicKey,
+      List<VersionEntry> versions,
+      Map<String, Site> sites) {}
+
+  /** {@code versions} is a little-endian bit set in Base64. */
+  private record Site(long totalSpent, String versions) {
+    static Site encodeEntry(SiteEntry entry) {
+      return new Site(
+          entry.totalSpent(), Base64.getEncoder().encodeToString(entry.versions().toByteArray()));
+    }
+
+    SiteEntry decodeEntry() {
+      return new SiteEntry(totalSpent, BitSet.valueOf(Base64.getDecoder().decode(versions)));
+    }
+  }
+
+  /** Returns the empty state if the file does not exist. */
+  AuditState read() {
+    if (Files.notExists(path)) {
+      return new AuditState(List.of(), Map.of());
+    }
+    try {
+      JsonNode tree = MAPPER.readTree(path);
+      if (tree.path("format_version").asInt(0) != FORMAT_VERSION) {
+        throw new IllegalArgumentException("format_version is not " + FORMAT_VERSION);
+      }
+      Content content = MAPPER.treeToValue(tree, Content.class);
+      if (!federation.equals(content.federation())
+          || !rootPublicKey.equals(content.rootPublicKey())) {
+        throw new IllegalArgumentException("it belongs to another federation or root key");
+      }
+      return new AuditState(
+          content.versions(), Maps.transformValues(content.sites(), Site::decodeEntry));
+    } catch (JacksonException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s is not a state file of this audit (%s); name another file to start from version 0"
+              .formatted(path, e instanceof JacksonException ? "unreadable JSON" : e.getMessage()),
+          e);
+    }
+  }
+
+  void write(AuditState state) throws IOException {
+    Content content =
+        new Content(
+            FORMAT_VERSION,
+            federation,
+            rootPublicKey,
+            state.getVersions(),
+            Maps.transformValues(state.getSites(), Site::encodeEntry));
+    DurableFiles.createDirectories(path.toAbsolutePath().resolveSibling(""));
+    DurableFiles.write(path, MAPPER.writeValueAsBytes(content));
+  }
+}

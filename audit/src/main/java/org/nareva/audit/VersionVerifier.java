@@ -1,0 +1,258 @@
+package org.nareva.audit;
+
+import static org.nareva.audit.ViolationException.require;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.List;
+import org.nareva.audit.VerifiedVersion.Kind;
+import org.nareva.audit.ViolationException.Rule;
+import org.nareva.client.ModelReader.Artifact;
+import org.nareva.client.ModelReader.PublishedVersion;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.Safetensors;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.ManifestApprovals;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundManifest;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.ServerStep;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Approvals;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Manifest;
+import org.nareva.protocol.v1.Spec;
+import org.nareva.protocol.v1.Version;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The checks of one downloaded version against its predecessor. Instances for different versions
+ * may run in parallel; each holds at most two model-sized arrays.
+ */
+final class VersionVerifier {
+  private static final int FORMAT_VERSION = 1;
+
+  @FunctionalInterface
+  private interface Check<T> {
+    T run() throws IOException;
+  }
+
+  @FunctionalInterface
+  private interface ModelWriter {
+    void writeTo(OutputStream weights, OutputStream optimizerState) throws IOException;
+  }
+
+  private final PublishedHistory history;
+  private final Roster suppliedRoster;
+  private final PublishedVersion published;
+  private final Version version;
+  private final long number;
+
+  VersionVerifier(PublishedHistory history, Roster suppliedRoster, PublishedVersion published) {
+    this.history = history;
+    this.suppliedRoster = suppliedRoster;
+    this.published = published;
+    version = published.version();
+    number = version.getNumber();
+  }
+
+  VerifiedVersion verifyInitial() throws IOException {
+    verifyRecord(ByteString.EMPTY);
+    require(!version.hasManifest(), number, Rule.RECORD, "the initial version has a manifest");
+    int dimension = suppliedRoster.getSettings().dimension();
+    boolean isZero =
+        matchesModel((weights, state) -> ServerOptimizer.writeInitial(dimension, weights, state));
+    require(
+        isZero || runCheck(Rule.MODEL, this::matchesSuppliedModel),
+        number,
+        Rule.MODEL,
+        "the optimizer state is not the initial state of the weights");
+    return createResult(isZero ? Kind.ZERO : Kind.SUPPLIED, suppliedRoster, List.of());
+  }
+
+  /** Requires the optimizer state of {@code previous} to be downloaded. */
+  VerifiedVersion verifyNext(PublishedVersion previous, TrustedRosters rosters)
+      throws IOException, InterruptedException {
+    verifyRecord(previous.hash());
+    if (!version.hasManifest()) {
+      return createResult(Kind.REPUBLISHED, suppliedRoster, List.of());
+    }
+    ByteString bytes = ByteString.copyFrom(Files.readAllBytes(getFile(Artifact.MANIFEST)));
+    Spec claimedSpec =
+        runCheck(Rule.MANIFEST, () -> Spec.parseFrom(Manifest.parseFrom(bytes).getSpec()));
+    Roster roster = rosters.getRoster(number, claimedSpec.getRosterHash());
+    RoundManifest manifest = runCheck(Rule.MANIFEST, () -> RoundManifest.verify(bytes, roster));
+    runCheck(Rule.APPROVALS, () -> verifyApprovals(manifest));
+    verifyListing(manifest);
+    require(
+        claimedSpec.getModelHash().equals(previous.version().getWeights().getHash()),
+        number,
+        Rule.MODEL,
+        "the sites trained from a model other than the weights of version %d",
+        number - 1);
+
+    int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
+    ServerStep step =
+        new ServerStep(
+            roster, manifest.getSpec().getCalibration(), aggregate, manifest.getHeaders().size());
+    Path previousState = history.getFile(number - 1, Artifact.OPTIMIZER_STATE);
+    require(
+        runCheck(
+            Rule.MODEL,
+            () -> matchesModel((weights, state) -> step.apply(previousState, weights, state))),
+        number,
+        Rule.MODEL,
+        "the weights or the optimizer state are not the server step from version %d",
+        number - 1);
+    return createResult(Kind.TRAINED, roster, manifest.getHeaders());
+  }
+
+  private void verifyRecord(ByteString previousHash) throws IOException {
+    if (version.getFormatVersion() != FORMAT_VERSION) {
+      throw new IOException(
+          "version %d has format_version %d, and this release reads %d; upgrade Nareva"
+              .formatted(number, version.getFormatVersion(), FORMAT_VERSION));
+    }
+    require(
+        version.getFederation().equals(suppliedRoster.getFederation()),
+        number,
+        Rule.RECORD,
+        "its federation is not the roster's, %s",
+        suppliedRoster.getFederation());
+    require(
+        version.getPreviousHash().equals(previousHash),
+        number,
+        Rule.HASH_CHAIN,
+        "previous_hash is not the hash of its predecessor, '%s'",
+        Hashes.toHex(previousHash));
+    for (Artifact artifact : Artifact.values()) {
+      boolean isExpected =
+          switch (artifact) {
+            case WEIGHTS, OPTIMIZER_STATE -> true;
+            default -> version.hasManifest();
+          };
+      require(
+          artifact.getBlob(version).getHash().isEmpty() != isExpected,
+          number,
+          Rule.RECORD,
+          isExpected ? "it has no %s" : "it has %s but no manifest",
+          artifact.getPathName());
+    }
+    require(
+        version.hasManifest()
+            || (version.getSiteCount() == 0
+                && published.description().path("contributions").isEmpty()),
+        number,
+        Rule.RECORD,
+        "it lists contributions but has no manifest");
+  }
+
+  private Approvals verifyApprovals(RoundManifest manifest) throws IOException {
+    Approvals approvals = Approvals.parseFrom(Files.readAllBytes(getFile(Artifact.APPROVALS)));
+    ManifestApprovals.verify(approvals, manifest.getHash(), manifest.getSpec());
+    return approvals;
+  }
+
+  /** Readers rely on the record and its JSON description, which no site or key holder signs. */
+  private void verifyListing(RoundManifest manifest) {
+    List<Header> headers = manifest.getHeaders();
+    require(
+        version.getRound() == manifest.getSpec().getRound()
+            && version.getSiteCount() == headers.size(),
+        number,
+        Rule.RECORD,
+        "it states round %d with %d sites; the manifest has round %d with %d",
+        version.getRound(),
+        version.getSiteCount(),
+        manifest.getSpec().getRound(),
+        headers.size());
+    JsonNode contributions = published.description().path("contributions");
+    boolean isEqual = contributions.size() == headers.size();
+    for (int index = 0; isEqual && index < headers.size(); index++) {
+      JsonNode contribution = contributions.path(index);
+      Header header = headers.get(index);
+      isEqual =
+          contribution.path("site").asString("").equals(header.getSiteId())
+              && contribution.path("cost").asLong(-1) == header.getCost()
+              && contribution.path("total_spent").asLong(-1) == header.getTotalSpent();
+    }
+    require(isEqual, number, Rule.RECORD, "the JSON contributions differ from the manifest");
+  }
+
+  /** Masks the aggregate again, which must give the sum of the sites' masked vectors. */
+  private int[] verifyAggregate(RoundManifest manifest) throws IOException {
+    RoundSpec spec = manifest.getSpec();
+    int[] aggregate = Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate");
+    require(
+        spec.getCalibration().isWithinNormBound(aggregate, manifest.getHeaders().size()),
+        number,
+        Rule.AGGREGATE,
+        "its norm exceeds the bound for %d releases",
+        manifest.getHeaders().size());
+    // A fingerprint cannot distinguish values that differ by a multiple of the modulus.
+    int maxMagnitude = spec.getModulus().getValue() / 2;
+    require(
+        Arrays.stream(aggregate).allMatch(value -> Math.abs((long) value) <= maxMagnitude),
+        number,
+        Rule.AGGREGATE,
+        "a value exceeds half the modulus, %d",
+        maxMagnitude);
+    int[] masked = aggregate.clone();
+    spec.createMask().apply(masked, Safetensors.readInts(getFile(Artifact.KEY_SUM), "key_sum"));
+    require(
+        Arrays.equals(
+            spec.createFingerprint().compute(masked),
+            SiteHeader.sumFingerprints(manifest.getHeaders(), spec)),
+        number,
+        Rule.AGGREGATE,
+        "masked with key_sum, it does not match the sum of the %d signed fingerprints",
+        manifest.getHeaders().size());
+    return aggregate;
+  }
+
+  private boolean matchesSuppliedModel() throws IOException {
+    FloatTensors model = Safetensors.readFloats(getFile(Artifact.WEIGHTS));
+    return matchesModel((weights, state) -> ServerOptimizer.writeInitial(model, weights, state));
+  }
+
+  /** Returns whether {@code writer} produces this version's weights and optimizer state. */
+  private boolean matchesModel(ModelWriter writer) throws IOException {
+    MessageDigest weights = Hashes.createDigest();
+    MessageDigest state = Hashes.createDigest();
+    writer.writeTo(
+        new DigestOutputStream(OutputStream.nullOutputStream(), weights),
+        new DigestOutputStream(OutputStream.nullOutputStream(), state));
+    return ByteString.copyFrom(weights.digest()).equals(version.getWeights().getHash())
+        && ByteString.copyFrom(state.digest()).equals(version.getOptimizerState().getHash());
+  }
+
+  /** Reports rejected content as a violation of {@code rule}. Local I/O failures propagate. */
+  private <T> T runCheck(Rule rule, Check<T> check) throws IOException {
+    try {
+      return check.run();
+    } catch (RefusedException
+        | InvalidProtocolBufferException
+        | InvalidTensorFileException
+        | IllegalArgumentException e) {
+      throw new ViolationException(number, rule, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Path getFile(Artifact artifact) {
+    return history.getFile(number, artifact);
+  }
+
+  private VerifiedVersion createResult(Kind kind, Roster roster, List<Header> headers) {
+    return new VerifiedVersion(version, published.hash(), kind, roster, headers);
+  }
+}
