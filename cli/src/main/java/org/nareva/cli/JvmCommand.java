@@ -52,7 +52,7 @@ public final class JvmCommand {
   }
 
   /** A site holds vectors only while it computes, which at most one site for each core does. */
-  private static long computeHeapSize(Role role, int dimension, int nodeCount, int busyNodeCount) {
+  static long computeHeapSize(Role role, int dimension, int nodeCount, int busyNodeCount) {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
       case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 12L * vectorSize;

@@ -32,6 +32,8 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       ModelCommand.class,
       PrivacyCommand.class,
+      LedgerCommand.class,
+      AuditCommand.class,
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
       ControlCommand.Readmit.class

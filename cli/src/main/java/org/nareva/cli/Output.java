@@ -3,6 +3,8 @@ package org.nareva.cli;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import org.nareva.protocol.v1.Refusal;
 import tools.jackson.databind.MapperFeature;
@@ -37,6 +39,16 @@ final class Output {
       }
       out.println(toSingleLine(line.toString()).stripTrailing());
     }
+  }
+
+  /** Rounds up to three decimals, so that a printed spend or bound is never too low. */
+  static String formatEpsilon(double epsilon) {
+    return formatNumber(
+        BigDecimal.valueOf(epsilon).setScale(3, RoundingMode.CEILING).doubleValue());
+  }
+
+  static String formatNumber(double value) {
+    return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
   }
 
   /** Replaces control characters, with which a peer could forge log lines or drive a terminal. */

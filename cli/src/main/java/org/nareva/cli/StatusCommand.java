@@ -110,6 +110,9 @@ final class StatusCommand implements Callable<Integer> {
         status.rosterVersion(),
         Objects.toString(status.latestVersion(), "unknown"),
         status.paused() ? ", paused (" + Output.toSingleLine(status.pauseCause()) + ")" : "");
+    if (status.finishCause() != null) {
+      out.println("Training has finished: " + status.finishCause() + ".");
+    }
     if (!status.barredSites().isEmpty()) {
       out.println(Output.toSingleLine("Barred sites: " + String.join(", ", status.barredSites())));
     }

@@ -7,8 +7,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The outcome of a command that ran in the test's process. */
-record CommandResult(int status, String out, String err) {
-  static CommandResult runCommand(Object... arguments) {
+public record CommandResult(int status, String out, String err) {
+  public static CommandResult runCommand(Object... arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int status =
@@ -19,7 +19,7 @@ record CommandResult(int status, String out, String err) {
     return new CommandResult(status, out.toString(), err.toString());
   }
 
-  JsonNode parseJson() {
+  public JsonNode parseJson() {
     return new JsonMapper().readTree(out);
   }
 }

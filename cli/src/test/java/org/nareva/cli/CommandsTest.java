@@ -127,8 +127,8 @@ class CommandsTest {
           model                                                   | Missing required subcommand
           init /absent.toml /out                                  | absent.toml: no such file
           init /f.toml /federation                                | is not empty
-          privacy --rounds 5                                      | exactly one of
-          privacy --rounds 5 --epsilon 1 --noise-multiplier 1     | exactly one of
+          privacy --rounds 5                                      | exactly two of
+          privacy --rounds 5 --epsilon 1 --noise-multiplier 1     | exactly two of
           privacy --rounds 0 --epsilon 1                          | rounds must be at least 1
           privacy --rounds 5 --epsilon NaN                        | epsilon must be positive
           privacy --rounds 5 --epsilon 1 --delta 1                | delta must be in (0, 1)

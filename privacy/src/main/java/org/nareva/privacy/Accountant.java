@@ -56,6 +56,11 @@ public final class Accountant {
     return (double) units / UNITS_PER_RHO;
   }
 
+  /** Returns the epsilon of a spend in units of 1e-12 rho. */
+  public static double computeEpsilonForUnits(long units, double delta) {
+    return computeEpsilon(convertUnitsToRho(units), delta);
+  }
+
   static void checkPositive(String name, double value) {
     if (!Double.isFinite(value) || value <= 0) {
       throw new IllegalArgumentException(name + " must be positive and finite, got " + value);

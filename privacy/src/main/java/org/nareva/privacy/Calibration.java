@@ -140,7 +140,8 @@ public record Calibration(int dimension, int rosterSize, int floor, int sigma, i
     return Math.sqrt((double) computeIntegerTerm(dimension) + 2 * Math.sqrt(dimension)) / 2;
   }
 
-  private static int computeHonestCount(int floor) {
+  /** Returns h for a round with {@code floor}. */
+  public static int computeHonestCount(int floor) {
     return floor - Math.ceilDiv(floor, 10);
   }
 

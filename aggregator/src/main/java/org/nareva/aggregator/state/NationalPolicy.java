@@ -118,7 +118,15 @@ public final class NationalPolicy {
 
   private static Command refuseCheckIn(Round round, int checkedIn, int floor) {
     int exhausted = Rounds.sumChildren(round, Child::getExhaustedSiteCount);
-    if (exhausted > 0 && checkedIn == 0) {
+    int solvent =
+        Rounds.sumChildren(
+            round,
+            region -> {
+              int siteCount = region.getRosterSiteCount() - region.getExhaustedSiteCount();
+              return siteCount >= Roster.MIN_REGION_SITES ? siteCount : 0;
+            });
+    // An absent site may still be able to pay, so only the declines count towards finishing.
+    if (exhausted > 0 && solvent < floor) {
       return Commands.createRefusal(
           round.getNumber(),
           Reason.BUDGET_EXHAUSTED,

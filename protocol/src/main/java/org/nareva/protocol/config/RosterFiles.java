@@ -6,14 +6,14 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** Loads roster files. Consecutive loads of equal content share one parsed {@link Roster}. */
-final class RosterFiles {
+public final class RosterFiles {
   private record Entry(ByteString content, ByteString rootPublicKey, Roster roster) {}
 
   private static @Nullable Entry latest;
 
   private RosterFiles() {}
 
-  static Roster load(Path file, ByteString rootPublicKey) {
+  public static Roster load(Path file, ByteString rootPublicKey) {
     ByteString content = UnsafeByteOperations.unsafeWrap(ConfigFiles.read(file));
     try {
       return verifyOnce(content, rootPublicKey);

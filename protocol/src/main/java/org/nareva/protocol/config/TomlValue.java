@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -17,10 +18,6 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 
 /** One TOML value. A failed conversion names its key, what was found and what was expected. */
 record TomlValue(Path file, String key, JsonNode node) {
-  private static final Pattern DURATION =
-      Pattern.compile(
-          "(\\d{1,6}(?:\\.\\d{1,3})?) *(ms|s|secs?|seconds?|m|mins?|minutes?|h|hours?|d|days?)");
-
   /** An error that already names its key. {@link TomlTable#read} adds the file. */
   static final class LocatedException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -64,19 +61,9 @@ record TomlValue(Path file, String key, JsonNode node) {
     if (node.isIntegralNumber() && asLong() == 0) {
       return Duration.ZERO;
     }
-    Matcher matcher =
-        DURATION.matcher(node.isString() ? asString().strip().toLowerCase(Locale.ROOT) : "");
-    requireType(matcher.matches(), "a duration with a unit, such as \"90s\", \"20m\" or \"1.5h\"");
-    String unit = matcher.group(2);
-    long unitMillis =
-        switch (unit.charAt(0)) {
-          case 's' -> 1000;
-          case 'm' -> unit.equals("ms") ? 1 : 60_000;
-          case 'h' -> 3_600_000;
-          default -> 86_400_000;
-        };
-    return Duration.ofMillis(
-        new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unitMillis)).longValue());
+    Optional<Duration> duration = Durations.parse(node.isString() ? asString() : "");
+    requireType(duration.isPresent(), "a duration with a unit, such as \"90s\", \"20m\" or \"1.5h\"");
+    return duration.orElseThrow();
   }
 
   /** Resolves a relative path against the directory of the TOML file. */

@@ -1,0 +1,50 @@
+package org.nareva.aggregator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Reason;
+
+class BudgetExhaustionTest {
+  /** Two regions of 10 sites, and a floor of 16. No site of the second region checks in. */
+  @ParameterizedTest
+  @CsvSource({
+    "10, 3, BUDGET_EXHAUSTED",
+    "0, 10, BUDGET_EXHAUSTED",
+    "10, 2, BELOW_FLOOR",
+    "0, 1, BELOW_FLOOR"
+  })
+  void trainingFinishesOnlyIfTooFewSitesCanPay(
+      int firstCheckedInCount, int secondExhaustedCount, Reason expected, @TempDir Path directory) {
+    Settings settings = Settings.create(10, Settings.DEFAULT_BUDGET, 16, Schedule.DEFAULT);
+    Roster roster =
+        Provisioner.create(FederationFile.createLocal(settings, List.of(10, 10), 1, 1), directory)
+            .loadOperator()
+            .getRoster();
+    TestGroup group = new TestGroup(Tier.NATIONAL);
+    group.apply(group.createOpen(1, 2));
+    CheckInRequest.Builder report = CheckInRequest.newBuilder().setAllAnswered(true);
+    group.checkIn(0, report.clone().setSiteCount(firstCheckedInCount));
+    group.checkIn(1, report.setExhaustedSiteCount(secondExhaustedCount));
+    var inputs = new NationalPolicy.Inputs(roster, List.of(), Duration.ZERO, Duration.ZERO);
+
+    for (Action action : NationalPolicy.decide(group.state, inputs)) {
+      if (action instanceof Action.Propose proposal) {
+        group.apply(proposal.command().toBuilder());
+      }
+    }
+
+    assertThat(group.getRound().getRefusal().getReason()).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,162 @@
+package org.nareva.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.nareva.audit.AuditState.VersionEntry;
+import org.nareva.audit.ViolationException.Rule;
+import org.nareva.client.UnavailableException;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TensorLayout;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterSigner;
+import org.nareva.protocol.testing.TestFederation;
+
+class AuditorTest extends AuditFixture {
+  @Test
+  void continuesFromTheLastVerifiedVersion() throws Exception {
+    assertThat(runAudit().newVersionCount()).isEqualTo(2);
+    assertThat(runAudit().newVersionCount()).isZero();
+    history.publishRound(round -> round.isListed = site -> !site.id().equals("region-0-site-3"));
+    history.publishRound(round -> round.number = 5);
+    api.requestedFiles.clear();
+
+    Auditor.Result result = runAudit();
+
+    assertThat(result.newVersionCount()).isEqualTo(2);
+    assertThat(api.requestedFiles).contains("2.manifest").doesNotContain("0", "1.manifest");
+    assertThat(result.state().getVersions()).map(VersionEntry::round).containsExactly(0L, 1L, 2L, 5L);
+    assertThat(result.state().getSites())
+        .hasSize(26)
+        .hasEntrySatisfying("region-0-site-3", site -> assertThat(site.versions()).hasToString("{1, 3}"));
+  }
+
+  @Test
+  void deletesDownloadsAndAppliesTheCapOverride() throws Exception {
+    for (int round = 2; round <= 12; round++) {
+      history.publishRound(_ -> {});
+    }
+    assertViolation(6, Rule.SPEND, "exceeds the cap");
+
+    capOverride = OptionalLong.of(Long.MAX_VALUE);
+    assertThat(runAudit().newVersionCount()).isEqualTo(7);
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(files.filter(file -> file.endsWith("4.aggregate")))
+          .containsExactly(history.getFile("4.aggregate"));
+    }
+  }
+
+  @Test
+  void unavailableServerIsNoViolationAndKeepsProgress() throws Exception {
+    history.publishRound(_ -> {});
+    api.unavailableFiles.add("2.aggregate");
+    assertThatThrownBy(this::runAudit).isInstanceOf(UnavailableException.class);
+    api.unavailableFiles.clear();
+    assertThat(runAudit().newVersionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void rollbackFails() throws Exception {
+    runAudit();
+    Files.copy(history.getFile("0"), history.getFile("latest"), StandardCopyOption.REPLACE_EXISTING);
+    assertViolation(0, Rule.HISTORY, "2 versions were verified earlier");
+  }
+
+  @Test
+  void validReplacementOfAVerifiedVersionFails() throws Exception {
+    runAudit();
+    history.versions.removeLast();
+    history.publishRound(_ -> {});
+    history.publishRound(_ -> {});
+    assertViolation(1, Rule.HISTORY, "is now served with hash");
+
+    Files.delete(getStateFile());
+    assertThat(runAudit().newVersionCount()).isEqualTo(3);
+  }
+
+  @Test
+  void acceptsANewerRosterButNoReturnToAnOlderOne() throws Exception {
+    Roster next = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    history.publishRound(round -> round.roster = next);
+    assertThat(runAudit().state().getVersions().getLast().rosterVersion()).isEqualTo(2);
+    history.publishRound(_ -> {});
+    assertViolation(3, Rule.ROSTER, "roster version 1");
+  }
+
+  @Test
+  void rosterOfAnotherRootOrHashFails() throws Exception {
+    Path otherPath = directory.resolve("other");
+    var other = new TestFederation(otherPath, DIMENSION, 8, List.of(8));
+    assertThat(other.getRoster().getFederation()).isEqualTo(federation.getRoster().getFederation());
+    Roster forged = RosterSigner.signVersion(new FederationDirectory(otherPath), federation.getRoster(), 2);
+    history.publishRound(round -> round.roster = forged);
+    assertViolation(2, Rule.ROSTER, "not signed by root_public_key");
+
+    Files.write(history.getFile("2.roster"), federation.getRoster().toBytes().toByteArray());
+    assertViolation(2, Rule.ROSTER, "not the one that the spec names");
+  }
+
+  @Test
+  void acceptsARepublishedModelButNoOtherVersionWithoutARound() throws Exception {
+    history.publishRound(_ -> {});
+    history.publishModel(readFile("1.weights"), readFile("1.optimizer_state"), _ -> {});
+    history.publishRound(_ -> {});
+    assertThat(runAudit().state().getVersions()).map(VersionEntry::copyOf).containsExactly(null, null, null, 1, null);
+
+    history.publishModel(readFile("1.weights"), readFile("2.optimizer_state"), _ -> {});
+    assertViolation(5, Rule.MODEL, "earlier version");
+  }
+
+  @Test
+  void acceptsASuppliedModelOnlyWithItsInitialState() throws Exception {
+    float[] values = new float[DIMENSION];
+    values[1] = 2;
+    var weights = new ByteArrayOutputStream();
+    var state = new ByteArrayOutputStream();
+    ServerOptimizer.writeInitial(
+        new FloatTensors(TensorLayout.ofVector("w", DIMENSION), values, Map.of()), weights, state);
+    byte[] trainedState = readFile("1.optimizer_state");
+    history.versions.clear();
+    history.publishModel(weights.toByteArray(), trainedState, _ -> {});
+    assertViolation(0, Rule.MODEL, "initial state");
+
+    history.versions.clear();
+    history.publishModel(weights.toByteArray(), state.toByteArray(), _ -> {});
+    history.publishRound(_ -> {});
+    assertThat(runAudit().state().getVersions()).map(VersionEntry::isSupplied).containsExactly(true, false);
+  }
+
+  @Test
+  void unusableStateFileIsRefusedAndKept() throws Exception {
+    runAudit();
+    String valid = Files.readString(getStateFile());
+    for (String content :
+        List.of(
+            "",
+            "{\"format_version\":1}",
+            valid.substring(0, valid.length() / 2),
+            valid.replace("\"format_version\":1", "\"format_version\":2"),
+            valid.replace("\"root_public_key\":\"", "\"root_public_key\":\"00"))) {
+      Files.writeString(getStateFile(), content);
+      assertThatIllegalArgumentException().isThrownBy(this::runAudit).withMessageContaining("state.json");
+      assertThat(getStateFile()).hasContent(content);
+    }
+  }
+
+  private byte[] readFile(String name) throws IOException {
+    return Files.readAllBytes(history.getFile(name));
+  }
+}

@@ -1,0 +1,108 @@
+package org.nareva.cli;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import org.nareva.audit.AuditState;
+import org.nareva.audit.AuditState.SiteEntry;
+import org.nareva.audit.AuditState.VersionEntry;
+import org.nareva.audit.Auditor;
+import org.nareva.privacy.Accountant;
+import org.nareva.protocol.config.Roster;
+
+/** The result of a successful audit, in the form that {@code audit --json} prints. */
+record AuditSummary(
+    String result,
+    String federation,
+    int latestVersion,
+    String latestHash,
+    int newVersionCount,
+    int siteCount,
+    double highestEpsilonSpent,
+    double delta,
+    List<OperatorVersion> operatorVersions,
+    @Nullable Site site) {
+
+  /** A version whose model an operator chose: a supplied file, or a copy of an earlier version. */
+  record OperatorVersion(int version, String weightsSha256, @Nullable Integer copyOf) {}
+
+  record Site(String id, List<Integer> versions, boolean inLatestVersion, double epsilonSpent) {}
+
+  static AuditSummary create(Roster roster, Auditor.Result result, @Nullable String siteId) {
+    AuditState state = result.state();
+    List<VersionEntry> versions = state.getVersions();
+    double delta = roster.getSettings().budget().delta();
+    List<OperatorVersion> operatorVersions = new ArrayList<>();
+    for (int number = 0; number < versions.size(); number++) {
+      VersionEntry entry = versions.get(number);
+      if (entry.isSupplied() || entry.copyOf() != null) {
+        operatorVersions.add(new OperatorVersion(number, entry.weightsHash(), entry.copyOf()));
+      }
+    }
+    long highestTotal =
+        state.getSites().values().stream().mapToLong(SiteEntry::totalSpent).max().orElse(0);
+    return new AuditSummary(
+        "verified",
+        roster.getFederation(),
+        versions.size() - 1,
+        versions.getLast().hash(),
+        result.newVersionCount(),
+        state.getSites().size(),
+        Accountant.computeEpsilonForUnits(highestTotal, delta),
+        delta,
+        operatorVersions,
+        siteId == null ? null : createSite(state, siteId, delta));
+  }
+
+  private static Site createSite(AuditState state, String id, double delta) {
+    SiteEntry entry = state.getSites().getOrDefault(id, new SiteEntry(0, new BitSet()));
+    return new Site(
+        id,
+        entry.versions().stream().boxed().toList(),
+        entry.versions().get(state.getVersions().size() - 1),
+        Accountant.computeEpsilonForUnits(entry.totalSpent(), delta));
+  }
+
+  void printText(PrintWriter out) {
+    out.println(
+        Output.toSingleLine(
+            "%s: versions 0 to %d are verified, %d of them in this audit."
+                .formatted(federation, latestVersion, newVersionCount)));
+    out.printf("The hash of version %d is %s.%n", latestVersion, latestHash);
+    out.printf(
+        "%d sites have contributed. The highest spend is epsilon %s at delta %s.%n",
+        siteCount, Output.formatEpsilon(highestEpsilonSpent), Output.formatNumber(delta));
+    for (OperatorVersion version : operatorVersions) {
+      out.printf(
+          "Version %d %s.%n",
+          version.version(),
+          version.copyOf() == null
+              ? "is a supplied model, with SHA-256 " + version.weightsSha256()
+              : "republishes version " + version.copyOf());
+    }
+    if (site != null && site.versions().isEmpty()) {
+      out.printf("%s is not included in any version.%n", site.id());
+    } else if (site != null) {
+      out.printf(
+          "%s is included in versions %s, and had then spent epsilon %s.%n",
+          site.id(), formatRanges(site.versions()), Output.formatEpsilon(site.epsilonSpent()));
+    }
+  }
+
+  /** Formats ascending numbers as, for example, "1-3, 5". */
+  static String formatRanges(List<Integer> numbers) {
+    StringJoiner ranges = new StringJoiner(", ");
+    int startIndex = 0;
+    for (int index = 0; index < numbers.size(); index++) {
+      int number = numbers.get(index);
+      if (index == numbers.size() - 1 || numbers.get(index + 1) != number + 1) {
+        ranges.add((index == startIndex ? "" : numbers.get(startIndex) + "-") + number);
+        startIndex = index + 1;
+      }
+    }
+    return ranges.toString();
+  }
+}

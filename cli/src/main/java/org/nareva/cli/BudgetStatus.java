@@ -1,0 +1,87 @@
+package org.nareva.cli;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+import org.nareva.privacy.Accountant;
+import org.nareva.privacy.Budget;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.config.SitePolicy;
+
+/**
+ * A site's spend against its own cap.
+ *
+ * @param remainingReleases how many more releases the site can pay for at the roster's allowance
+ * @param exhaustedAt when the last of them is due if the site joins every round from now on; null
+ *     if none remains or rounds have no fixed period
+ * @param policyConflict why the site's policy declines some or all rounds of this roster
+ */
+record BudgetStatus(
+    double epsilonCap,
+    double delta,
+    double epsilonSpent,
+    double rhoCap,
+    double rhoSpent,
+    double rhoRemaining,
+    long remainingReleases,
+    @Nullable Instant exhaustedAt,
+    @Nullable String policyConflict) {
+  private static final Duration MAX_FORECAST = Duration.ofDays(1000 * 365);
+
+  /** {@code totalSpent} is in units of 1e-12 rho. */
+  static BudgetStatus create(SitePolicy policy, Settings settings, long totalSpent, Instant now) {
+    Budget budget = policy.budget();
+    long cap = budget.getCap();
+    long remaining = Math.max(0, cap - totalSpent);
+    long releaseCount = remaining / Math.min(budget.getAllowance(), getRosterAllowance(settings));
+    Duration period = settings.schedule().period();
+    boolean hasForecast =
+        releaseCount > 0 && period.isPositive() && releaseCount <= MAX_FORECAST.dividedBy(period);
+    return new BudgetStatus(
+        budget.epsilon(),
+        budget.delta(),
+        Accountant.computeEpsilonForUnits(totalSpent, budget.delta()),
+        Accountant.convertUnitsToRho(cap),
+        Accountant.convertUnitsToRho(totalSpent),
+        Accountant.convertUnitsToRho(remaining),
+        releaseCount,
+        hasForecast
+            ? now.plus(period.multipliedBy(releaseCount)).truncatedTo(ChronoUnit.MINUTES)
+            : null,
+        findPolicyConflict(policy, settings));
+  }
+
+  String describeSpend() {
+    return "epsilon %s of %s at delta %s"
+        .formatted(
+            Output.formatEpsilon(epsilonSpent),
+            Output.formatNumber(epsilonCap),
+            Output.formatNumber(delta));
+  }
+
+  String describeForecast() {
+    if (remainingReleases == 0) {
+      return "the budget is exhausted, and the site declines every round";
+    }
+    return remainingReleases
+        + (remainingReleases == 1 ? " release" : " releases")
+        + (exhaustedAt == null ? "" : ", until " + exhaustedAt + " if the site joins every round");
+  }
+
+  private static long getRosterAllowance(Settings settings) {
+    return settings.budget().getAllowance();
+  }
+
+  private static @Nullable String findPolicyConflict(SitePolicy policy, Settings settings) {
+    if (policy.budget().getAllowance() < getRosterAllowance(settings)) {
+      return "policy.toml allows less for one release than the roster asks;"
+          + " the site declines rounds that cost more";
+    }
+    int minFloor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), 0);
+    return policy.minSites() > minFloor
+        ? "the site declines rounds whose floor is below its min_sites of " + policy.minSites()
+        : null;
+  }
+}

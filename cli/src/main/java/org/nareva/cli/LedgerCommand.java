@@ -1,0 +1,188 @@
+package org.nareva.cli;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.nareva.privacy.Accountant;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.Header;
+import org.nareva.site.Ledger;
+import org.nareva.site.LedgerEntry;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "ledger",
+    description = "Show or export a site's releases and privacy spend. The site may be running.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class LedgerCommand implements Callable<Integer> {
+  private static final int RECENT_RELEASE_COUNT = 10;
+
+  /** {@code rhoSpent} and {@code epsilonSpent} are totals that include this release. */
+  private record Release(
+      long round,
+      Instant recordedAt,
+      String origin,
+      boolean hasReceipt,
+      double rhoCost,
+      double rhoSpent,
+      double epsilonSpent,
+      String headerSha256,
+      String payloadSha256) {}
+
+  private record Export(
+      String federation, String site, BudgetStatus budget, List<Release> releases) {}
+
+  @Spec CommandSpec spec;
+  @Mixin SiteOptions options;
+
+  @Option(names = "--csv", description = "Print every release as CSV.")
+  boolean csv;
+
+  @Option(names = "--json", description = "Print the budget and every release as one JSON object.")
+  boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    if (csv && json) {
+      throw new ParameterException(spec.commandLine(), "Give at most one of --csv and --json");
+    }
+    Export export = readLedger(options.loadConfig());
+    PrintWriter out = spec.commandLine().getOut();
+    if (json) {
+      Output.printJson(out, export);
+    } else if (csv) {
+      printCsv(out, export);
+    } else {
+      printText(out, export);
+    }
+    return ExitCode.OK;
+  }
+
+  private static Export readLedger(NodeConfig config) throws IOException {
+    List<LedgerEntry> entries;
+    try {
+      entries = Ledger.readEntries(config.getDataDirectory());
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException(
+          e.getFile() + " does not exist: the site has never run here, or has lost its ledger", e);
+    }
+    String siteId = config.getSelf().id();
+    long totalSpent = 0;
+    for (LedgerEntry entry : entries) {
+      Header header = entry.getHeader();
+      if (!header.getSiteId().equals(siteId)) {
+        throw new IllegalArgumentException(
+            "the ledger in %s belongs to site %s, not to %s"
+                .formatted(config.getDataDirectory(), header.getSiteId(), siteId));
+      }
+      totalSpent = Math.max(totalSpent, header.getTotalSpent());
+    }
+    double delta = config.getPolicy().budget().delta();
+    return new Export(
+        config.getRoster().getFederation(),
+        siteId,
+        BudgetStatus.create(
+            config.getPolicy(), config.getRoster().getSettings(), totalSpent, Instant.now()),
+        entries.stream().map(entry -> createRelease(entry, delta)).toList());
+  }
+
+  private static Release createRelease(LedgerEntry entry, double delta) {
+    Header header = entry.getHeader();
+    return new Release(
+        header.getRound(),
+        Instant.parse(entry.recordedAt()).truncatedTo(ChronoUnit.SECONDS),
+        entry.origin().name().toLowerCase(Locale.ROOT),
+        entry.receipt() != null,
+        Accountant.convertUnitsToRho(header.getCost()),
+        Accountant.convertUnitsToRho(header.getTotalSpent()),
+        Accountant.computeEpsilonForUnits(header.getTotalSpent(), delta),
+        Hashes.toHex(Hashes.compute(entry.signedHeader().getBody())),
+        Hashes.toHex(header.getPayload().getHash()));
+  }
+
+  /** No cell can start with a character that a spreadsheet takes for a formula. */
+  private static void printCsv(PrintWriter out, Export export) throws IOException {
+    CsvWriter writer = CsvWriter.builder().build(out);
+    writer.writeRecord(
+        "site",
+        "round",
+        "recorded_at",
+        "origin",
+        "has_receipt",
+        "rho_cost",
+        "rho_spent",
+        "epsilon_spent",
+        "header_sha256",
+        "payload_sha256");
+    for (Release release : export.releases()) {
+      writer.writeRecord(
+          export.site(),
+          Long.toString(release.round()),
+          release.recordedAt().toString(),
+          release.origin(),
+          Boolean.toString(release.hasReceipt()),
+          BigDecimal.valueOf(release.rhoCost()).toPlainString(),
+          BigDecimal.valueOf(release.rhoSpent()).toPlainString(),
+          BigDecimal.valueOf(release.epsilonSpent()).toPlainString(),
+          release.headerSha256(),
+          release.payloadSha256());
+    }
+    writer.flush();
+  }
+
+  private static void printText(PrintWriter out, Export export) {
+    BudgetStatus budget = export.budget();
+    List<Release> releases = export.releases();
+    Output.printTable(
+        out,
+        List.of(
+            List.of("Site", export.site() + " in " + export.federation()),
+            List.of("Releases", Integer.toString(releases.size())),
+            List.of("Spent", budget.describeSpend()),
+            List.of(
+                "Remaining",
+                String.format(
+                    Locale.ROOT,
+                    "%.1f%% of rho: %s",
+                    100 * budget.rhoRemaining() / budget.rhoCap(),
+                    budget.describeForecast()))));
+    if (budget.policyConflict() != null) {
+      out.println("Warning: " + budget.policyConflict());
+    }
+    if (releases.isEmpty()) {
+      return;
+    }
+    int omittedCount = Math.max(0, releases.size() - RECENT_RELEASE_COUNT);
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ROUND", "RECORDED", "ORIGIN", "RECEIPT", "EPSILON SPENT"));
+    for (Release release : releases.subList(omittedCount, releases.size())) {
+      rows.add(
+          List.of(
+              Long.toString(release.round()),
+              release.recordedAt().toString(),
+              release.origin(),
+              release.hasReceipt() ? "yes" : "no",
+              Output.formatEpsilon(release.epsilonSpent())));
+    }
+    out.println();
+    Output.printTable(out, rows);
+    if (omittedCount > 0) {
+      out.println("--csv and --json also print the " + omittedCount + " earlier releases.");
+    }
+  }
+}

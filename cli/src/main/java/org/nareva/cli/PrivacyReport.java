@@ -1,0 +1,199 @@
+package org.nareva.cli;
+
+import static org.nareva.cli.Output.formatEpsilon;
+import static org.nareva.cli.Output.formatNumber;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.nareva.privacy.Accountant;
+import org.nareva.privacy.Budget;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.config.SitePolicy;
+
+/**
+ * The page that {@code privacy report} prints. Each epsilon is that of the site's whole budget, at
+ * the least favorable floor that the site accepts.
+ */
+final class PrivacyReport {
+  private final Roster roster;
+  private final Settings settings;
+  private final SitePolicy policy;
+  private final Budget budget;
+  private final int minFloor;
+  private final int maxFloor;
+
+  PrivacyReport(Roster roster, SitePolicy policy) {
+    this.roster = roster;
+    this.policy = policy;
+    settings = roster.getSettings();
+    budget = policy.budget();
+    int minSites = Math.max(settings.minSites(), policy.minSites());
+    minFloor = Calibration.computeFloor(minSites, settings.floorFraction(), 0);
+    maxFloor =
+        Calibration.computeFloor(minSites, settings.floorFraction(), roster.getSites().size());
+  }
+
+  /** {@code totalSpent} is empty if the site has no ledger. */
+  String renderPage(Member site, OptionalLong totalSpent, Instant now) {
+    BudgetStatus status = BudgetStatus.create(policy, settings, totalSpent.orElse(0), now);
+    return String.join(
+        "\n",
+        """
+        # Privacy report for %s
+
+        Federation %s: %d hospitals in %d regions. Written on %s from this site's
+        policy.toml and roster version %d (SHA-256 %s).
+        """
+            .formatted(
+                site.id(),
+                "`" + Output.toSingleLine(roster.getFederation()).replace('`', '\'') + "`",
+                roster.getSites().size(),
+                roster.getRegionIds().size(),
+                LocalDate.ofInstant(now, ZoneOffset.UTC),
+                roster.getVersion(),
+                Hashes.toHex(roster.getHash())),
+        renderGuarantee(status, totalSpent.isPresent()),
+        renderSharedPatients(),
+        renderCollusion(),
+        renderResources());
+  }
+
+  /** Returns the epsilon left once {@code colluderCount} other sites disclose their noise. */
+  double computeEpsilonWithColluders(int colluderCount) {
+    double rhoFactor = 1;
+    for (int floor = minFloor; floor <= maxFloor; floor++) {
+      double honestCount = Calibration.computeHonestCount(floor);
+      rhoFactor = Math.max(rhoFactor, honestCount / Math.max(1, floor - colluderCount));
+    }
+    return computeEpsilon(rhoFactor);
+  }
+
+  private double computeEpsilon(double rhoFactor) {
+    return Accountant.computeEpsilon(
+        rhoFactor * Accountant.convertUnitsToRho(budget.getCap()), budget.delta());
+  }
+
+  private String renderGuarantee(BudgetStatus status, boolean hasLedger) {
+    return """
+    ## The guarantee
+
+    **Epsilon %s at delta %s**, for all training together. It covers any change to this
+    hospital's records, from one patient to all of them. No other party can raise this cap.
+
+    - Records never leave the hospital. A round takes one release: a model update, noised and masked.
+    - Only a total of %d or more hospitals' releases is ever unmasked.
+    - Not covered: that the hospital takes part, when it does, its roster weight and its spend.
+    - %s
+    - Remaining: %s.
+    """
+            .formatted(
+                formatNumber(budget.epsilon()),
+                formatNumber(budget.delta()),
+                minFloor,
+                hasLedger
+                    ? "Spent: " + status.describeSpend() + "."
+                    : "There is no ledger here. The next line assumes that nothing was spent.",
+                status.describeForecast())
+        + (status.policyConflict() == null ? "" : "- Warning: " + status.policyConflict() + ".\n");
+  }
+
+  private String renderSharedPatients() {
+    return """
+    ## A patient with records at several hospitals
+
+    If each of them has this cap, the patient is covered at the same delta and this epsilon:
+
+    | Hospitals | 1 | 2 | 3 | 5 | 10 |
+    | --- | --- | --- | --- | --- | --- |
+    | Epsilon | %s |
+    """
+        .formatted(
+            IntStream.of(1, 2, 3, 5, 10)
+                .mapToObj(count -> formatEpsilon(computeEpsilon(count * count)))
+                .collect(Collectors.joining(" | ")));
+  }
+
+  private String renderCollusion() {
+    int toleratedCount = minFloor - Calibration.computeHonestCount(minFloor);
+    int halfCount = minFloor / 2;
+    return """
+    ## Who must collude to weaken it
+
+    | These parties act together | Epsilon left |
+    | --- | --- |
+    | All aggregators, cheating, with 2 of the 7 key holders and %d of the other hospitals | %s |
+    | The same, with %d of the other hospitals | %s |
+    | All other hospitals | %s |
+    | Cheating aggregators with 3 key holders, or this region's aggregator with 5 | %<s |
+    | Cheating aggregators with the root key, which can enrol invented members | No useful bound |
+
+    Rows 3 and 4 leave only this hospital's own share of the noise. Even then the colluders
+    get its releases, not its records. The cap relies on the ledger: if it is lost, cheating
+    aggregators can understate the earlier spend. The protocol has had no outside review.
+    """
+        .formatted(
+            toleratedCount,
+            formatEpsilon(computeEpsilonWithColluders(toleratedCount)),
+            halfCount,
+            formatEpsilon(computeEpsilonWithColluders(halfCount)),
+            formatEpsilon(computeEpsilonWithColluders(maxFloor)));
+  }
+
+  private String renderResources() {
+    long releaseCount = BudgetStatus.create(policy, settings, 0, Instant.EPOCH).remainingReleases();
+    SiteResources resources =
+        SiteResources.estimate(
+            Calibration.compute(
+                settings.dimension(),
+                roster.getSites().size(),
+                minFloor,
+                settings.budget().getAllowance()),
+            releaseCount);
+    Duration period = settings.schedule().period();
+    long monthlyCount =
+        period.isZero()
+            ? releaseCount
+            : Math.min(releaseCount, Math.ceilDiv(SiteResources.MONTH.toMillis(), period.toMillis()));
+    return """
+    ## What the hospital provides
+
+    | Resource | Estimate |
+    | --- | --- |
+    | Disk, apart from the records, the software and logs | %s |
+    | Memory, apart from a trainer command | %s |
+    | Traffic in one round | %s up, %s down |
+    | Traffic in 30 days, at most %d rounds | %s up, %s down |
+
+    Heartbeats and TLS add to the traffic. The site only dials out, and listens on no port.\
+    """
+        .formatted(
+            formatSize((double) resources.diskSize()),
+            formatSize((double) resources.memorySize()),
+            formatSize((double) resources.uploadSize()),
+            formatSize((double) resources.downloadSize()),
+            monthlyCount,
+            formatSize((double) monthlyCount * (double) resources.uploadSize()),
+            formatSize((double) monthlyCount * (double) resources.downloadSize()));
+  }
+
+  private static String formatSize(double byteCount) {
+    boolean isLarge = byteCount >= 1e9;
+    return BigDecimal.valueOf(byteCount / (isLarge ? 1e9 : 1e6))
+            .round(new MathContext(3, RoundingMode.UP))
+            .stripTrailingZeros()
+            .toPlainString()
+        + (isLarge ? " GB" : " MB");
+  }
+}

@@ -1,0 +1,39 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.site.Ledger;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "report",
+    description = "Print one Markdown page for a site's privacy officer, from its configuration.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class PrivacyReportCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin SiteOptions options;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = options.loadConfig();
+    OptionalLong totalSpent;
+    try {
+      totalSpent = OptionalLong.of(Ledger.readState(config.getDataDirectory()).totalSpent());
+    } catch (NoSuchFileException _) {
+      totalSpent = OptionalLong.empty();
+    }
+    PrivacyReport report = new PrivacyReport(config.getRoster(), config.getPolicy());
+    spec.commandLine()
+        .getOut()
+        .println(report.renderPage(config.getSelf(), totalSpent, Instant.now()));
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,83 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.ModelReader;
+import picocli.CommandLine.Option;
+
+/** The arguments of a command that calls the HTTP read API without a node's identity. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ReadApiOptions {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      required = true,
+      description = "A replica's read API, such as http://127.0.0.1:7402. Repeat for fallbacks.")
+  List<URI> urls;
+
+  @Option(names = "--token-file", paramLabel = "FILE", description = "Holds the bearer token.")
+  @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-certificate",
+      paramLabel = "FILE",
+      description = "PEM certificates to trust for HTTPS. Default: those of the JDK.")
+  @Nullable Path certificateFile;
+
+  ModelReader openReader() throws IOException {
+    for (URI url : urls) {
+      if (!String.valueOf(url.getScheme()).matches("(?i)https?") || url.getHost() == null) {
+        throw new IllegalArgumentException("--url must be http://HOST:PORT or https://HOST:PORT");
+      }
+    }
+    return new ModelReader(
+        urls,
+        TIMEOUT,
+        tokenFile == null ? null : readToken(tokenFile),
+        certificateFile == null ? null : createTlsContext(certificateFile));
+  }
+
+  /** The HTTP client would quote an invalid token in its error message. */
+  private static String readToken(Path file) throws IOException {
+    String token = Files.readString(file).replace("\uFEFF", "").strip();
+    if (!token.matches("\\p{Print}+")) {
+      throw new IllegalArgumentException(file + ": expected one line of printable ASCII");
+    }
+    return token;
+  }
+
+  private static SSLContext createTlsContext(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      for (Certificate entry : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        store.setCertificateEntry(Integer.toString(store.size()), entry);
+      }
+      if (store.size() == 0) {
+        throw new CertificateException("no certificate");
+      }
+      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, factory.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalArgumentException(file + ": expected PEM certificates", e);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.nareva.cli;
+
+import java.time.Duration;
+import org.nareva.masking.Modulus;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Ring;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+
+/**
+ * Planning figures for one site, in bytes.
+ *
+ * @param uploadSize one release, before TLS and TCP framing
+ * @param downloadSize one model and spec, before framing
+ * @param memorySize of the site's process, without a trainer command
+ */
+record SiteResources(long uploadSize, long downloadSize, long diskSize, long memorySize) {
+  static final Duration MONTH = Duration.ofDays(30);
+
+  private static final long MIB = 1 << 20;
+
+  /** Bounds a key encapsulation or a round key, with its hash, signature and field tags. */
+  private static final long KEY_OVERHEAD = 1536;
+
+  private static final long LEDGER_ROW_SIZE = 2048;
+
+  /** SQLite's write-ahead log is checkpointed at 1,000 pages of 4 KiB. */
+  private static final long LEDGER_LOG_SIZE = 5 * MIB;
+
+  /** Code, thread stacks and network buffers. */
+  private static final long NON_HEAP_SIZE = 200 * MIB;
+
+  /** {@code calibration} is that of the lowest floor, whose modulus is the largest. */
+  static SiteResources estimate(Calibration calibration, long releaseCount) {
+    Packing packing = new Packing(Modulus.of(calibration.modulus()));
+    long uploadSize =
+        packing.getPackedSize(Ring.getPaddedLength(calibration.dimension()))
+            + Roster.KEY_HOLDER_COUNT * (packing.getPackedSize(Ring.DEGREE) + KEY_OVERHEAD);
+    long modelSize = (long) Float.BYTES * calibration.dimension();
+    // The data directory holds the model, an update that waits for the spec, and the release.
+    long diskSize = 2 * modelSize + uploadSize + releaseCount * LEDGER_ROW_SIZE + LEDGER_LOG_SIZE;
+    return new SiteResources(
+        uploadSize,
+        modelSize + Roster.KEY_HOLDER_COUNT * KEY_OVERHEAD,
+        diskSize,
+        JvmCommand.computeHeapSize(Role.SITE, calibration.dimension(), 1, 1) + NON_HEAP_SIZE);
+  }
+}
