@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
@@ -28,7 +27,7 @@ public final class AuditState {
    *
    * @param round of the newest trained version up to this one, or 0
    * @param rosterVersion of that round, or 0
-   * @param isSupplied whether this is a version 0 whose weights are not the default
+   * @param isSupplied whether an operator supplied the weights
    * @param copyOf the earlier version whose model this one republishes
    */
   public record VersionEntry(
@@ -93,7 +92,9 @@ public final class AuditState {
             round,
             rosterVersion,
             next.kind() == Kind.SUPPLIED,
-            next.kind() == Kind.REPUBLISHED ? findOriginal(weightsHash, stateHash) : null));
+            next.kind() == Kind.REPUBLISHED
+                ? verifyCopy(record.getRepublishedVersion(), weightsHash, stateHash)
+                : null));
     for (Header header : next.headers()) {
       SiteEntry previous = sites.get(header.getSiteId());
       BitSet listedVersions = previous == null ? new BitSet() : previous.versions();
@@ -144,16 +145,16 @@ public final class AuditState {
     }
   }
 
-  private int findOriginal(String weightsHash, String stateHash) {
-    return IntStream.range(0, versions.size())
-        .filter(number -> versions.get(number).weightsHash().equals(weightsHash))
-        .filter(number -> versions.get(number).optimizerStateHash().equals(stateHash))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ViolationException(
-                    versions.size(),
-                    Rule.MODEL,
-                    "it has no manifest, and its model is not that of an earlier version"));
+  private int verifyCopy(long originalNumber, String weightsHash, String stateHash) {
+    require(
+        originalNumber >= 0
+            && originalNumber < versions.size()
+            && versions.get((int) originalNumber).weightsHash().equals(weightsHash)
+            && versions.get((int) originalNumber).optimizerStateHash().equals(stateHash),
+        versions.size(),
+        Rule.MODEL,
+        "its model is not that of the earlier version %d, which it republishes",
+        originalNumber);
+    return (int) originalNumber;
   }
 }

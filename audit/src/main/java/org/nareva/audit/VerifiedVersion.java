@@ -16,9 +16,9 @@ record VerifiedVersion(
     Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers) {
   /** Where a version's model comes from. */
   enum Kind {
-    /** Version 0, with every weight zero. */
-    ZERO,
-    /** Version 0, from a file whose origin the history does not show. */
+    /** Version 0, as the signed roster specifies it. */
+    INITIAL,
+    /** An operator's file, with a fresh optimizer state. */
     SUPPLIED,
     /** The server step of a round. */
     TRAINED,

@@ -28,6 +28,7 @@ import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
@@ -68,25 +69,53 @@ final class VersionVerifier {
 
   VerifiedVersion verifyInitial() throws IOException {
     verifyRecord(ByteString.EMPTY);
-    require(!version.hasManifest(), number, Rule.RECORD, "the initial version has a manifest");
-    int dimension = suppliedRoster.getSettings().dimension();
-    boolean isZero =
-        matchesModel((weights, state) -> ServerOptimizer.writeInitial(dimension, weights, state));
     require(
-        isZero || runCheck(Rule.MODEL, this::matchesSuppliedModel),
+        !version.hasManifest() && version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED,
+        number,
+        Rule.RECORD,
+        "the initial version has a manifest or an origin");
+    Settings settings = suppliedRoster.getSettings();
+    String expectedHash = settings.initialModelSha256();
+    require(
+        expectedHash == null
+            ? matchesModel(
+                (weights, state) ->
+                    ServerOptimizer.writeInitial(settings.dimension(), weights, state))
+            : expectedHash.equals(Hashes.toHex(version.getWeights().getHash()))
+                && runCheck(Rule.MODEL, this::matchesSuppliedModel),
         number,
         Rule.MODEL,
-        "the optimizer state is not the initial state of the weights");
-    return createResult(isZero ? Kind.ZERO : Kind.SUPPLIED, suppliedRoster, List.of());
+        "it is not the initial model that the roster specifies");
+    return createResult(Kind.INITIAL, suppliedRoster, List.of());
   }
 
   /** Requires the optimizer state of {@code previous} to be downloaded. */
   VerifiedVersion verifyNext(PublishedVersion previous, TrustedRosters rosters)
       throws IOException, InterruptedException {
     verifyRecord(previous.hash());
-    if (!version.hasManifest()) {
+    require(
+        version.hasManifest() == (version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED)
+            && version.getOrigin() != Version.Origin.UNRECOGNIZED,
+        number,
+        Rule.RECORD,
+        "it needs either a manifest or a known operator origin, and not both");
+    return version.hasManifest() ? verifyRound(previous, rosters) : verifyOperatorVersion();
+  }
+
+  private VerifiedVersion verifyOperatorVersion() throws IOException {
+    if (version.getOrigin() == Version.Origin.REPUBLISHED) {
       return createResult(Kind.REPUBLISHED, suppliedRoster, List.of());
     }
+    require(
+        runCheck(Rule.MODEL, this::matchesSuppliedModel),
+        number,
+        Rule.MODEL,
+        "the optimizer state is not the initial state of the supplied weights");
+    return createResult(Kind.SUPPLIED, suppliedRoster, List.of());
+  }
+
+  private VerifiedVersion verifyRound(PublishedVersion previous, TrustedRosters rosters)
+      throws IOException, InterruptedException {
     ByteString bytes = ByteString.copyFrom(Files.readAllBytes(getFile(Artifact.MANIFEST)));
     Spec claimedSpec =
         runCheck(Rule.MANIFEST, () -> Spec.parseFrom(Manifest.parseFrom(bytes).getSpec()));
@@ -151,10 +180,11 @@ final class VersionVerifier {
     require(
         version.hasManifest()
             || (version.getSiteCount() == 0
+                && version.getRound() == 0
                 && published.description().path("contributions").isEmpty()),
         number,
         Rule.RECORD,
-        "it lists contributions but has no manifest");
+        "it states a round or contributions but has no manifest");
   }
 
   private Approvals verifyApprovals(RoundManifest manifest) throws IOException {

@@ -10,20 +10,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nareva.audit.AuditState.VersionEntry;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
-import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
-import org.nareva.model.TensorLayout;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterSigner;
 import org.nareva.protocol.testing.TestFederation;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.Version.Origin;
 
 class AuditorTest extends AuditFixture {
   @Test
@@ -38,10 +39,13 @@ class AuditorTest extends AuditFixture {
 
     assertThat(result.newVersionCount()).isEqualTo(2);
     assertThat(api.requestedFiles).contains("2.manifest").doesNotContain("0", "1.manifest");
-    assertThat(result.state().getVersions()).map(VersionEntry::round).containsExactly(0L, 1L, 2L, 5L);
+    assertThat(result.state().getVersions())
+        .map(VersionEntry::round)
+        .containsExactly(0L, 1L, 2L, 5L);
     assertThat(result.state().getSites())
         .hasSize(26)
-        .hasEntrySatisfying("region-0-site-3", site -> assertThat(site.versions()).hasToString("{1, 3}"));
+        .hasEntrySatisfying(
+            "region-0-site-3", site -> assertThat(site.versions()).hasToString("{1, 3}"));
   }
 
   @Test
@@ -71,7 +75,8 @@ class AuditorTest extends AuditFixture {
   @Test
   void rollbackFails() throws Exception {
     runAudit();
-    Files.copy(history.getFile("0"), history.getFile("latest"), StandardCopyOption.REPLACE_EXISTING);
+    Files.copy(
+        history.getFile("0"), history.getFile("latest"), StandardCopyOption.REPLACE_EXISTING);
     assertViolation(0, Rule.HISTORY, "2 versions were verified earlier");
   }
 
@@ -101,7 +106,8 @@ class AuditorTest extends AuditFixture {
     Path otherPath = directory.resolve("other");
     var other = new TestFederation(otherPath, DIMENSION, 8, List.of(8));
     assertThat(other.getRoster().getFederation()).isEqualTo(federation.getRoster().getFederation());
-    Roster forged = RosterSigner.signVersion(new FederationDirectory(otherPath), federation.getRoster(), 2);
+    Roster forged =
+        RosterSigner.signVersion(new FederationDirectory(otherPath), federation.getRoster(), 2);
     history.publishRound(round -> round.roster = forged);
     assertViolation(2, Rule.ROSTER, "not signed by root_public_key");
 
@@ -110,33 +116,47 @@ class AuditorTest extends AuditFixture {
   }
 
   @Test
-  void acceptsARepublishedModelButNoOtherVersionWithoutARound() throws Exception {
+  void acceptsARepublishedModelOnlyIfItEqualsTheOriginal() throws Exception {
+    Consumer<Version.Builder> republish =
+        version -> version.setOrigin(Origin.REPUBLISHED).setRepublishedVersion(1);
     history.publishRound(_ -> {});
-    history.publishModel(readFile("1.weights"), readFile("1.optimizer_state"), _ -> {});
+    history.publishModel(readFile("1.weights"), readFile("1.optimizer_state"), republish);
     history.publishRound(_ -> {});
-    assertThat(runAudit().state().getVersions()).map(VersionEntry::copyOf).containsExactly(null, null, null, 1, null);
+    assertThat(runAudit().state().getVersions())
+        .map(VersionEntry::copyOf)
+        .containsExactly(null, null, null, 1, null);
 
-    history.publishModel(readFile("1.weights"), readFile("2.optimizer_state"), _ -> {});
-    assertViolation(5, Rule.MODEL, "earlier version");
+    history.publishModel(readFile("1.weights"), readFile("2.optimizer_state"), republish);
+    assertViolation(5, Rule.MODEL, "earlier version 1");
+    history.versions.removeLast();
+    history.publishModel(readFile("2.weights"), readFile("1.optimizer_state"), republish);
+    assertViolation(5, Rule.MODEL, "earlier version 1");
+    history.versions.removeLast();
+    history.publishModel(readFile("1.weights"), readFile("1.optimizer_state"), _ -> {});
+    assertViolation(5, Rule.RECORD, "either a manifest or");
   }
 
   @Test
   void acceptsASuppliedModelOnlyWithItsInitialState() throws Exception {
-    float[] values = new float[DIMENSION];
-    values[1] = 2;
+    Consumer<Version.Builder> supply = version -> version.setOrigin(Origin.SUPPLIED);
     var weights = new ByteArrayOutputStream();
     var state = new ByteArrayOutputStream();
     ServerOptimizer.writeInitial(
-        new FloatTensors(TensorLayout.ofVector("w", DIMENSION), values, Map.of()), weights, state);
-    byte[] trainedState = readFile("1.optimizer_state");
-    history.versions.clear();
-    history.publishModel(weights.toByteArray(), trainedState, _ -> {});
-    assertViolation(0, Rule.MODEL, "initial state");
+        Safetensors.readFloats(history.getFile("1.weights")), weights, state);
+    history.publishModel(weights.toByteArray(), readFile("1.optimizer_state"), supply);
+    assertViolation(2, Rule.MODEL, "initial state");
 
+    history.versions.removeLast();
+    history.publishModel(weights.toByteArray(), state.toByteArray(), supply);
+    history.publishRound(_ -> {});
+    assertThat(runAudit().state().getVersions())
+        .map(VersionEntry::isSupplied)
+        .containsExactly(false, false, true, false);
+
+    Files.delete(getStateFile());
     history.versions.clear();
     history.publishModel(weights.toByteArray(), state.toByteArray(), _ -> {});
-    history.publishRound(_ -> {});
-    assertThat(runAudit().state().getVersions()).map(VersionEntry::isSupplied).containsExactly(true, false);
+    assertViolation(0, Rule.MODEL, "initial model that the roster specifies");
   }
 
   @Test
@@ -151,7 +171,9 @@ class AuditorTest extends AuditFixture {
             valid.replace("\"format_version\":1", "\"format_version\":2"),
             valid.replace("\"root_public_key\":\"", "\"root_public_key\":\"00"))) {
       Files.writeString(getStateFile(), content);
-      assertThatIllegalArgumentException().isThrownBy(this::runAudit).withMessageContaining("state.json");
+      assertThatIllegalArgumentException()
+          .isThrownBy(this::runAudit)
+          .withMessageContaining("state.json");
       assertThat(getStateFile()).hasContent(content);
     }
   }

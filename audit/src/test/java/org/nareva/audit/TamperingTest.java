@@ -32,40 +32,90 @@ class TamperingTest extends AuditFixture {
 
   static Stream<Arguments> createRecordCases() {
     return Stream.of(
-        createCase(Rule.HASH_CHAIN, "previous_hash", r -> r.editRecord = v -> v.setPreviousHash(OTHER_HASH)),
+        createCase(
+            Rule.HASH_CHAIN,
+            "previous_hash",
+            r -> r.editRecord = v -> v.setPreviousHash(OTHER_HASH)),
         createCase(Rule.RECORD, "federation", r -> r.editRecord = v -> v.setFederation("other")),
         createCase(Rule.RECORD, "with 27 sites", r -> r.editRecord = v -> v.setSiteCount(27)),
         createCase(Rule.RECORD, "states round 9", r -> r.editRecord = v -> v.setRound(9)),
         createCase(Rule.RECORD, "no approvals", r -> r.editRecord = v -> v.clearApprovals()),
         createCase(Rule.RECORD, "but no manifest", r -> r.editRecord = v -> v.clearManifest()),
         createCase(Rule.RECORD, "does not follow round 1", r -> r.number = 1),
-        createCase(Rule.RECORD, "size of at most", r -> r.editRecord = v -> v.getAggregateBuilder().setSize(1L << 40)));
+        createCase(
+            Rule.RECORD,
+            "size of at most",
+            r -> r.editRecord = v -> v.getAggregateBuilder().setSize(1L << 40)));
   }
 
   static Stream<Arguments> createManifestCases() {
     return Stream.of(
-        createCase(Rule.MANIFEST, "signature of region-0-site-0", r -> r.editManifest = TamperingTest::replaceSignature),
-        createCase(Rule.MANIFEST, "DUPLICATE_SITE", r -> r.editManifest = m -> m.getRegionsBuilder(0).addHeaders(m.getRegions(0).getHeaders(0))),
-        createCase(Rule.MANIFEST, "REGION_TOO_SMALL", r -> r.isListed = site -> !site.id().equals("region-1-site-0")),
-        createCase(Rule.MANIFEST, "BELOW_FLOOR", r -> r.isListed = site -> !site.group().equals("region-0")),
+        createCase(
+            Rule.MANIFEST,
+            "signature of region-0-site-0",
+            r -> r.editManifest = TamperingTest::replaceSignature),
+        createCase(
+            Rule.MANIFEST,
+            "DUPLICATE_SITE",
+            r ->
+                r.editManifest =
+                    m -> m.getRegionsBuilder(0).addHeaders(m.getRegions(0).getHeaders(0))),
+        createCase(
+            Rule.MANIFEST,
+            "REGION_TOO_SMALL",
+            r -> r.isListed = site -> !site.id().equals("region-1-site-0")),
+        createCase(
+            Rule.MANIFEST,
+            "BELOW_FLOOR",
+            r -> r.isListed = site -> !site.group().equals("region-0")),
         createCase(Rule.MANIFEST, "sigma is 8", r -> r.editManifest = TamperingTest::lowerSigma),
         createCase(Rule.MANIFEST, "round is 1", r -> r.editFirstHeader = h -> h.setRound(1)),
         createCase(Rule.MANIFEST, "cost is 1;", r -> r.editFirstHeader = h -> h.setCost(1)),
-        createCase(Rule.APPROVALS, "4 distinct", r -> r.editApprovals = a -> a.setApprovals(0, a.getApprovals(1))),
-        createCase(Rule.APPROVALS, "INVALID_SIGNATURE", r -> r.editApprovals = a -> a.getApprovalsBuilder(0).setSignature(a.getApprovals(1).getSignature())),
-        createCase(Rule.APPROVALS, "another manifest", r -> r.editApprovals = a -> a.setApprovals(0, ManifestApprovals.sign(federation.getHolder(0), OTHER_HASH))),
-        createCase(Rule.SPEND, "below its earlier total", r -> r.editFirstHeader = h -> h.setTotalSpent(2 * h.getCost() - 1)),
-        createCase(Rule.SPEND, "region-0-site-0 exceeds the cap", r -> r.editFirstHeader = h -> h.setTotalSpent(r.roster.getSettings().budget().getCap() + 1)));
+        createCase(
+            Rule.APPROVALS,
+            "4 distinct",
+            r -> r.editApprovals = a -> a.setApprovals(0, a.getApprovals(1))),
+        createCase(
+            Rule.APPROVALS,
+            "INVALID_SIGNATURE",
+            r ->
+                r.editApprovals =
+                    a -> a.getApprovalsBuilder(0).setSignature(a.getApprovals(1).getSignature())),
+        createCase(
+            Rule.APPROVALS,
+            "another manifest",
+            r ->
+                r.editApprovals =
+                    a ->
+                        a.setApprovals(
+                            0, ManifestApprovals.sign(federation.getHolder(0), OTHER_HASH))),
+        createCase(
+            Rule.SPEND,
+            "below its earlier total",
+            r -> r.editFirstHeader = h -> h.setTotalSpent(2 * h.getCost() - 1)),
+        createCase(
+            Rule.SPEND,
+            "region-0-site-0 exceeds the cap",
+            r ->
+                r.editFirstHeader =
+                    h -> h.setTotalSpent(r.roster.getSettings().budget().getCap() + 1)));
   }
 
   static Stream<Arguments> createModelCases() {
     return Stream.of(
         createCase(Rule.AGGREGATE, "fingerprints", r -> r.editAggregate = values -> values[7]++),
-        createCase(Rule.AGGREGATE, "fingerprints", r -> r.editAggregate = values -> values[DIMENSION]++),
+        createCase(
+            Rule.AGGREGATE, "fingerprints", r -> r.editAggregate = values -> values[DIMENSION]++),
         createCase(Rule.AGGREGATE, "fingerprints", r -> r.editKeySum = key -> key[0] = key[1]),
         createCase(Rule.AGGREGATE, "outside [0, q)", r -> r.editKeySum = key -> key[0] = -1),
-        createCase(Rule.AGGREGATE, "norm", r -> r.editTotalBeforeSigning = values -> Arrays.fill(values, 100_000)),
-        createCase(Rule.AGGREGATE, "half the modulus", r -> r.editAggregate = values -> values[7] += getModulus()),
+        createCase(
+            Rule.AGGREGATE,
+            "norm",
+            r -> r.editTotalBeforeSigning = values -> Arrays.fill(values, 100_000)),
+        createCase(
+            Rule.AGGREGATE,
+            "half the modulus",
+            r -> r.editAggregate = values -> values[7] += getModulus()),
         createCase(Rule.MODEL, "trained from", r -> r.modelHash = OTHER_HASH),
         createCase(Rule.MODEL, "server step", r -> r.editWeights = TamperingTest::flipBit),
         createCase(Rule.MODEL, "server step", r -> r.editOptimizerState = TamperingTest::flipBit));
@@ -84,7 +134,15 @@ class TamperingTest extends AuditFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"record", "weights", "optimizer_state", "aggregate", "key_sum", "manifest", "approvals"})
+      strings = {
+        "record",
+        "weights",
+        "optimizer_state",
+        "aggregate",
+        "key_sum",
+        "manifest",
+        "approvals"
+      })
   void alteredOrMissingFileFails(String name) throws IOException {
     history.publishRound(_ -> {});
     Path file = history.getFile("1." + name);
@@ -109,7 +167,10 @@ class TamperingTest extends AuditFixture {
   }
 
   private static int getModulus() {
-    return federation.createSpec(2, OTHER_HASH, federation.createRoundKeys(2)).getModulus().getValue();
+    return federation
+        .createSpec(2, OTHER_HASH, federation.createRoundKeys(2))
+        .getModulus()
+        .getValue();
   }
 
   private static void replaceSignature(Manifest.Builder manifest) {
@@ -119,7 +180,8 @@ class TamperingTest extends AuditFixture {
 
   private static void lowerSigma(Manifest.Builder manifest) {
     try {
-      manifest.setSpec(Spec.parseFrom(manifest.getSpec()).toBuilder().setSigma(8).build().toByteString());
+      manifest.setSpec(
+          Spec.parseFrom(manifest.getSpec()).toBuilder().setSigma(8).build().toByteString());
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }

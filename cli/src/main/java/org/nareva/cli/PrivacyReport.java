@@ -165,7 +165,8 @@ final class PrivacyReport {
     long monthlyCount =
         period.isZero()
             ? releaseCount
-            : Math.min(releaseCount, Math.ceilDiv(SiteResources.MONTH.toMillis(), period.toMillis()));
+            : Math.min(
+                releaseCount, Math.ceilDiv(SiteResources.MONTH.toMillis(), period.toMillis()));
     return """
     ## What the hospital provides
 

@@ -65,7 +65,8 @@ final class ReadApiOptions {
     try (InputStream input = Files.newInputStream(file)) {
       KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
       store.load(null, null);
-      for (Certificate entry : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+      for (Certificate entry :
+          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
         store.setCertificateEntry(Integer.toString(store.size()), entry);
       }
       if (store.size() == 0) {

@@ -3,8 +3,6 @@ package org.nareva.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,7 +46,8 @@ class BudgetCommandsTest {
 
   @Test
   void privacyConvertsAScheduleToNoiseAndBack() {
-    JsonNode forward = runLine("privacy --epsilon 3 --period 20m --duration 30d --json").parseJson();
+    JsonNode forward =
+        runLine("privacy --epsilon 3 --period 20m --duration 30d --json").parseJson();
     String noise = " --json --noise-multiplier " + forward.get("noise_multiplier");
     JsonNode length = runLine("privacy --epsilon 3 --period 1h" + noise).parseJson();
 

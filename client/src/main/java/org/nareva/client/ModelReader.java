@@ -171,7 +171,8 @@ public final class ModelReader implements AutoCloseable {
                 BodyHandlers.limiting(BodyHandlers.ofFile(partialFile), blob.getSize()),
                 timeout.plusSeconds(blob.getSize() / MIN_BYTES_PER_SECOND));
             if (!BlobId.compute(partialFile).equals(expected)) {
-              throw new ContentMismatchException(path + " does not have the hash " + expected.hash());
+              throw new ContentMismatchException(
+                  path + " does not have the hash " + expected.hash());
             }
             return partialFile;
           });
@@ -222,7 +223,8 @@ public final class ModelReader implements AutoCloseable {
     Version version = Version.parseFrom(record);
     if (version.getNumber() != number
         || !id.hash().equals(description.required("hash").asString())) {
-      throw new ContentMismatchException("the record of version " + number + " does not match its description");
+      throw new ContentMismatchException(
+          "the record of version " + number + " does not match its description");
     }
     return new PublishedVersion(version, ByteString.copyFrom(id.getHashBytes()), description);
   }

@@ -7,7 +7,6 @@ import static org.nareva.cli.CommandResult.runCommand;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -17,9 +16,10 @@ import org.nareva.privacy.Accountant;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.site.Ledger;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.toml.TomlMapper;
 
-/** Of 9 running sites, one can pay for one round and another for two. The third round is refused. */
+/**
+ * Of 9 running sites, one can pay for one round and another for two. The third round is refused.
+ */
 @SuppressWarnings("NullAway.Init")
 class BudgetAndAuditTest {
   private static final int PLANNED_ROUNDS = 3;
@@ -53,14 +53,8 @@ class BudgetAndAuditTest {
   }
 
   private static CommandResult runAudit(String stateName, Object... arguments) {
-    Stream<Object> commonArguments =
-        Stream.of(
-            "audit",
-            "--roster=" + federation.directory.getRosterFile(),
-            "--root-key=" + new TomlMapper().readTree(getSiteFile(0)).get("root_public_key").asString(),
-            "--url=" + federation.getHttpUri("region-0-replica-0"),
-            "--state=" + directory.resolve(stateName));
-    return runCommand(Stream.concat(commonArguments, Stream.of(arguments)).toArray());
+    return AuditRunner.runAudit(
+        federation, federation.getHttpUri("region-0-replica-0"), stateName, arguments);
   }
 
   @Test

@@ -8,6 +8,7 @@ import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +89,9 @@ class PublishModelTest {
       assertThat(restored.getOperatorId()).isEqualTo("operator");
       assertThat(restored.getWeights()).isEqualTo(first.getWeights());
       assertThat(restored.getOptimizerState()).isEqualTo(first.getOptimizerState());
+      URI url = federation.getHttpUri("region-0-replica-0");
+      assertThat(AuditRunner.runAudit(federation, url, "audit").out())
+          .contains("0 to 4 are verified", "2 is a supplied model", "4 republishes version 1");
     }
   }
 

@@ -96,6 +96,13 @@ class ReadApiTest {
       assertThat(get(client, secure, "0", null).statusCode()).isEqualTo(401);
       assertThat(get(client, secure, "0/weights", TOKEN + "x").statusCode()).isEqualTo(401);
       assertThatIOException().isThrownBy(() -> get(client, plain, "0", TOKEN));
+
+      String token =
+          "--token-file=" + Files.writeString(directory.resolve("token"), TOKEN + "\r\n");
+      String trust = "--ca-certificate=" + certificateFile;
+      assertThat(AuditRunner.runAudit(federation, secure, "audit", token).status()).isOne();
+      assertThat(AuditRunner.runAudit(federation, secure, "audit", trust).err()).contains("token");
+      assertThat(AuditRunner.runAudit(federation, secure, "audit", token, trust).status()).isZero();
     }
   }
 

@@ -1,16 +1,12 @@
 package org.nareva.protocol.config;
 
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -62,7 +58,8 @@ record TomlValue(Path file, String key, JsonNode node) {
       return Duration.ZERO;
     }
     Optional<Duration> duration = Durations.parse(node.isString() ? asString() : "");
-    requireType(duration.isPresent(), "a duration with a unit, such as \"90s\", \"20m\" or \"1.5h\"");
+    requireType(
+        duration.isPresent(), "a duration with a unit, such as \"90s\", \"20m\" or \"1.5h\"");
     return duration.orElseThrow();
   }
 
