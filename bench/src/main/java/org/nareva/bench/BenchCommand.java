@@ -10,8 +10,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "bench",
-    description = "Run a workload on a local federation and check every promise.",
-    subcommands = CampaignCommand.class)
+    description = "Run a workload on a new federation and check every promise.",
+    subcommands = {CampaignCommand.class, HostCommand.class})
 final class BenchCommand extends WorkloadCommand {
   // picocli would demand a required parameter before a subcommand too.
   @Parameters(

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.bench.report.Report;
 import org.nareva.bench.run.Runner;
 import org.nareva.bench.workload.InvalidWorkloadException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -36,6 +37,13 @@ abstract class WorkloadCommand implements Callable<Integer> {
   @Option(names = "--site-processes", description = "Give each site its own process.")
   private boolean siteProcesses;
 
+  @Option(
+      names = "--external-faults",
+      description = "Continue when hosts or processes fail by themselves.")
+  private boolean externalFaults;
+
+  @Mixin private final HostOptions hostOptions = new HostOptions();
+
   abstract byte[] readWorkload() throws IOException;
 
   @Override
@@ -44,7 +52,13 @@ abstract class WorkloadCommand implements Callable<Integer> {
       byte[] workload = readWorkload();
       prepareOutputFile(reportFile);
       prepareOutputFile(historyFile);
-      var options = new Runner.Options(workDirectory, historyFile, siteProcesses);
+      var options =
+          new Runner.Options(
+              workDirectory,
+              historyFile,
+              siteProcesses,
+              hostOptions.resolveHosts(spec),
+              externalFaults);
       Report report = new Runner(options, spec.commandLine().getOut()).runWorkload(workload);
       if (reportFile != null) {
         report.write(reportFile);

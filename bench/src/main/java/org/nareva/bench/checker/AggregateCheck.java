@@ -28,6 +28,8 @@ record AggregateCheck(HistoryIndex history, Findings findings) {
             "version %d lists %s twice",
             version.version(),
             header.site());
+      } else if (release == null && history.mayLackEntries(header.site(), header.round())) {
+        complete = false;
       } else if (release == null) {
         complete = false;
         findings.add(

@@ -16,13 +16,14 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
 
   void run() {
     checkChain();
-    // Each machine reports the disks that it can see.
+    // A disk that could not be scanned is no evidence of a loss.
     Map<Scan, Set<String>> holdersByScan = new HashMap<>();
     for (DisksScanned scan : history.getEvents(DisksScanned.class)) {
-      holdersByScan
-          .computeIfAbsent(
-              new Scan(scan.version(), scan.round(), scan.atEnd()), _ -> new TreeSet<>())
-          .addAll(scan.holders());
+      Set<String> holders =
+          holdersByScan.computeIfAbsent(
+              new Scan(scan.version(), scan.round(), scan.atEnd()), _ -> new TreeSet<>());
+      holders.addAll(scan.holders());
+      holders.addAll(scan.unscanned());
     }
     holdersByScan.forEach(this::checkHolders);
     if (!history.getFaults().hasLostQuorum(getNationalReplicas(), Faults.END)) {

@@ -23,8 +23,8 @@ import org.nareva.bench.history.HistoryEvent.VersionAudited;
 /**
  * A history, indexed for the checks.
  *
- * <p>Entries are ordered by process, then by sequence number. Processes are ordered by their first
- * timestamp, which matters only between successive processes of one site, and so on one machine.
+ * <p>Entries are ordered by process, then by sequence number. The ids of one site's successive
+ * processes sort in the order of their starts.
  */
 final class HistoryIndex {
   static final String NATIONAL_GROUP = "national";
@@ -39,16 +39,13 @@ final class HistoryIndex {
   private final Map<String, List<String>> replicasByGroup = new HashMap<>();
   private final Map<Long, VersionAudited> versions = new TreeMap<>();
   private final Map<SiteRound, Contribution> contributions = new LinkedHashMap<>();
+  private final List<HistoryEvent.HistoryLost> losses = new ArrayList<>();
   private final Faults faults;
 
   HistoryIndex(List<HistoryEntry> history) {
-    Map<String, Long> startTimes = new HashMap<>();
-    history.forEach(entry -> startTimes.merge(entry.process(), entry.timeMillis(), Math::min));
+
     entries = new ArrayList<>(history);
-    entries.sort(
-        comparing((HistoryEntry entry) -> startTimes.getOrDefault(entry.process(), 0L))
-            .thenComparing(HistoryEntry::process)
-            .thenComparingLong(HistoryEntry::sequence));
+    entries.sort(comparing(HistoryEntry::process).thenComparingLong(HistoryEntry::sequence));
     entries.forEach(entry -> indexEvent(entry.event()));
     faults = new Faults(getEvents(HistoryEvent.class));
   }
@@ -63,6 +60,22 @@ final class HistoryIndex {
         .filter(type::isInstance)
         .map(type::cast)
         .toList();
+  }
+
+  /** Returns whether the node's last entries of {@code round} may be lost with its machine. */
+  boolean mayLackEntries(String node, long round) {
+    return losses.stream()
+        .anyMatch(
+            loss ->
+                loss.firstRound() <= round
+                    && round <= loss.lastRound()
+                    && loss.nodes().contains(node));
+  }
+
+  /** Returns whether that is so for any site. */
+  boolean mayLackSiteEntries(long round) {
+    return !losses.isEmpty()
+        && sites.keySet().stream().anyMatch(site -> mayLackEntries(site, round));
   }
 
   Faults getFaults() {
@@ -108,6 +121,7 @@ final class HistoryIndex {
   private void indexEvent(HistoryEvent event) {
     switch (event) {
       case SiteStarted start -> sites.put(start.site(), start);
+      case HistoryEvent.HistoryLost loss -> losses.add(loss);
       case Topology topology -> replicasByGroup.putAll(topology.replicasByGroup());
       case VersionAudited version -> versions.putIfAbsent(version.version(), version);
       case SpecReceived(SpecInfo spec) -> {

@@ -1,99 +1,172 @@
 package org.nareva.bench.cluster;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import org.nareva.bench.control.WorkDirectory;
-import org.nareva.bench.node.NodeMain;
-import org.nareva.bench.workload.InvalidWorkloadException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import org.nareva.bench.control.HostRequest;
+import org.nareva.bench.control.Measurements;
+import org.nareva.bench.control.Parallel;
+import org.nareva.bench.control.ProcessPlan;
+import org.nareva.bench.history.NodeDisks;
+import org.nareva.bench.history.Recorder;
+import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Workload;
-import org.nareva.cli.JvmCommand;
 import org.nareva.client.GroupClient;
-import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Provisioner;
-import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The provisioned federation of one run: its processes, its network and an operator's clients. */
-public final class Cluster implements AutoCloseable {
+/** The provisioned federation of one run: its hosts and an operator's clients. Thread-safe. */
+public final class Cluster implements NodeDisks, AutoCloseable {
+  /** What to run where. {@code externalFaults}: hosts and processes may fail by themselves. */
+  public record Setup(
+      Workload workload,
+      String workloadJson,
+      Placement placement,
+      String token,
+      boolean siteProcesses,
+      boolean externalFaults,
+      boolean usesReadTls) {}
+
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration FIRST_SCAN_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(60);
+  private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
 
-  private final WorkDirectory directory;
-  private final Network network;
+  private final Setup setup;
+  private final Path directory;
+  private final Recorder recorder;
+  private final Outages outages;
+  private final Map<ProcessPlan, Address> placement;
+  private final HttpClient http =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .connectTimeout(CONNECT_TIMEOUT)
+          .build();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final Map<Address, HostClient> hostClients = new LinkedHashMap<>();
+  private final Map<Address, HostSession> sessions = new ConcurrentHashMap<>();
+  private final Map<String, Address> hostsByProcess = new HashMap<>();
+  private final Provisioning provisioning;
   private final NodeConfig operator;
-  private final Map<String, ManagedProcess> processes = new LinkedHashMap<>();
   private final Map<String, GroupClient> clients = new ConcurrentHashMap<>();
   private final Map<String, NodeConfig> configs = new ConcurrentHashMap<>();
 
-  /** Provisions the federation and starts no process. */
-  public Cluster(Workload workload, List<ProcessPlan> plans, WorkDirectory directory)
-      throws IOException {
+  /** Checks each host's resources and provisions the federation. Starts no process. */
+  public Cluster(Setup setup, Path directory, Recorder recorder, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    this.setup = setup;
     this.directory = directory;
-    Files.createDirectories(directory.getLogDirectory());
-    network = new Network(workload);
-    try {
-      var federation = new FederationPlanner(workload).planFederation(network);
-      operator = Provisioner.create(federation, directory.getFederation().path()).loadOperator();
-    } catch (ConfigException e) {
-      network.close();
-      throw new InvalidWorkloadException(String.valueOf(e.getMessage()), e);
-    }
-    for (ProcessPlan plan : plans) {
-      List<String> command = createCommand(plan, workload.dimension());
-      processes.put(
-          plan.name(), new ManagedProcess(plan, command, directory.getLogFile(plan.name())));
-    }
+    this.recorder = recorder;
+    outages = new Outages(recorder, progress);
+    placement = setup.placement().placeProcesses(setup.workload(), setup.siteProcesses());
+    UUID runId = UUID.randomUUID();
+    placement.forEach(
+        (plan, host) -> {
+          hostsByProcess.put(plan.name(), host);
+          hostClients.putIfAbsent(host, new HostClient(http, host, setup.token(), runId));
+        });
+    provisioning =
+        new Provisioning(setup, placement, hostClients, directory.resolve("provisioning"));
+    operator = provisioning.getFederation().loadOperator();
+  }
+
+  /** Returns how long a host may be unreachable before the run fails. */
+  static Duration getOutageTimeout(boolean externalFaults) {
+    return externalFaults ? Duration.ofMinutes(10) : Duration.ofSeconds(60);
+  }
+
+  /** Returns the time to add to each wait for faults from outside. */
+  public Duration getOutageAllowance() {
+    return setup.externalFaults() ? getOutageTimeout(true) : Duration.ZERO;
   }
 
   public void startProcesses(ClusterListener listener) throws IOException, InterruptedException {
-    for (ManagedProcess process : processes.values()) {
-      process.start(listener);
-    }
+    var context =
+        new HostSession.Context(
+            setup.externalFaults(),
+            recorder.getDirectory(),
+            outages,
+            listener,
+            threads,
+            text -> Objects.requireNonNull(sessions.get(Address.parse(text))));
+    hostClients.forEach(
+        (host, client) ->
+            sessions.put(
+                host,
+                new HostSession(
+                    client,
+                    provisioning.listProcesses(host),
+                    epoch -> createInstallRequest(host, epoch),
+                    context)));
+    Parallel.mapAll(sessions.values(), HostSession::start);
   }
 
-  public WorkDirectory getDirectory() {
+  /** Returns the runner's own directory. */
+  public Path getDirectory() {
     return directory;
   }
 
-  public Network getNetwork() {
-    return network;
+  public int getProcessCount() {
+    return placement.size();
   }
 
-  public List<ManagedProcess> listProcesses() {
-    return List.copyOf(processes.values());
+  public int getHostCount() {
+    return hostClients.size();
   }
 
-  /** Returns the process of a node that has one to itself. */
-  public ManagedProcess getProcess(String nodeId) {
-    return Objects.requireNonNull(processes.get(nodeId), nodeId);
+  /** Returns whether every process has started and none is paused. */
+  public boolean isRunning() {
+    return sessions.values().stream().allMatch(HostSession::isRunning);
   }
 
+  public Roster getRoster() {
+    return operator.getRoster();
+  }
+
+  /** Returns a node's configuration without its host's paths and routes. */
   public NodeConfig getConfig(String nodeId) {
-    return configs.computeIfAbsent(nodeId, directory.getFederation()::loadNode);
+    return configs.computeIfAbsent(nodeId, provisioning.getFederation()::loadNode);
+  }
+
+  /** Returns the TLS context for the read API, or null if that is plain HTTP. */
+  public @Nullable SSLContext createReaderContext() throws IOException {
+    return provisioning.createReaderContext();
   }
 
   public List<String> listReplicaIds(String groupId) {
-    return listReplicas().stream()
-        .filter(plan -> plan.groupId().equals(groupId))
-        .map(ProcessPlan::name)
-        .toList();
+    return getRoster().getReplicas(groupId).stream().map(Member::id).toList();
   }
 
   /** Returns the replicas of all groups, the national group first. */
   public List<ProcessPlan> listReplicas() {
-    return processes.values().stream()
-        .map(ManagedProcess::getPlan)
-        .filter(ProcessPlan::isReplica)
-        .toList();
+    return placement.keySet().stream().filter(plan -> plan.role().isAggregator()).toList();
+  }
+
+  public List<Outages.Outage> listOutages() {
+    return outages.listOutages();
   }
 
   public GroupClient getOperatorClient(String groupId) {
@@ -102,50 +175,134 @@ public final class Cluster implements AutoCloseable {
 
   /** Returns the status of each replica of the group that answers. */
   public List<ReplicaStatus> fetchStatuses(String groupId) throws InterruptedException {
-    return getOperatorClient(groupId).getStatuses(STATUS_TIMEOUT).values().stream()
-        .flatMap(Optional::stream)
-        .toList();
+    List<ReplicaStatus> statuses =
+        getOperatorClient(groupId).getStatuses(STATUS_TIMEOUT).values().stream()
+            .flatMap(Optional::stream)
+            .toList();
+    statuses.forEach(status -> outages.recordRound(status.getView().getRound()));
+    return statuses;
   }
 
-  /** Lets the sites that dropped out of {@code round} speak again. */
+  /**
+   * Starts or undoes one {@code KILL}, {@code PAUSE} or {@code ISOLATE} of a node that has its own
+   * process, and returns once that has taken effect.
+   */
+  public void setFault(Fault.Action action, String nodeId, boolean active)
+      throws IOException, InterruptedException {
+    // A link is cut on the host that dials it.
+    Collection<HostSession> hosts =
+        action == Fault.Action.ISOLATE ? sessions.values() : List.of(getSession(nodeId));
+    hosts.forEach(host -> host.getState().update(action, nodeId, active));
+    Parallel.mapAll(hosts, host -> (hosts.size() == 1 || host.isReachable()) && host.pushState());
+  }
+
+  /** Sends {@code request} to the host of a node that has its own process. */
+  public <R> R callHost(String nodeId, HostRequest<R> request, Class<R> replyType)
+      throws IOException, InterruptedException {
+    return getSession(nodeId).call(request, replyType);
+  }
+
+  /** Lets the sites that dropped out of {@code round} speak again. Does not block. */
   public void announceRoundEnd(long round) {
-    for (ManagedProcess process : processes.values()) {
-      if (process.getPlan().role() == Role.SITE) {
-        process.announceRoundEnd(round);
-      }
+    for (HostSession session : sessions.values()) {
+      session.getState().setEndedRound(round);
+      session.pushStateLater();
     }
   }
 
-  public void resetCpuTime() {
-    processes.values().forEach(ManagedProcess::resetCpuTime);
+  public void resetCpuTime() throws IOException, InterruptedException {
+    callAllHosts(new HostRequest.ResetCpuTime(), Boolean.class);
   }
 
-  public Map<Role, ProcessUsage> measureUsage() {
-    Map<Role, ProcessUsage> usage = new EnumMap<>(Role.class);
-    for (ManagedProcess process : processes.values()) {
-      usage.merge(process.getPlan().role(), process.measureUsage(), ProcessUsage::combine);
-    }
-    return usage;
-  }
-
-  /** Kills every process and waits for its exit. Idempotent. */
-  public void stopProcesses() throws IOException {
-    for (ManagedProcess process : listProcesses().reversed()) {
-      process.stop();
-    }
+  /** Leaves out the hosts that are unreachable. */
+  public Measurements measure() throws IOException, InterruptedException {
+    return Measurements.combine(callAllHosts(new HostRequest.Measure(), Measurements.class));
   }
 
   @Override
-  public void close() throws IOException {
-    stopProcesses();
-    clients.values().forEach(GroupClient::close);
-    network.close();
+  public boolean holdsArtifacts(String replicaId, List<Artifact> artifacts, boolean verifiesHashes)
+      throws IOException, InterruptedException {
+    HostSession session = getSession(replicaId);
+    var request = new HostRequest.FindArtifacts(replicaId, artifacts, verifiesHashes);
+    if (!session.isReachable()) {
+      throw new IOException("the host of " + replicaId + " is unreachable");
+    }
+    return verifiesHashes
+        ? session.call(request, Boolean.class)
+        : session.callOnce(request, Boolean.class, FIRST_SCAN_TIMEOUT);
   }
 
-  private List<String> createCommand(ProcessPlan plan, int dimension) {
-    List<String> arguments = new ArrayList<>(List.of(directory.path().toString()));
-    arguments.addAll(plan.nodeIds());
-    return JvmCommand.create(
-        plan.role(), dimension, plan.nodeIds().size(), NodeMain.class, arguments);
+  @Override
+  public List<String> findMarkedFiles() throws IOException, InterruptedException {
+    return callAllHosts(new HostRequest.FindMarker(), HostRequest.MarkedFiles.class).stream()
+        .flatMap(files -> files.paths().stream())
+        .toList();
+  }
+
+  /** Kills every process and completes the history. Returns a message for each host that failed. */
+  public List<String> stopProcesses() throws IOException, InterruptedException {
+    threads.shutdownNow();
+    threads.close();
+    List<String> failures = Collections.synchronizedList(new ArrayList<>());
+    Parallel.mapAll(
+        sessions.values(),
+        session -> {
+          try {
+            return session.stopProcesses();
+          } catch (IOException e) {
+            return failures.add("cannot complete the history: " + e.getMessage());
+          }
+        });
+    return failures;
+  }
+
+  /** Ends the run on every host that is reachable. Idempotent. */
+  @Override
+  public synchronized void close() throws IOException {
+    if (http.isTerminated()) {
+      return;
+    }
+    threads.shutdownNow();
+    clients.values().forEach(GroupClient::close);
+    try {
+      Parallel.mapAll(hostClients.values(), Cluster::finishRun);
+      http.shutdownNow();
+      http.close();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static boolean finishRun(HostClient client) throws InterruptedException {
+    try {
+      return client.callWithRetries(
+          new HostRequest.Finish(), Boolean.class, FINISH_TIMEOUT, CONNECT_TIMEOUT);
+    } catch (IOException e) {
+      LOG.warn("cannot end the run: {}", e.getMessage());
+      return false;
+    }
+  }
+
+  private <R> List<R> callAllHosts(HostRequest<R> request, Class<R> replyType)
+      throws IOException, InterruptedException {
+    return Parallel.mapAll(
+        sessions.values().stream().filter(HostSession::isReachable).toList(),
+        session -> session.call(request, replyType));
+  }
+
+  private HostSession getSession(String processName) {
+    Address host = Objects.requireNonNull(hostsByProcess.get(processName), processName);
+    return Objects.requireNonNull(sessions.get(host));
+  }
+
+  private HostRequest.Install createInstallRequest(Address host, int epoch) throws IOException {
+    return new HostRequest.Install(
+        epoch,
+        setup.workloadJson(),
+        provisioning.listProcesses(host),
+        provisioning.readFiles(host),
+        recorder.getSecret(),
+        setup.externalFaults(),
+        setup.externalFaults() ? provisioning.listPeers(host) : List.of());
   }
 }

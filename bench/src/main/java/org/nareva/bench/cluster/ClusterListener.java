@@ -2,7 +2,7 @@ package org.nareva.bench.cluster;
 
 import org.nareva.bench.control.NodeEvent;
 
-/** Receives what child processes report, on one thread for each process. Must not block. */
+/** Receives what child processes report, on one thread for each host. Must not block. */
 public interface ClusterListener {
   /** The node may be blocked at {@code event} until {@code release} runs. */
   void handleEvent(NodeEvent event, Runnable release);

@@ -1,4 +1,4 @@
-/** Provisioning, network routes and processes of the federation under test. */
+/** The runner's side of the federation under test: placement, provisioning and hosts. */
 @NullMarked
 package org.nareva.bench.cluster;
 

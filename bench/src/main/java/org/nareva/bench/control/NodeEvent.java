@@ -11,14 +11,17 @@ package org.nareva.bench.control;
 public record NodeEvent(
     long releaseId, Kind kind, String node, String group, long round, long value, String detail) {
   public enum Kind {
-    /** Every node in the process has started. */
+    /** Every node in the process has started. The node is the process's name. */
     STARTED,
+    /** The host reports that this process exited by itself. The detail is the cause. */
+    EXITED,
     /** The value is the term. */
     LEADERSHIP_GAINED,
     LEADERSHIP_LOST,
     /** The leader applied a command. */
     COMMITTED,
     OPENED,
+    SPEC_COMMITTED,
     /** The detail is the child whose upload is partly stored. */
     UPLOADING,
     /** The value is the number of children accepted. */
@@ -30,7 +33,11 @@ public record NodeEvent(
     SAVED,
     /** The detail is the cause. */
     REFUSED,
+    /** A site has learned of the round. */
+    JOINED,
+    DOWNLOADED,
     RECORDED,
+    DELIVERED,
     LATE_UPLOAD_PENDING,
     LATE_UPLOAD_FINISHED
   }

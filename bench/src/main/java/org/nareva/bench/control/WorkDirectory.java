@@ -3,8 +3,17 @@ package org.nareva.bench.control;
 import java.nio.file.Path;
 import org.nareva.protocol.config.FederationDirectory;
 
-/** The layout of one run's files, shared by the runner and its children. */
-public record WorkDirectory(Path path) {
+/**
+ * The layout of one run's files on a host, shared with its children.
+ *
+ * @param dataPath holds the nodes' data directories and nothing else
+ */
+public record WorkDirectory(Path path, Path dataPath) {
+  /** The read API's certificate and key, in the federation's directory. */
+  public static final String HTTP_CERTIFICATE = "http.crt";
+
+  public static final String HTTP_KEY = "http.key";
+
   public Path getWorkloadFile() {
     return path.resolve("workload.json");
   }
@@ -13,8 +22,9 @@ public record WorkDirectory(Path path) {
     return new FederationDirectory(path.resolve("federation"));
   }
 
+  /** Returns where the children write their history, until the runner has copied it. */
   public Path getHistoryDirectory() {
-    return path.resolve("history");
+    return path.resolve("host-history");
   }
 
   public Path getLogDirectory() {
@@ -23,6 +33,10 @@ public record WorkDirectory(Path path) {
 
   public Path getLogFile(String processName) {
     return getLogDirectory().resolve(processName + ".log");
+  }
+
+  public Path getDataDirectory(String nodeId) {
+    return dataPath.resolve(nodeId);
   }
 
   /** Returns the copy of a node's data directory that a rollback in {@code round} restores. */

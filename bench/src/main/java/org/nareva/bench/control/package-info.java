@@ -1,4 +1,4 @@
-/** The connection between the runner and each child process. */
+/** The messages between the runner, its hosts and their child processes. */
 @NullMarked
 package org.nareva.bench.control;
 

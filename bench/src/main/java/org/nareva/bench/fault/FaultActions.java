@@ -1,19 +1,20 @@
 package org.nareva.bench.fault;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Set;
 import org.nareva.bench.cluster.Cluster;
-import org.nareva.bench.cluster.ManagedProcess;
-import org.nareva.bench.cluster.ProcessPlan;
+import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.Target;
 
-/** Applies and undoes each action on one node. */
+/** Applies and undoes each action on one node. Thread-safe. */
 final class FaultActions {
   private final Cluster cluster;
-  private final Disks disks = new Disks();
+  private final Map<String, Set<String>> corruptedNamesByScope = new HashMap<>();
 
   FaultActions(Cluster cluster) {
     this.cluster = cluster;
@@ -21,60 +22,45 @@ final class FaultActions {
 
   /** Applies any action except {@code corrupt}, which has {@link #corruptFile}. */
   void applyAction(Fault fault, String nodeId) throws IOException, InterruptedException {
-    ManagedProcess process = cluster.getProcess(nodeId);
-    switch (fault.action()) {
-      case KILL, WIPE, ROLLBACK -> process.kill();
-      case PAUSE -> process.pause();
-      case ISOLATE -> cluster.getNetwork().isolate(nodeId);
-      case CORRUPT -> {}
-    }
-    if (fault.action().losesDisk()) {
-      Path dataDirectory = getDataDirectory(nodeId);
-      process.runWhileStopped(
-          () -> {
-            Disks.wipeDirectory(dataDirectory);
-            if (fault.action() == Fault.Action.ROLLBACK) {
-              Disks.copyDirectory(getSnapshotDirectory(nodeId, fault), dataDirectory);
-            }
-          });
+    setActive(fault, nodeId, true);
+    if (fault.action() == Fault.Action.WIPE) {
+      cluster.callHost(nodeId, new HostRequest.Wipe(nodeId), Boolean.class);
+    } else if (fault.action() == Fault.Action.ROLLBACK) {
+      cluster.callHost(nodeId, new HostRequest.RollBack(nodeId, fault.round()), Boolean.class);
     }
   }
 
   void undoAction(Fault fault, String nodeId) throws IOException, InterruptedException {
-    switch (fault.action()) {
-      case KILL, WIPE, ROLLBACK -> cluster.getProcess(nodeId).restart();
-      case PAUSE -> cluster.getProcess(nodeId).resume();
-      case ISOLATE -> cluster.getNetwork().reconnect(nodeId);
-      case CORRUPT -> {}
-    }
+    setActive(fault, nodeId, false);
   }
 
-  /** Returns the file that was corrupted, or empty if the node stores none now. */
-  Optional<Path> corruptFile(String nodeId) throws IOException, InterruptedException {
-    ManagedProcess process = cluster.getProcess(nodeId);
-    ProcessPlan plan = process.getPlan();
-    String scope = plan.isReplica() ? plan.groupId() : nodeId;
-    var file = new AtomicReference<Optional<Path>>(Optional.empty());
-    process.runWhileStopped(
-        () -> file.set(disks.corruptNewestFile(getDataDirectory(nodeId), scope)));
-    return file.get();
+  /**
+   * Returns the name of the file that was corrupted, or empty if the node stores none now. No file
+   * is chosen twice in a group, so the group always keeps an intact copy.
+   */
+  synchronized Optional<String> corruptFile(Fault fault, String nodeId)
+      throws IOException, InterruptedException {
+    String scope = fault.target() instanceof Target.Replicas ? fault.target().getGroupId() : nodeId;
+    Set<String> names = corruptedNamesByScope.computeIfAbsent(scope, _ -> new HashSet<>());
+    String name = cluster.callHost(nodeId, new HostRequest.Corrupt(nodeId, names), String.class);
+    if (name.isEmpty()) {
+      return Optional.empty();
+    }
+    names.add(name);
+    return Optional.of(name);
   }
 
   /** Takes the crash-consistent copy that {@code rollback} will restore, unless it exists. */
   void takeSnapshot(Fault rollback, String nodeId) throws IOException, InterruptedException {
-    Path snapshot = getSnapshotDirectory(nodeId, rollback);
-    if (!Files.exists(snapshot)) {
-      cluster
-          .getProcess(nodeId)
-          .runWhileStopped(() -> Disks.copyDirectory(getDataDirectory(nodeId), snapshot));
+    cluster.callHost(nodeId, new HostRequest.TakeSnapshot(nodeId, rollback.round()), Boolean.class);
+  }
+
+  private void setActive(Fault fault, String nodeId, boolean active)
+      throws IOException, InterruptedException {
+    switch (fault.action()) {
+      case KILL, WIPE, ROLLBACK -> cluster.setFault(Fault.Action.KILL, nodeId, active);
+      case PAUSE, ISOLATE -> cluster.setFault(fault.action(), nodeId, active);
+      case CORRUPT -> {}
     }
-  }
-
-  private Path getSnapshotDirectory(String nodeId, Fault rollback) {
-    return cluster.getDirectory().getSnapshotDirectory(nodeId, rollback.round());
-  }
-
-  private Path getDataDirectory(String nodeId) {
-    return cluster.getConfig(nodeId).getDataDirectory();
   }
 }

@@ -1,7 +1,6 @@
 package org.nareva.bench.fault;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -138,10 +137,10 @@ final class FaultExecutor {
       record.appendDetail("a key holder stores no file");
       return;
     }
-    Optional<Path> file = actions.corruptFile(nodeId);
+    Optional<String> file = actions.corruptFile(record.getFault(), nodeId);
     if (file.isPresent()) {
       record.recordApplication();
-      record.appendDetail("corrupted " + file.get().getFileName() + " on " + nodeId);
+      record.appendDetail("corrupted " + file.get() + " on " + nodeId);
     } else {
       context.scheduler().schedule(RETRY_INTERVAL, () -> corruptFile(record, nodeId));
     }

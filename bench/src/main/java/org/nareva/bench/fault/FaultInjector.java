@@ -79,6 +79,7 @@ public final class FaultInjector implements AutoCloseable {
     switch (event.kind()) {
       case LEADERSHIP_GAINED, LEADERSHIP_LOST -> resolver.recordLeadership(event);
       case COMMITTED -> faults.forEach(fault -> fault.recordCommit(event, System.nanoTime()));
+      case SPEC_COMMITTED, JOINED, DOWNLOADED, DELIVERED -> {}
       default -> scheduler.enqueue(event.group(), () -> handleTrigger(event, release));
     }
   }

@@ -4,12 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedOutputStream;
 import java.io.BufferedReader;
+import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -17,6 +24,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads and writes histories as JSON Lines. */
 public final class History {
+  /** The most that {@link #readChunks} returns at once. */
+  public static final int MAX_CHUNK_BYTES = 2 << 20;
+
   static final String FILE_SUFFIX = ".jsonl";
   static final JsonMapper MAPPER =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
@@ -47,6 +57,40 @@ public final class History {
         output.write(encodeLine(entry));
       }
     }
+  }
+
+  /** Returns Base64 bytes past {@code offsets} of the files in {@code directory}, by file name. */
+  public static Map<String, String> readChunks(Path directory, Map<String, Long> offsets)
+      throws IOException {
+    Map<String, String> chunks = new HashMap<>();
+    int remainingBytes = MAX_CHUNK_BYTES;
+    try (Stream<Path> paths = Files.list(directory)) {
+      for (File file : paths.map(Path::toFile).toList()) {
+        long offset = offsets.getOrDefault(file.getName(), 0L);
+        if (file.getName().endsWith(FILE_SUFFIX) && remainingBytes > 0 && file.length() > offset) {
+          try (InputStream input = Files.newInputStream(file.toPath())) {
+            input.skipNBytes(offset);
+            byte[] chunk = input.readNBytes(remainingBytes);
+            remainingBytes -= chunk.length;
+            chunks.put(file.getName(), Base64.getEncoder().encodeToString(chunk));
+          }
+        }
+      }
+    }
+    return chunks;
+  }
+
+  /** Appends a chunk from {@link #readChunks} to a copy of its file, and returns its size. */
+  public static int appendChunk(Path directory, String fileName, String chunk) throws IOException {
+    if (!fileName.matches("[\\w-]+" + Pattern.quote(FILE_SUFFIX))) {
+      throw new IOException("invalid history file name " + fileName);
+    }
+    byte[] bytes = Base64.getDecoder().decode(chunk);
+    // Not a channel, which an interrupt would close after a partial write.
+    try (var output = new FileOutputStream(directory.resolve(fileName).toFile(), true)) {
+      output.write(bytes);
+    }
+    return bytes.length;
   }
 
   static byte[] encodeLine(HistoryEntry entry) {

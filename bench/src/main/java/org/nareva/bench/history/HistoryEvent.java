@@ -113,9 +113,16 @@ public sealed interface HistoryEvent {
   /** No national replica served {@code version} in full by the end of the run. */
   record VersionUnreadable(long version, String cause) implements HistoryEvent {}
 
-  /** {@code holders} are the national replicas with an intact copy of every artifact. */
-  record DisksScanned(long version, long round, boolean atEnd, List<String> holders)
+  /**
+   * {@code holders} are the national replicas with an intact copy of every artifact. The disks of
+   * {@code unscanned} were unreachable.
+   */
+  record DisksScanned(
+      long version, long round, boolean atEnd, List<String> holders, List<String> unscanned)
       implements HistoryEvent {}
+
+  /** The last entries of these nodes in these rounds may have been lost with their machine. */
+  record HistoryLost(long firstRound, long lastRound, List<String> nodes) implements HistoryEvent {}
 
   /** The marker was found outside the sites, at {@code location}. */
   record MarkerFound(String location) implements HistoryEvent {}

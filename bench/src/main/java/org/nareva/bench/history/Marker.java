@@ -34,6 +34,11 @@ public final class Marker {
     text = builder.toString();
   }
 
+  /** Returns the marker of the run with this secret. */
+  public static Marker create(long secret) {
+    return new Marker(~secret);
+  }
+
   public String getText() {
     return text;
   }

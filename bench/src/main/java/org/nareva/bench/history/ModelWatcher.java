@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 
 import java.io.IOException;
 import java.net.http.HttpClient;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -14,6 +13,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
 import org.nareva.bench.history.HistoryEvent.ObserverFailed;
 import org.nareva.bench.history.HistoryEvent.Topology;
@@ -43,8 +44,7 @@ public final class ModelWatcher implements AutoCloseable {
   private final Recorder recorder;
   private final List<Replica> nationalReplicas;
   private final Consumer<LatestRead> listener;
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("reader-", 0).factory());
   private final AtomicLong highestVersion = new AtomicLong(-1);
@@ -54,11 +54,18 @@ public final class ModelWatcher implements AutoCloseable {
   private long auditedVersion;
   private int replicaIndex;
 
-  ModelWatcher(Recorder recorder, List<Replica> replicas, Consumer<LatestRead> listener) {
+  ModelWatcher(
+      Recorder recorder,
+      List<Replica> replicas,
+      NodeDisks nodeDisks,
+      @Nullable SSLContext tls,
+      Consumer<LatestRead> listener) {
+    var builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    client = (tls == null ? builder : builder.sslContext(tls)).build();
     this.recorder = recorder;
     this.listener = listener;
     nationalReplicas = replicas.stream().filter(Replica::isNational).toList();
-    disks = new DiskScanner(recorder, nationalReplicas);
+    disks = new DiskScanner(recorder, nodeDisks, nationalReplicas);
     auditor = new VersionAuditor(recorder, client, disks);
     recorder.append(
         new Topology(
@@ -69,16 +76,19 @@ public final class ModelWatcher implements AutoCloseable {
    * Starts {@code readerCount} readers, or one that reads only national replicas if that is 0.
    *
    * @param aggregators every regional and national replica
+   * @param tls null for plain HTTP
    * @param listener receives each read that is the first to return so high a version
    */
   public static ModelWatcher start(
       Recorder recorder,
       List<NodeConfig> aggregators,
+      NodeDisks disks,
+      @Nullable SSLContext tls,
       int readerCount,
       long seed,
       Consumer<LatestRead> listener) {
     List<Replica> replicas = aggregators.stream().map(Replica::of).toList();
-    var watcher = new ModelWatcher(recorder, replicas, listener);
+    var watcher = new ModelWatcher(recorder, replicas, disks, tls, listener);
     watcher.startThreads(
         readerCount == 0 ? watcher.nationalReplicas : replicas, Math.max(1, readerCount), seed);
     return watcher;
@@ -87,10 +97,8 @@ public final class ModelWatcher implements AutoCloseable {
   /**
    * Stops the readers, audits the remaining versions, verifies the national disks and looks for the
    * marker. Call it while the nodes still run.
-   *
-   * @param nonSitePaths the logs and data directories of every node that is not a site
    */
-  public void finish(List<Path> nonSitePaths) throws IOException, InterruptedException {
+  public void finish() throws IOException, InterruptedException {
     stopThreads();
     try {
       auditRemainingVersions();
@@ -100,7 +108,7 @@ public final class ModelWatcher implements AutoCloseable {
       close();
     }
     disks.verifyAllVersions();
-    disks.scanForMarker(nonSitePaths);
+    disks.scanForMarker();
   }
 
   @Override
@@ -137,10 +145,11 @@ public final class ModelWatcher implements AutoCloseable {
             description.required("round").asLong(),
             description.required("hash").asString());
     recorder.append(read);
-    disks.scanNewVersion(description);
+
     if (highestVersion.getAndAccumulate(read.version(), Math::max) < read.version()) {
       listener.accept(read);
     }
+    disks.scanNewVersion(description);
   }
 
   private void auditRemainingVersions() throws InterruptedException {

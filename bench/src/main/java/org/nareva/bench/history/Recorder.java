@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.bench.history.HistoryEvent.ObserverFailed;
 
 /**
@@ -24,7 +24,11 @@ public final class Recorder implements AutoCloseable {
 
   private static final String SECRET_FILE = "secret";
 
-  private final String process = UUID.randomUUID().toString().substring(0, 13);
+  private static final AtomicInteger OPEN_COUNT = new AtomicInteger();
+
+  private final Path directory;
+  private final String process;
+  private final long secret;
   private final Set<HistoryEvent> appendedOnce = new HashSet<>();
   // Not a FileChannel, which an interrupt of any writing thread would close.
   private final FileOutputStream output;
@@ -32,19 +36,45 @@ public final class Recorder implements AutoCloseable {
   private final Marker marker;
   private long sequence;
 
-  private Recorder(Path directory, long secret) throws IOException {
+  private Recorder(Path directory, String process, long secret) throws IOException {
+    this.directory = directory;
+    this.process = process;
+    this.secret = secret;
     output = new FileOutputStream(directory.resolve(process + History.FILE_SUFFIX).toFile(), true);
     fingerprint = new SecretFingerprint(secret);
-    marker = new Marker(~secret);
+    marker = Marker.create(secret);
   }
 
   /**
    * Starts a history file in {@code directory}. The first call creates the file {@code secret}
-   * there, which seeds the fingerprints and the marker; on several machines, copy it to each.
+   * there, which seeds the fingerprints and the marker.
+   *
+   * @param process must sort after the ids of the same nodes' earlier processes
    */
-  public static Recorder open(Path directory) throws IOException {
+  public static Recorder open(Path directory, String process) throws IOException {
     Files.createDirectories(directory);
-    return new Recorder(directory, readOrCreateSecret(directory));
+    return new Recorder(directory, process, readOrCreateSecret(directory));
+  }
+
+  /** Starts a history file whose id sorts after those that this JVM has started before. */
+  public static Recorder open(Path directory) throws IOException {
+    return open(
+        directory,
+        "local-%d-%06d".formatted(ProcessHandle.current().pid(), OPEN_COUNT.incrementAndGet()));
+  }
+
+  /** Makes recorders in {@code directory} share the secret of a recorder on another machine. */
+  public static void writeSecret(Path directory, long secret) throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory).resolve(SECRET_FILE), Long.toString(secret));
+  }
+
+  public long getSecret() {
+    return secret;
+  }
+
+  public Path getDirectory() {
+    return directory;
   }
 
   public synchronized void append(HistoryEvent event) {

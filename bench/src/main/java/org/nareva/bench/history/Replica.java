@@ -8,26 +8,27 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 
-/** An aggregator replica as seen from outside: its read API and its data directory. */
-record Replica(String id, String group, URI baseUri, @Nullable String token, Path dataDirectory) {
-  static Replica of(NodeConfig config) {
+/** An aggregator replica's read API. */
+public record Replica(String id, String group, URI baseUri, @Nullable String token) {
+  /** The listen address may be a wildcard, so the host is the one that the roster publishes. */
+  public static Replica of(NodeConfig config) {
     var http = config.getHttp();
+    Member self = config.getSelf();
+    var address =
+        new Address(Objects.requireNonNull(self.apiAddress()).host(), http.listen().port());
     String scheme = http.certificate() == null ? "http" : "https";
-    return new Replica(
-        config.getSelf().id(),
-        config.getSelf().group(),
-        URI.create(scheme + "://" + http.listen().host() + ":" + http.listen().port()),
-        http.token(),
-        config.getDataDirectory());
+    return new Replica(self.id(), self.group(), URI.create(scheme + "://" + address), http.token());
   }
 
   boolean isNational() {

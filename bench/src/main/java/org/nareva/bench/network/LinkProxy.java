@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -24,6 +25,13 @@ public final class LinkProxy implements AutoCloseable {
     for (int index = 0; index < loopCount; index++) {
       loops.add(EventLoop.start("link-proxy-" + index));
     }
+  }
+
+  /** Returns a random loopback address, which another program is unlikely to use. */
+  public static String pickLoopbackHost() {
+    var random = ThreadLocalRandom.current();
+    return "127.%d.%d.%d"
+        .formatted(random.nextInt(1, 255), random.nextInt(256), random.nextInt(1, 255));
   }
 
   /** Creates a link with the given bandwidth in each direction; 0 means unlimited. */

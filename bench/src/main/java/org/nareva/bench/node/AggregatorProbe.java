@@ -52,6 +52,8 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
       case AggregatorEvent.Committed commit when commit.leader() ->
           runner.report(createEvent(Kind.COMMITTED, commit.round(), 0, ""));
       case AggregatorEvent.RoundOpened opened -> reportTrigger(Kind.OPENED, opened.round(), 0, "");
+      case AggregatorEvent.SpecCommitted spec ->
+          runner.report(createEvent(Kind.SPEC_COMMITTED, spec.round(), 0, ""));
       case AggregatorEvent.UploadProgressed upload when isHoldPoint(upload) ->
           reportTrigger(Kind.UPLOADING, upload.round(), 0, upload.childId());
       case AggregatorEvent.ChildAccepted accepted ->

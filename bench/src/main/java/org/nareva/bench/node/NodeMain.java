@@ -26,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A child process of the runner: one aggregator replica, one key holder, or any number of sites.
- * The arguments are the work directory and the node ids. It halts when the runner exits.
+ * A child process of a host: one aggregator replica, one key holder, or any number of sites. The
+ * arguments are the work directory, the data directory, the process id for the history, and the
+ * node ids. It halts when the host exits.
  */
 public final class NodeMain {
   private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
@@ -40,13 +41,14 @@ public final class NodeMain {
   public static void main(String[] arguments) {
     var channel = new ControlChannel(System.in, new FileOutputStream(FileDescriptor.out));
     System.setOut(System.err);
-    var directory = new WorkDirectory(Path.of(arguments[0]));
+    var directory = new WorkDirectory(Path.of(arguments[0]), Path.of(arguments[1]));
     Workload workload = WorkloadParser.parse(WorkloadParser.readFile(directory.getWorkloadFile()));
     var runner = new RunnerConnection(channel, workload);
     Thread.ofPlatform().name("control").start(() -> receiveCommands(runner));
-    List<String> nodeIds = List.of(arguments).subList(1, arguments.length);
+    List<String> nodeIds = List.of(arguments).subList(3, arguments.length);
     try {
-      startNodes(directory, workload, runner, nodeIds);
+      Recorder recorder = Recorder.open(directory.getHistoryDirectory(), arguments[2]);
+      startNodes(directory, workload, runner, recorder, nodeIds);
       runner.report(new NodeEvent(0, NodeEvent.Kind.STARTED, nodeIds.getFirst(), "", 0, 0, ""));
     } catch (Throwable e) {
       haltWithError("cannot start " + nodeIds, e);
@@ -70,9 +72,12 @@ public final class NodeMain {
   }
 
   private static void startNodes(
-      WorkDirectory directory, Workload workload, RunnerConnection runner, List<String> nodeIds)
+      WorkDirectory directory,
+      Workload workload,
+      RunnerConnection runner,
+      Recorder recorder,
+      List<String> nodeIds)
       throws IOException {
-    Recorder recorder = Recorder.open(directory.getHistoryDirectory());
     NodeConfig config = directory.getFederation().loadNode(nodeIds.getFirst());
     String nodeId = config.getSelf().id();
     if (config.getSelf().role() == Role.SITE) {

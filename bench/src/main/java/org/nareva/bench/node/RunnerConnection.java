@@ -8,7 +8,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.nareva.bench.control.Command;
 import org.nareva.bench.control.ControlChannel;
 import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.Target;
 import org.nareva.bench.workload.Workload;
+import org.nareva.protocol.config.Roster;
 
 /** A child's end of the control channel. */
 final class RunnerConnection {
@@ -23,7 +26,7 @@ final class RunnerConnection {
     this.workload = workload;
   }
 
-  /** Executes commands and returns once the runner has exited. */
+  /** Executes commands and returns once the host has exited. */
   void receiveCommands() throws IOException {
     channel.receiveAll(
         Command.class,
@@ -45,12 +48,11 @@ final class RunnerConnection {
   }
 
   /**
-   * Reports an event that can fire a fault. In a round with a fault, and in the round before it (a
-   * rollback copies disks then), blocks until the runner has acted or the thread is interrupted.
+   * Reports an event. If a fault may depend on it, blocks until the host releases it or the thread
+   * is interrupted.
    */
   void reportTrigger(NodeEvent event) {
-    if (workload.faults().stream()
-        .noneMatch(fault -> fault.round() == event.round() || fault.round() == event.round() + 1)) {
+    if (workload.faults().stream().noneMatch(fault -> mayDependOn(fault, event))) {
       report(event);
       return;
     }
@@ -73,6 +75,24 @@ final class RunnerConnection {
     while (endedRound < round) {
       wait();
     }
+  }
+
+  /** A round trip to the runner delays the round, so other events do not block. */
+  private static boolean mayDependOn(Fault fault, NodeEvent event) {
+    boolean isOpening =
+        event.kind() == NodeEvent.Kind.OPENED && event.group().equals(Roster.NATIONAL_GROUP);
+    if (fault.round() == event.round() + 1) {
+      // A rollback copies disks at the previous opening.
+      return isOpening && fault.action() == Fault.Action.ROLLBACK;
+    }
+    if (fault.round() != event.round()) {
+      return false;
+    }
+    if (event.kind() == NodeEvent.Kind.RECORDED) {
+      return fault.target() instanceof Target.Site site
+          && site.index().formatId().equals(event.node());
+    }
+    return isOpening || fault.getTriggerGroupId().equals(event.group());
   }
 
   private synchronized void recordRoundEnd(long round) {

@@ -56,7 +56,12 @@ final class SiteHost {
   private void handleEvent(SiteIndex site, SiteEvent event) {
     if (event instanceof SiteEvent.Recorded) {
       runner.reportTrigger(createEvent(site, Kind.RECORDED, event.round()));
+    } else if (event instanceof SiteEvent.RoundOpened) {
+      runner.report(createEvent(site, Kind.JOINED, event.round()));
+    } else if (event instanceof SiteEvent.Delivered) {
+      runner.report(createEvent(site, Kind.DELIVERED, event.round()));
     } else if (event instanceof SiteEvent.ModelDownloaded) {
+      runner.report(createEvent(site, Kind.DOWNLOADED, event.round()));
       try {
         Thread.sleep(plan.getExtraTrainingTime(site, event.round()));
       } catch (InterruptedException _) {

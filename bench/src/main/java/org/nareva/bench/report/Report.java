@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.checker.Violation;
+import org.nareva.bench.cluster.Outages;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,6 +24,7 @@ public record Report(
     @Nullable Double downloadBytesPerValue,
     long maxResentBytes,
     List<FaultOutcome> faults,
+    List<Outages.Outage> outages,
     List<Violation> violations,
     List<String> failures) {
   private static final JsonMapper MAPPER =
@@ -44,7 +46,8 @@ public record Report(
       int wastedReleases,
       List<Integer> refusedRegions,
       @Nullable Double epsilon,
-      @Nullable Double auc) {}
+      @Nullable Double auc,
+      Map<String, Double> timeline) {}
 
   public record FaultOutcome(
       int round,

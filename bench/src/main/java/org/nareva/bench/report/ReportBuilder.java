@@ -2,6 +2,7 @@ package org.nareva.bench.report;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
@@ -13,8 +14,10 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.checker.HistoryChecker;
 import org.nareva.bench.checker.Violation;
-import org.nareva.bench.cluster.Network.Traffic;
-import org.nareva.bench.cluster.ProcessUsage;
+import org.nareva.bench.cluster.Outages;
+import org.nareva.bench.control.Measurements;
+import org.nareva.bench.control.Measurements.Traffic;
+import org.nareva.bench.control.ProcessUsage;
 import org.nareva.bench.fault.FaultRecord;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.workload.Fault;
@@ -24,14 +27,14 @@ import org.nareva.protocol.config.Role;
 /** Computes the report from the history and the runner's own measurements. */
 public final class ReportBuilder {
   private final Workload workload;
-  private final RoundLog log;
+
   private final Map<Long, RoundLog.Entry> entries;
   private final List<HistoryEntry> history;
   private final Participation participation;
 
   public ReportBuilder(Workload workload, RoundLog log, List<HistoryEntry> history) {
     this.workload = workload;
-    this.log = log;
+
     this.history = history;
     entries = log.copyEntries();
     participation = new Participation(workload, history);
@@ -39,7 +42,11 @@ public final class ReportBuilder {
 
   /** {@code runFailures} are the reasons, if any, for which the run did not complete. */
   public Report buildReport(
-      Map<Role, ProcessUsage> usage, List<FaultRecord> faults, List<String> runFailures) {
+      Measurements measurements,
+      List<FaultRecord> faults,
+      List<Outages.Outage> outages,
+      List<String> runFailures) {
+    Map<Role, ProcessUsage> usage = measurements.usage();
     List<Report.Round> rounds = new ArrayList<>();
     entries.forEach((round, entry) -> rounds.add(describeRound(round, entry)));
     long eligibleCount = rounds.stream().mapToLong(Report.Round::eligible).sum();
@@ -65,10 +72,11 @@ public final class ReportBuilder {
         includedFraction,
         mapByRole(usage, each -> each.cpuTime().toMillis() / 1e3),
         mapByRole(usage, each -> Math.round(each.peakResidentBytes() / 0x1p20)),
-        computeBytesPerValue(Traffic::uploadedBytes),
-        computeBytesPerValue(Traffic::downloadedBytes),
+        computeBytesPerValue(measurements, Traffic::uploadedBytes),
+        computeBytesPerValue(measurements, Traffic::downloadedBytes),
         HistoryChecker.computeMaxResentBytes(history),
         outcomes,
+        outages,
         violations,
         failures);
   }
@@ -90,7 +98,25 @@ public final class ReportBuilder {
         participation.countWastedReleases(round),
         participation.listAbsentRegions(round),
         entry.epsilon,
-        entry.auc);
+        entry.auc,
+        describeTimeline(entry));
+  }
+
+  private static Map<String, Double> describeTimeline(RoundLog.Entry entry) {
+    Map<String, OptionalLong> times = entry.timeline.listTimes();
+    if (entry.version > 0) {
+      times.put("saved", entry.endedNanos);
+      times.put("read", entry.readNanos);
+    }
+    Map<String, Double> timeline = new LinkedHashMap<>();
+    times.forEach(
+        (step, nanos) -> {
+          Double seconds = computeSeconds(OptionalLong.of(entry.openedNanos), nanos);
+          if (seconds != null) {
+            timeline.put(step, seconds);
+          }
+        });
+    return timeline;
   }
 
   private Report.FaultOutcome describeFault(FaultRecord record) {
@@ -120,18 +146,18 @@ public final class ReportBuilder {
   }
 
   /** Averages over every site and round with a receipt, from that opening to the next. */
-  private @Nullable Double computeBytesPerValue(ToLongFunction<Traffic> counter) {
+  private @Nullable Double computeBytesPerValue(
+      Measurements measurements, ToLongFunction<Traffic> counter) {
     var bytes = new LongSummaryStatistics();
-    var none = new Traffic(0, 0);
-    entries.forEach(
-        (round, entry) -> {
-          Map<String, Traffic> after = log.getTrafficAfter(round);
-          for (String site : participation.getReceiptHolders(round)) {
-            bytes.accept(
-                counter.applyAsLong(after.getOrDefault(site, none))
-                    - counter.applyAsLong(entry.trafficAtOpening.getOrDefault(site, none)));
-          }
-        });
+    measurements
+        .traffic()
+        .forEach(
+            (round, sites) ->
+                participation.getReceiptHolders(round).stream()
+                    .filter(sites::containsKey)
+                    .map(sites::get)
+                    .mapToLong(counter)
+                    .forEach(bytes));
     return bytes.getCount() == 0 ? null : bytes.getAverage() / workload.dimension();
   }
 

@@ -4,9 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.nareva.bench.cluster.Network.Traffic;
+import org.nareva.bench.control.NodeEvent;
 
 /**
  * What the runner saw of each round, timed by its own {@link System#nanoTime}. The first
@@ -16,7 +15,7 @@ public final class RoundLog {
   /** One round. Read only after the run. */
   static final class Entry {
     final long openedNanos = System.nanoTime();
-    final Map<String, Traffic> trafficAtOpening;
+    final Timeline timeline = new Timeline();
     OptionalLong lastSealNanos = OptionalLong.empty();
     OptionalLong endedNanos = OptionalLong.empty();
     OptionalLong readNanos = OptionalLong.empty();
@@ -24,20 +23,17 @@ public final class RoundLog {
     String refusal = "";
     @Nullable Double auc;
     @Nullable Double epsilon;
-
-    Entry(Map<String, Traffic> trafficAtOpening) {
-      this.trafficAtOpening = trafficAtOpening;
-    }
   }
 
-  private final Supplier<Map<String, Traffic>> trafficMeter;
   private final TreeMap<Long, Entry> entries = new TreeMap<>();
   private final Map<Long, Long> roundsByVersion = new HashMap<>();
   private long endedRound;
   private long readRound;
 
-  public RoundLog(Supplier<Map<String, Traffic>> trafficMeter) {
-    this.trafficMeter = trafficMeter;
+  public synchronized void recordEvent(NodeEvent event) {
+    if (event.round() > 0) {
+      getOrCreateEntry(event.round()).timeline.recordEvent(event, System.nanoTime());
+    }
   }
 
   /** Returns whether this is the first sign of {@code round}. */
@@ -101,13 +97,7 @@ public final class RoundLog {
     return new TreeMap<>(entries);
   }
 
-  /** Returns the traffic counters at the next opening, or now if there was none. */
-  synchronized Map<String, Traffic> getTrafficAfter(long round) {
-    Map.Entry<Long, Entry> next = entries.higherEntry(round);
-    return next == null ? trafficMeter.get() : next.getValue().trafficAtOpening;
-  }
-
   private Entry getOrCreateEntry(long round) {
-    return entries.computeIfAbsent(round, _ -> new Entry(trafficMeter.get()));
+    return entries.computeIfAbsent(round, _ -> new Entry());
   }
 }

@@ -33,6 +33,7 @@ final class RoundTracker {
     if (log.recordOpening(round)) {
       progress.accept("round " + round + ": opened");
     }
+    log.recordEvent(event);
     boolean isNational = event.group().equals(Roster.NATIONAL_GROUP);
     switch (event.kind()) {
       case SAVED -> recordOutcome(round, event.value(), "");

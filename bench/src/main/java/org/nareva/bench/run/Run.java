@@ -1,19 +1,16 @@
 package org.nareva.bench.run;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.nareva.bench.cluster.Cluster;
 import org.nareva.bench.cluster.ClusterListener;
-import org.nareva.bench.cluster.ManagedProcess;
-import org.nareva.bench.cluster.ProcessPlan;
-import org.nareva.bench.cluster.ProcessUsage;
+import org.nareva.bench.control.Measurements;
 import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.control.Parallel;
 import org.nareva.bench.fault.FaultInjector;
 import org.nareva.bench.history.History;
 import org.nareva.bench.history.ModelWatcher;
@@ -24,7 +21,6 @@ import org.nareva.bench.report.RoundLog;
 import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Workload;
 import org.nareva.client.UnavailableException;
-import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -44,7 +40,7 @@ final class Run implements ClusterListener {
   private final RoundTracker tracker;
   private final FaultInjector injector;
   private final List<String> failures = new ArrayList<>();
-  private Map<Role, ProcessUsage> usage = Map.of();
+  private Measurements measurements = Measurements.combine(List.of());
   private long lastStatusNanos = System.nanoTime();
 
   Run(Workload workload, Cluster cluster, Recorder recorder, Consumer<String> progress) {
@@ -52,7 +48,7 @@ final class Run implements ClusterListener {
     this.cluster = cluster;
     this.recorder = recorder;
     this.progress = progress;
-    log = new RoundLog(cluster.getNetwork()::measureSiteTraffic);
+    log = new RoundLog();
     tracker = new RoundTracker(cluster, log, progress);
     injector = new FaultInjector(workload, cluster, recorder, progress, waiter::recordFailure);
   }
@@ -73,22 +69,22 @@ final class Run implements ClusterListener {
     try (injector) {
       startCluster();
       runAndAudit();
-    } catch (RunFailedException | UnavailableException e) {
+    } catch (RunFailedException | UnavailableException | IOException e) {
       failures.add(String.valueOf(e.getMessage()));
     }
-    cluster.stopProcesses();
-    return new ReportBuilder(
-            workload, log, History.read(cluster.getDirectory().getHistoryDirectory()))
-        .buildReport(usage, injector.listFaults(), failures);
+    failures.addAll(cluster.stopProcesses());
+    return new ReportBuilder(workload, log, History.read(recorder.getDirectory()))
+        .buildReport(measurements, injector.listFaults(), cluster.listOutages(), failures);
   }
 
   private void startCluster() throws RunFailedException, IOException, InterruptedException {
     progress.accept(
-        "starting %d sites in %d regions, in %d processes"
+        "starting %d sites in %d regions, in %d processes%s"
             .formatted(
                 workload.getSiteCount(),
                 workload.regions().size(),
-                cluster.listProcesses().size()));
+                cluster.getProcessCount(),
+                cluster.getHostCount() == 1 ? "" : " on " + cluster.getHostCount() + " hosts"));
     cluster.startProcesses(this);
     awaitHealthyCluster();
     injector.prepareFirstRound();
@@ -103,6 +99,8 @@ final class Run implements ClusterListener {
                 cluster.listReplicas().stream()
                     .map(plan -> cluster.getConfig(plan.name()))
                     .toList(),
+                cluster,
+                cluster.createReaderContext(),
                 workload.readers(),
                 workload.seed(),
                 read -> log.recordRead(read.round()))) {
@@ -110,7 +108,7 @@ final class Run implements ClusterListener {
       cluster.resetCpuTime();
       try {
         runRounds();
-        usage = cluster.measureUsage();
+        measurements = cluster.measure();
         injector.endFaults();
         awaitHealthyCluster();
         if (!waiter.waitUntil(() -> evaluator.isUpToDate() && !log.hasUnreadVersion(), SLACK)) {
@@ -118,18 +116,20 @@ final class Run implements ClusterListener {
         }
       } catch (RunFailedException | UnavailableException e) {
         failures.add(String.valueOf(e.getMessage()));
-        usage = usage.isEmpty() ? cluster.measureUsage() : usage;
+        measurements = measurements.usage().isEmpty() ? cluster.measure() : measurements;
         injector.endFaults();
       }
       progress.accept("checking the history");
-      watcher.finish(listNonSitePaths());
+      watcher.finish();
     }
   }
 
   private void runRounds() throws RunFailedException, InterruptedException {
     cluster
         .getOperatorClient(Roster.NATIONAL_GROUP)
-        .control(ControlRequest.newBuilder().setSetPaused(false).build(), SLACK);
+        .control(
+            ControlRequest.newBuilder().setSetPaused(false).build(),
+            SLACK.plus(cluster.getOutageAllowance()));
     Duration roundTimeout = computeRoundTimeout();
     while (log.getEndedRound() < workload.rounds()) {
       long round = log.getEndedRound() + 1;
@@ -172,18 +172,19 @@ final class Run implements ClusterListener {
                       : Duration.ZERO);
       longestFault = length.compareTo(longestFault) > 0 ? length : longestFault;
     }
-    return timeout.plus(longestFault).plus(SLACK);
+    return timeout.plus(longestFault).plus(SLACK).plus(cluster.getOutageAllowance());
   }
 
-  private void awaitHealthyCluster() throws RunFailedException, InterruptedException {
-    List<ManagedProcess> processes = cluster.listProcesses();
+  private void awaitHealthyCluster() throws RunFailedException, IOException, InterruptedException {
+    long coreCount = (long) cluster.getHostCount() * Runtime.getRuntime().availableProcessors();
     Duration timeout =
-        SLACK.plusSeconds(30L * processes.size() / Runtime.getRuntime().availableProcessors());
-    waiter.requireWithin(
-        timeout,
-        "every process to start",
-        () -> processes.stream().allMatch(ManagedProcess::isRunning));
-    Roster roster = cluster.getConfig(processes.getFirst().getPlan().name()).getRoster();
+        SLACK
+            .plusSeconds(30L * cluster.getProcessCount() / coreCount)
+            .plus(cluster.getOutageAllowance());
+    waiter.requireWithin(timeout, "every process to start", cluster::isRunning);
+    Roster roster = cluster.getRoster();
+    // Opens all connections at once, so that the checks below need no handshake.
+    Parallel.mapAll(roster.getRegionIds(), cluster::fetchStatuses);
     for (String regionId : roster.getRegionIds()) {
       awaitHealthyGroup(regionId, roster.getSites(regionId).size(), timeout);
     }
@@ -207,17 +208,5 @@ final class Run implements ClusterListener {
                       each ->
                           each.getLeader() && each.getConnectedChildren() >= expectedChildCount);
         });
-  }
-
-  private List<Path> listNonSitePaths() {
-    List<Path> paths = new ArrayList<>();
-    for (ManagedProcess process : cluster.listProcesses()) {
-      ProcessPlan plan = process.getPlan();
-      if (plan.role() != Role.SITE) {
-        paths.add(cluster.getDirectory().getLogFile(plan.name()));
-        paths.add(cluster.getConfig(plan.name()).getDataDirectory());
-      }
-    }
-    return paths;
   }
 }

@@ -1,7 +1,6 @@
 package org.nareva.bench.run;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.cluster.Cluster;
+import org.nareva.bench.history.Replica;
 import org.nareva.bench.report.RoundLog;
 import org.nareva.bench.workload.Workload;
 import org.nareva.client.ModelReader;
@@ -39,16 +39,22 @@ final class VersionEvaluator implements AutoCloseable {
   private volatile String lastError = "";
   private long highestTotalSpent;
 
-  VersionEvaluator(Workload workload, Cluster cluster, RoundLog log, Consumer<String> progress) {
+  VersionEvaluator(Workload workload, Cluster cluster, RoundLog log, Consumer<String> progress)
+      throws IOException {
     this.workload = workload;
     this.log = log;
     this.progress = progress;
-    List<URI> endpoints =
+    List<Replica> replicas =
         cluster.listReplicaIds(Roster.NATIONAL_GROUP).stream()
-            .map(id -> URI.create("http://" + cluster.getConfig(id).getHttp().listen()))
+            .map(id -> Replica.of(cluster.getConfig(id)))
             .toList();
-    reader = new ModelReader(endpoints, READ_TIMEOUT);
-    weightsFile = cluster.getDirectory().path().resolve("weights.safetensors");
+    reader =
+        new ModelReader(
+            replicas.stream().map(Replica::baseUri).toList(),
+            READ_TIMEOUT,
+            replicas.getFirst().token(),
+            cluster.createReaderContext());
+    weightsFile = cluster.getDirectory().resolve("weights.safetensors");
     thread = Thread.ofPlatform().daemon().name("evaluator").unstarted(this::evaluateVersions);
   }
 

@@ -11,7 +11,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -78,10 +80,16 @@ class MarkedRecordsTest {
       }
     }
     var lastVersionRead = new CountDownLatch(1);
+    Map<String, Path> dataDirectories =
+        aggregators.stream()
+            .collect(Collectors.toMap(node -> node.getSelf().id(), NodeConfig::getDataDirectory));
     ModelWatcher watcher =
         ModelWatcher.start(
             recorder,
             aggregators,
+            new LocalDisks(
+                dataDirectories, List.copyOf(dataDirectories.values()), recorder.getMarker()),
+            null,
             2,
             0,
             read -> {
@@ -92,7 +100,7 @@ class MarkedRecordsTest {
     resources.push(watcher);
 
     lastVersionRead.await();
-    watcher.finish(aggregators.stream().map(NodeConfig::getDataDirectory).toList());
+    watcher.finish();
 
     List<HistoryEntry> history = History.read(directory.resolve("history"));
     assertThat(HistoryChecker.check(history)).isEmpty();

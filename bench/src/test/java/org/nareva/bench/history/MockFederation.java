@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.bench.history.HistoryEvent.FaultEnded;
 import org.nareva.bench.history.HistoryEvent.FaultStarted;
@@ -63,8 +64,15 @@ final class MockFederation implements AutoCloseable {
     for (int index = 0; index < 3; index++) {
       replicas.add(new MockReplica("national-" + index, directory.resolve("nodes")));
     }
+    var disks =
+        new LocalDisks(
+            replicas.stream()
+                .collect(Collectors.toMap(mock -> mock.replica.id(), mock -> mock.dataDirectory)),
+            List.of(directory.resolve("nodes")),
+            recorder.getMarker());
     watcher =
-        new ModelWatcher(recorder, replicas.stream().map(mock -> mock.replica).toList(), _ -> {});
+        new ModelWatcher(
+            recorder, replicas.stream().map(mock -> mock.replica).toList(), disks, null, _ -> {});
   }
 
   List<HistoryEntry> run(Scenario scenario) throws Exception {
@@ -75,7 +83,7 @@ final class MockFederation implements AutoCloseable {
           directory.resolve("nodes", "region.log"),
           "WARN bad row: " + recorder.getMarker().getText());
     }
-    watcher.finish(List.of(directory.resolve("nodes")));
+    watcher.finish();
     return History.read(directory.resolve("history"));
   }
 

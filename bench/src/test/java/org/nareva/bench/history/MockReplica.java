@@ -19,6 +19,7 @@ final class MockReplica implements AutoCloseable {
 
   final Map<String, ByteString> responses = new ConcurrentHashMap<>();
   final Replica replica;
+  final Path dataDirectory;
   private final HttpServer server;
 
   MockReplica(String id, Path directory) throws IOException {
@@ -30,7 +31,8 @@ final class MockReplica implements AutoCloseable {
             this::respond);
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    replica = new Replica(id, "national", uri, null, directory.resolve(id));
+    replica = new Replica(id, "national", uri, null);
+    dataDirectory = directory.resolve(id);
   }
 
   void store(Collection<ByteString> artifacts) throws IOException {
@@ -40,7 +42,7 @@ final class MockReplica implements AutoCloseable {
   }
 
   Path getFile(ByteString artifact) throws IOException {
-    return Files.createDirectories(replica.dataDirectory().resolve("payloads"))
+    return Files.createDirectories(dataDirectory.resolve("payloads"))
         .resolve(Documents.computeHash(artifact) + "-" + artifact.size());
   }
 

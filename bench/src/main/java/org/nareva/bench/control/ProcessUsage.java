@@ -1,4 +1,4 @@
-package org.nareva.bench.cluster;
+package org.nareva.bench.control;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,14 +10,14 @@ public record ProcessUsage(Duration cpuTime, long peakResidentBytes) {
   public static final ProcessUsage ZERO = new ProcessUsage(Duration.ZERO, 0);
 
   /** Returns the usage of a process since its start, or zeros if it has exited. */
-  static ProcessUsage measure(ProcessHandle process) {
+  public static ProcessUsage measure(ProcessHandle process) {
     return new ProcessUsage(
         process.info().totalCpuDuration().orElse(Duration.ZERO),
         readSizeField(Path.of("/proc/" + process.pid() + "/status"), "VmHWM"));
   }
 
   /** Returns the bytes in a {@code name: N kB} line of a /proc file, or 0 if there is none. */
-  static long readSizeField(Path file, String name) {
+  public static long readSizeField(Path file, String name) {
     try {
       return Files.readAllLines(file).stream()
           .filter(line -> line.startsWith(name + ":"))

@@ -1,11 +1,10 @@
-package org.nareva.bench.fault;
+package org.nareva.bench.host;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -21,9 +20,25 @@ final class Disks {
 
   private static final int FLIPPED_BYTE_COUNT = 16;
 
-  private final Set<String> corruptedNames = new HashSet<>();
+  private Disks() {}
 
-  static void copyDirectory(Path source, Path target) throws IOException {
+  static void takeSnapshot(Path directory, Path snapshot) throws IOException {
+    if (!Files.exists(snapshot)) {
+      // A host that dies meanwhile must not leave a partial snapshot.
+      Path partial = snapshot.resolveSibling(snapshot.getFileName() + ".part");
+      DurableFiles.deleteRecursively(partial);
+      copyDirectory(directory, partial);
+      Files.move(partial, snapshot);
+    }
+  }
+
+  static void restoreSnapshot(Path snapshot, Path directory) throws IOException {
+    wipeDirectory(directory);
+    copyDirectory(snapshot, directory);
+    DurableFiles.syncRecursively(directory);
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
     Files.createDirectories(target);
     for (Path file : listFiles(source)) {
       Path copy = target.resolve(source.relativize(file));
@@ -40,22 +55,20 @@ final class Disks {
     Files.createDirectories(directory);
   }
 
-  /**
-   * Flips bytes in the middle of the newest stored file, and returns it. No file is chosen twice
-   * within {@code scope}, so a group always keeps an intact copy.
-   */
-  synchronized Optional<Path> corruptNewestFile(Path directory, String scope) throws IOException {
+  /** Flips bytes in the middle of the newest stored file that is not excluded; returns its name. */
+  static Optional<String> corruptNewestFile(Path directory, Set<String> excludedNames)
+      throws IOException {
     Optional<Path> newest =
         listFiles(directory).stream()
             .filter(file -> STORED_FILE.matcher(directory.relativize(file).toString()).matches())
             .filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
-            .filter(file -> !corruptedNames.contains(scope + "/" + file.getFileName()))
+            .filter(file -> !excludedNames.contains(file.toFile().getName()))
             .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
     if (newest.isPresent()) {
-      corruptedNames.add(scope + "/" + newest.get().getFileName());
+
       flipBytes(newest.get());
     }
-    return newest;
+    return newest.map(file -> file.toFile().getName());
   }
 
   private static void flipBytes(Path path) throws IOException {

@@ -1,4 +1,4 @@
-package org.nareva.bench.cluster;
+package org.nareva.bench.host;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 /**
  * Holds a process in SIGSTOP until closed.
  *
- * <p>A shell sends both signals, the second when its standard input closes. So even if the runner
- * is killed, the process continues, notices that, and exits.
+ * <p>A shell sends both signals, the second when its standard input closes. So even if the host is
+ * killed, the process continues, notices that, and exits.
  */
 final class Suspension implements AutoCloseable {
   private static final String SCRIPT =

@@ -1,4 +1,4 @@
-package org.nareva.bench.cluster;
+package org.nareva.bench.host;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -6,12 +6,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.nareva.bench.control.Command;
 import org.nareva.bench.control.ControlChannel;
 import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.control.ProcessUsage;
 
 /** One operating system process, from its start to its death, and its control channel. */
 final class ChildProcess {
+  private final String name;
+  private final BiConsumer<NodeEvent, Runnable> listener;
   private final Process process;
   private final ControlChannel channel;
 
@@ -23,13 +28,24 @@ final class ChildProcess {
   private volatile boolean killed;
   private volatile Duration excludedCpuTime = Duration.ZERO;
 
-  ChildProcess(List<String> command, Path logFile, ClusterListener listener) throws IOException {
+  /**
+   * {@code listener} gets each event with the action that releases the node, and must not block.
+   */
+  ChildProcess(
+      String name,
+      List<String> command,
+      Path logFile,
+      BiConsumer<NodeEvent, Runnable> listener,
+      Consumer<ChildProcess> exitHandler)
+      throws IOException {
+    this.name = name;
+    this.listener = listener;
     process =
         new ProcessBuilder(command)
             .redirectError(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .start();
     channel = new ControlChannel(process.getInputStream(), process.getOutputStream());
-    Thread.ofPlatform().daemon().start(() -> receiveEvents(logFile, listener));
+    Thread.ofPlatform().daemon().start(() -> receiveEvents(logFile, exitHandler));
   }
 
   long getPid() {
@@ -68,26 +84,32 @@ final class ChildProcess {
     process.onExit().join();
   }
 
-  private void receiveEvents(Path logFile, ClusterListener listener) {
+  private void receiveEvents(Path logFile, Consumer<ChildProcess> exitHandler) {
     String cause;
     try {
-      channel.receiveAll(NodeEvent.class, event -> handleEvent(event, listener));
+      channel.receiveAll(NodeEvent.class, this::handleEvent);
       cause = "exited with status " + process.onExit().join().exitValue();
     } catch (IOException | RuntimeException e) {
       cause = "lost its control channel: " + e;
     }
     if (!killed) {
-      listener.handleFailure("a process " + cause + "; see " + logFile);
+      reportProcessEvent(NodeEvent.Kind.EXITED, name + " " + cause + "; see " + logFile);
+      exitHandler.accept(this);
     }
   }
 
-  private void handleEvent(NodeEvent event, ClusterListener listener) {
+  private void reportProcessEvent(NodeEvent.Kind kind, String detail) {
+    listener.accept(new NodeEvent(0, kind, name, "", 0, 0, detail), () -> {});
+  }
+
+  private void handleEvent(NodeEvent event) {
     if (event.kind() == NodeEvent.Kind.STARTED) {
       resetCpuTime();
       started = true;
+      reportProcessEvent(NodeEvent.Kind.STARTED, "");
       return;
     }
-    listener.handleEvent(
+    listener.accept(
         event,
         () -> {
           if (event.releaseId() != 0) {

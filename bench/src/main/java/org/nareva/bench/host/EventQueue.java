@@ -1,0 +1,71 @@
+package org.nareva.bench.host;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.nareva.bench.control.NodeEvent;
+
+/** Keeps the children's events until the runner confirms them. Thread-safe. */
+final class EventQueue {
+  private static final Duration POLL_WAIT = Duration.ofMillis(500);
+  private static final int MAX_BATCH_SIZE = 10_000;
+
+  /** After this time without a poll, no node waits for the runner. */
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final List<NodeEvent> events = new ArrayList<>();
+  private final Map<Long, Runnable> releases = new HashMap<>();
+  private long confirmedCount;
+  private long lastReleaseId;
+  private long lastPollNanos = System.nanoTime();
+
+  /** Release ids include {@code epoch}, so a late release cannot match a later installation's. */
+  EventQueue(int epoch) {
+    lastReleaseId = (long) epoch << Integer.SIZE;
+  }
+
+  /** {@code release} lets the node continue, if it is blocked at {@code event}. */
+  synchronized void add(NodeEvent event, Runnable release) {
+    if (event.releaseId() == 0) {
+      events.add(event);
+    } else {
+      releases.put(++lastReleaseId, release);
+      events.add(event.withReleaseId(lastReleaseId));
+      releaseAllIfUnattended();
+    }
+    notifyAll();
+  }
+
+  synchronized List<NodeEvent> poll(long receivedCount) throws InterruptedException {
+    lastPollNanos = System.nanoTime();
+    int newlyConfirmed = Math.clamp(receivedCount - confirmedCount, 0, events.size());
+    events.subList(0, newlyConfirmed).clear();
+    confirmedCount += newlyConfirmed;
+    long deadlineNanos = lastPollNanos + POLL_WAIT.toNanos();
+    while (events.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return List.copyOf(events.subList(0, Math.min(events.size(), MAX_BATCH_SIZE)));
+  }
+
+  synchronized void release(long releaseId) {
+    Runnable release = releases.remove(releaseId);
+    if (release != null) {
+      release.run();
+    }
+  }
+
+  synchronized Duration measureIdleTime() {
+    return Duration.ofNanos(System.nanoTime() - lastPollNanos);
+  }
+
+  synchronized void releaseAllIfUnattended() {
+    if (measureIdleTime().compareTo(RELEASE_TIMEOUT) > 0) {
+      releases.values().forEach(Runnable::run);
+      releases.clear();
+    }
+  }
+}
