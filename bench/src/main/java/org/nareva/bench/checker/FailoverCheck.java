@@ -103,12 +103,18 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
     }
   }
 
-  /** A prefix is lost with half of the disks, and a corrupt one forces a full retry. */
+  /**
+   * A prefix is lost with the disks or the power of half of the replicas, and a corrupt one forces
+   * a full retry.
+   */
   private boolean mayHaveLostPrefix(Contribution contribution) {
     Faults faults = history.getFaults();
     long round = contribution.getRound();
     List<String> replicas = history.getReplicas(history.getRegion(contribution.getSite()));
-    long lostCount = replicas.stream().filter(id -> faults.hasLostDisk(id, round, round)).count();
+    long lostCount =
+        replicas.stream()
+            .filter(id -> faults.hasLostDisk(id, round, round) || history.mayLackEntries(id, round))
+            .count();
     return (lostCount > 0 && 2 * lostCount >= replicas.size())
         || replicas.stream().anyMatch(id -> faults.hasCorruptFile(id, round, round));
   }

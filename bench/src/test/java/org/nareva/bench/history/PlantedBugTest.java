@@ -38,6 +38,27 @@ class PlantedBugTest {
         .isEqualTo(2 << 20);
   }
 
+  @Test
+  void excusesMissingEntriesOnlyForTheRoundsOfALostMachine() throws Exception {
+    String site = "region-0-site-0";
+    List<HistoryEntry> history = new ArrayList<>(runScenario(Scenario.NO_FAULT));
+    history.removeIf(
+        entry ->
+            entry.event() instanceof HistoryEvent.SiteObservation observation
+                && observation.site().equals(site)
+                && observation.round() == 2);
+
+    history.add(
+        new HistoryEntry("runner", 1, 0, new HistoryEvent.HistoryLost(1, 1, List.of(site))));
+    assertThat(HistoryChecker.check(history))
+        .extracting(Violation::rule)
+        .containsExactly("unknown_contribution");
+
+    history.add(
+        new HistoryEntry("runner", 2, 0, new HistoryEvent.HistoryLost(2, 2, List.of(site))));
+    assertThat(HistoryChecker.check(history)).isEmpty();
+  }
+
   private List<HistoryEntry> runScenario(Scenario scenario) throws Exception {
     try (var federation = new MockFederation(directory)) {
       return federation.run(scenario);
