@@ -11,8 +11,10 @@ import org.nareva.bench.workload.Workload.RoundRegion;
 class ExpectationCheckTest {
   private static final List<Report.Round> ROUNDS =
       List.of(
-          new Report.Round(1, "saved", 1L, null, 4.0, 1.0, 10, 9, 9, 1, List.of(1), 2.0, 0.7, Map.of()),
-          new Report.Round(2, "refused", null, "x", 99.0, null, 0, 0, 0, 0, List.of(), null, null, Map.of()));
+          new Report.Round(
+              1, "saved", 1L, null, 4.0, 1.0, 10, 9, 9, 1, List.of(1), 2.0, 0.7, Map.of()),
+          new Report.Round(
+              2, "refused", null, "x", 99.0, null, 0, 0, 0, 0, List.of(), null, null, Map.of()));
   private static final List<Report.FaultOutcome> FAULTS =
       List.of(
           new Report.FaultOutcome(
