@@ -23,6 +23,7 @@ import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 
 class NationalPolicyTest {
   private static final Duration PERIOD = Duration.ofMinutes(20);
@@ -210,6 +211,8 @@ class NationalPolicyTest {
   }
 
   private void openAndReport(boolean allAnswered, int... siteCounts) {
+    Version initial = Version.newBuilder().setWeights(MODEL).build();
+    national.state = national.state.toBuilder().setVersions(0, initial.toByteString()).build();
     Command.Builder open = national.createOpen(1, siteCounts.length);
     open.getOpenBuilder().setModel(MODEL);
     national.apply(open);
