@@ -31,7 +31,8 @@ leader changes, 8,045 site crashes, 2,299 lost or rolled-back ledgers and 887 at
    only an early timer. It was first suspected from reading the code. `GroupTransitions.refuse` now recounts.
 2. **"Training has finished" with one exhausted site** (14 rounds in 2,048 schedules). If every region
    failed for another cause, `NationalPolicy` saw no check-ins and one exhausted site, and refused with
-   `BUDGET_EXHAUSTED`. No rule caught it; it showed in the counts of refusal reasons.
+   `BUDGET_EXHAUSTED`. No rule caught it; it showed in the counts of refusal reasons. The policy now
+   finishes only when the sites that can still pay are under the floor.
 
 From reading the I/O code, and left as they are:
 

@@ -159,6 +159,15 @@ class NationalPolicyTest {
   }
 
   @Test
+  void oneExhaustedSiteDoesNotFinishTraining() {
+    openAndReport(false, 0, 0);
+    national.checkIn(0, createRegionRefusal().setExhaustedSiteCount(1));
+    national.checkIn(1, createRegionRefusal());
+
+    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
+  }
+
+  @Test
   void listIsSealedOnceEveryRegionHasDeliveredOrRefused() {
     national.openWithSpec(1, 2, 8);
     national.deliver(0, 8);
