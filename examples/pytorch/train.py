@@ -21,7 +21,7 @@ def train_network(task: nareva.TrainingTask) -> dict[str, torch.Tensor]:
         torch.autograd.backward(loss)
         optimizer.step()
     print(f"round {task.round}: loss {loss.item():.4f}")  # Goes to the site's own log file.
-    return network.state_dict()
+    return dict(network.state_dict())
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -110,6 +111,9 @@ final class CommandTrainer implements Trainer {
         throw new IOException("the command exited with status " + status);
       }
       return readUpdate(output, model);
+    } catch (IOException | InterruptedException e) {
+      keepFailureLog(round);
+      throw e;
     } finally {
       deleteRun(runDirectory);
     }
@@ -175,6 +179,18 @@ final class CommandTrainer implements Trainer {
 
   private Path getLogFile(long round) {
     return directory.resolve(round == TRIAL_ROUND ? "trial.log" : "round.log");
+  }
+
+  /** The next rounds replace the log, possibly before an operator has read it. */
+  private void keepFailureLog(long round) {
+    try {
+      Files.copy(
+          getLogFile(round),
+          directory.resolve("last-failure.log"),
+          StandardCopyOption.REPLACE_EXISTING);
+    } catch (IOException e) {
+      LOGGER.warn("cannot keep the trainer's log: {}", e.toString());
+    }
   }
 
   private void deleteStaleRuns() throws IOException {

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,18 @@ class CommandTrainerTest {
     // A zombie is alive until it is reaped, but has no command.
     waitUntil(() -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
     assertThat(training.computeUpdate(MODEL, 2, TIMEOUT)).containsExactly(0.5f, 0, -2);
+  }
+
+  @Test
+  void keepsTheLogOfAFailedRound() throws Exception {
+    NodeConfig site =
+        createSite("none", "echo round $NAREVA_ROUND; [ $NAREVA_ROUND != 1 ]; " + COPY_TRAINED);
+    Training training = createTraining(site);
+    assertThatThrownBy(() -> training.computeUpdate(MODEL, 1, TIMEOUT))
+        .isInstanceOf(ExecutionException.class);
+    training.computeUpdate(MODEL, 2, TIMEOUT);
+    training.computeUpdate(MODEL, 3, TIMEOUT);
+    assertThat(getTrainerDirectory(site).resolve("last-failure.log")).hasContent("round 1");
   }
 
   @Test
