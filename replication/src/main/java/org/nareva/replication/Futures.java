@@ -27,6 +27,18 @@ final class Futures {
     }
   }
 
+  /** Returns whether {@code future} has succeeded or failed within {@code timeout}. */
+  static boolean awaitCompletion(Future<?> future, Duration timeout) throws IOException {
+    try {
+      future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException | TimeoutException _) {
+      return future.isDone();
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    }
+  }
+
   /** Sets the thread's interrupt status again, and returns the exception to throw. */
   static InterruptedIOException restoreInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();

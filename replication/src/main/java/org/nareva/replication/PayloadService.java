@@ -10,6 +10,7 @@ import org.nareva.storage.BlobId;
 final class PayloadService {
   static final int CHUNK_SIZE = 256 * 1024;
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
   private static final int HEADER_SIZE = EntryFormat.BLOB_ID_SIZE + Long.BYTES;
 
   /** How much of a payload a replica has. Complete means verified and fsynced. */
@@ -75,9 +76,21 @@ final class PayloadService {
     }
   }
 
-  /** Returns the peer's next chunk from {@code offset}, which is empty where its prefix ends. */
+  /**
+   * Returns the peer's next chunk from {@code offset}, which is empty where its prefix ends.
+   *
+   * <p>A late chunk is awaited only while the peer answers status requests. The caller may be an
+   * append from a leader that has fallen silent, and the successor's appends wait behind it.
+   */
   static byte[] readChunk(PeerClient peer, BlobId id, long offset) throws IOException {
-    return peer.callBulk(PeerMethod.READ_PAYLOAD, () -> createRequest(id, offset, 0));
+    CompletableFuture<byte[]> chunk =
+        Futures.startTask(
+            () -> peer.callBulk(PeerMethod.READ_PAYLOAD, () -> createRequest(id, offset, 0)));
+    while (!Futures.awaitCompletion(chunk, LIVENESS_INTERVAL)) {
+      Futures.await(
+          CompletableFuture.anyOf(chunk, requestStatus(peer, id)), STATUS_TIMEOUT.multipliedBy(2));
+    }
+    return Futures.await(chunk, Duration.ZERO);
   }
 
   byte[] handleRead(byte[] request) throws IOException {

@@ -114,6 +114,21 @@ class PayloadsTest {
     }
   }
 
+  /** An append that waited for the chunk's own deadline would block the next leader's appends. */
+  @Test
+  void fetchEndsWhenItsSourceStopsAnsweringStatusRequests() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node source = cluster.awaitLeader();
+      Node follower = cluster.getOthers(source).getFirst();
+      source.getPayloads().put(output -> output.write(CONTENT));
+      follower.links.get(source.id).cutAfter(CONTENT.length / 2);
+
+      assertThatThrownBy(() -> follower.getPayloads().getVerified(ID))
+          .hasMessageContaining("GET_PAYLOAD_STATUS to " + source.id);
+      assertThat(follower.getUploadFile(ID)).isNotEmptyFile();
+    }
+  }
+
   @Test
   void prefixSurvivesRestartAndNewWriterSupersedesOld() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1)) {

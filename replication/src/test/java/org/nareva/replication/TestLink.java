@@ -16,6 +16,7 @@ final class TestLink implements AutoCloseable {
   private final IntSupplier targetPort;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private boolean cut;
+  private long bytesUntilCut = Long.MAX_VALUE;
 
   TestLink(IntSupplier targetPort) throws IOException {
     this.targetPort = targetPort;
@@ -29,6 +30,11 @@ final class TestLink implements AutoCloseable {
   synchronized void setCut(boolean cut) {
     this.cut = cut;
     notifyAll();
+  }
+
+  /** Cuts the link once {@code byteCount} more bytes have passed, in both directions together. */
+  synchronized void cutAfter(long byteCount) {
+    bytesUntilCut = byteCount;
   }
 
   private void acceptConnections() {
@@ -66,7 +72,7 @@ final class TestLink implements AutoCloseable {
     try (target) {
       InputStream input = source.getInputStream();
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
-        awaitHealed();
+        awaitHealed(count);
         target.getOutputStream().write(buffer, 0, count);
       }
     } catch (IOException | InterruptedException expected) {
@@ -74,7 +80,12 @@ final class TestLink implements AutoCloseable {
     }
   }
 
-  private synchronized void awaitHealed() throws InterruptedException {
+  private synchronized void awaitHealed(int byteCount) throws InterruptedException {
+    bytesUntilCut -= byteCount;
+    if (bytesUntilCut < 0) {
+      bytesUntilCut = Long.MAX_VALUE;
+      cut = true;
+    }
     while (cut) {
       wait();
     }
