@@ -1,10 +1,10 @@
 package org.nareva.replication;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +43,8 @@ final class FenceProber {
   }
 
   /** Answers a peer's request with {@code position}, whatever this replica's own fence says. */
-  byte[] answerRequest(byte[] request, Supplier<LogPosition> position) throws IOException {
-    if (!Arrays.equals(request, createRequest(config.selfId()))) {
+  byte[] answerRequest(ByteBuffer request, Supplier<LogPosition> position) throws IOException {
+    if (!request.equals(ByteBuffer.wrap(createRequest(config.selfId())))) {
       throw new IOException("the request is not addressed to " + config.selfId());
     }
     return new FenceProbe.Answer(startId, position.get()).encode();

@@ -1,5 +1,6 @@
 package org.nareva.replication;
 
+import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,7 +239,9 @@ final class FollowerAppender extends LogAppenderBase {
     if (request.getLeaderTerm() != term) {
       throw new IOException("term " + term + " has ended");
     }
-    byte[] reply = peer.callBulk(PeerMethod.INSTALL_SNAPSHOT, request::toByteArray);
+    byte[] reply =
+        peer.callBulk(
+            PeerMethod.INSTALL_SNAPSHOT, () -> Unpooled.wrappedBuffer(request.toByteArray()));
     InstallSnapshotResult result = InstallSnapshotReplyProto.parseFrom(reply).getResult();
     if (result != InstallSnapshotResult.SUCCESS
         && result != InstallSnapshotResult.ALREADY_INSTALLED) {

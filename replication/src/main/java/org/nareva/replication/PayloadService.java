@@ -1,5 +1,7 @@
 package org.nareva.replication;
 
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -35,12 +37,12 @@ final class PayloadService {
   }
 
   static CompletableFuture<PayloadStatus> requestStatus(PeerClient peer, BlobId id) {
-    return peer.startCall(PeerMethod.GET_PAYLOAD_STATUS, createRequest(id, 0, 0), STATUS_TIMEOUT)
+    return peer.startCall(PeerMethod.GET_PAYLOAD_STATUS, createHeader(id, 0), STATUS_TIMEOUT)
         .thenApply(PayloadStatus::decode);
   }
 
-  byte[] handleStatus(byte[] request) throws IOException {
-    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(ByteBuffer.wrap(request)))) {
+  byte[] handleStatus(ByteBuffer request) throws IOException {
+    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(request))) {
       boolean complete = pin.getBlob().verify(false);
       return new PayloadStatus(pin.getBlob().getLength(), complete).encode();
     }
@@ -50,20 +52,26 @@ final class PayloadService {
   static PayloadStatus pushChunk(PeerClient peer, Blob blob, long offset, int maxSize)
       throws IOException {
     return PayloadStatus.decode(
-        peer.callBulk(
-            PeerMethod.PUSH_PAYLOAD,
-            () -> {
-              int size = Math.clamp(blob.getLength() - offset, 0, maxSize);
-              byte[] request = createRequest(blob.getId(), offset, size);
-              if (size > 0) {
-                blob.read(offset, ByteBuffer.wrap(request, HEADER_SIZE, size));
-              }
-              return request;
-            }));
+        peer.callBulk(PeerMethod.PUSH_PAYLOAD, () -> createPushRequest(blob, offset, maxSize)));
   }
 
-  byte[] handlePush(byte[] request) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(request);
+  /** Reads the file straight into the buffer that TLS encrypts. */
+  private static ByteBuf createPushRequest(Blob blob, long offset, int maxSize) throws IOException {
+    int size = Math.clamp(blob.getLength() - offset, 0, maxSize);
+    ByteBuf request = Frame.ALLOCATOR.directBuffer(HEADER_SIZE + size);
+    try {
+      request.writeBytes(createHeader(blob.getId(), offset));
+      if (size > 0) {
+        blob.read(offset, request.nioBuffer(HEADER_SIZE, size));
+      }
+      return request.writerIndex(HEADER_SIZE + size);
+    } catch (IOException | RuntimeException e) {
+      request.release();
+      throw e;
+    }
+  }
+
+  byte[] handlePush(ByteBuffer buffer) throws IOException {
     try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(buffer))) {
       Blob blob = pin.getBlob();
       if (blob.verify(false)) {
@@ -85,7 +93,10 @@ final class PayloadService {
   static byte[] readChunk(PeerClient peer, BlobId id, long offset) throws IOException {
     CompletableFuture<byte[]> chunk =
         Futures.startTask(
-            () -> peer.callBulk(PeerMethod.READ_PAYLOAD, () -> createRequest(id, offset, 0)));
+            () ->
+                peer.callBulk(
+                    PeerMethod.READ_PAYLOAD,
+                    () -> Unpooled.wrappedBuffer(createHeader(id, offset))));
     while (!Futures.awaitCompletion(chunk, LIVENESS_INTERVAL)) {
       Futures.await(
           CompletableFuture.anyOf(chunk, requestStatus(peer, id)), STATUS_TIMEOUT.multipliedBy(2));
@@ -93,8 +104,7 @@ final class PayloadService {
     return Futures.await(chunk, Duration.ZERO);
   }
 
-  byte[] handleRead(byte[] request) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(request);
+  byte[] handleRead(ByteBuffer buffer) throws IOException {
     try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(buffer))) {
       long offset = buffer.getLong();
       byte[] chunk = new byte[Math.clamp(pin.getBlob().getLength() - offset, 0, CHUNK_SIZE)];
@@ -105,8 +115,8 @@ final class PayloadService {
     }
   }
 
-  private static byte[] createRequest(BlobId id, long offset, int dataSize) {
-    byte[] request = new byte[HEADER_SIZE + dataSize];
+  private static byte[] createHeader(BlobId id, long offset) {
+    byte[] request = new byte[HEADER_SIZE];
     EntryFormat.writeBlobId(ByteBuffer.wrap(request), id).putLong(offset);
     return request;
   }

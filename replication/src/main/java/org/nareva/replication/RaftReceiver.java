@@ -1,6 +1,7 @@
 package org.nareva.replication;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -71,7 +72,7 @@ final class RaftReceiver {
     }
   }
 
-  byte[] handleVote(byte[] message) throws IOException {
+  byte[] handleVote(ByteBuffer message) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
     checkRecipient(request.getServerRequest());
     synchronized (snapshotMonitor) {
@@ -86,7 +87,7 @@ final class RaftReceiver {
     }
   }
 
-  byte[] handleAppend(byte[] message) throws IOException {
+  byte[] handleAppend(ByteBuffer message) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
     checkRecipient(request.getServerRequest());
     if (request.getEntriesCount() == 0) {
@@ -138,7 +139,7 @@ final class RaftReceiver {
     return reply;
   }
 
-  byte[] handleSnapshot(byte[] message) throws IOException {
+  byte[] handleSnapshot(ByteBuffer message) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
     checkRecipient(request.getServerRequest());
     acquireLogLock();

@@ -1,0 +1,39 @@
+package org.nareva.replication;
+
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.buffer.PooledByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+
+/**
+ * One message between replicas. On the wire it is the body's size (4 bytes), the call's id (8
+ * bytes), the code and the body, in network byte order. Whoever holds a frame releases its body.
+ *
+ * @param code a {@link PeerMethod}'s code in a request; otherwise one of the constants here
+ */
+record Frame(long callId, byte code, ByteBuf body) {
+  static final byte KEEPALIVE = 0;
+  static final byte REPLY = -1;
+
+  /** The body is a description in UTF-8. */
+  static final byte FAILURE = -2;
+
+  static final int HEADER_SIZE = Integer.BYTES + Long.BYTES + 1;
+  static final int MAX_BODY_SIZE = 2 * RaftSettings.MAX_ENTRY_SIZE;
+
+  // One arena of 4 MiB chunks. The default is two arenas for each core, which keep a chunk each.
+  static final ByteBufAllocator ALLOCATOR =
+      new PooledByteBufAllocator(true, 1, 1, 8192, 9, 64, 16, false);
+
+  /** Queues this frame and hands over its body. Must run on {@code channel}'s event loop. */
+  void writeTo(Channel channel) {
+    ByteBuf header =
+        ALLOCATOR
+            .directBuffer(HEADER_SIZE)
+            .writeInt(body.readableBytes())
+            .writeLong(callId)
+            .writeByte(code);
+    var _ = channel.write(header, channel.voidPromise());
+    var _ = channel.writeAndFlush(body, channel.voidPromise());
+  }
+}
