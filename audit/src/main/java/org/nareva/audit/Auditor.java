@@ -169,10 +169,14 @@ public final class Auditor {
   private int computeWindowSize() {
     Runtime runtime = Runtime.getRuntime();
     long vectorSize = (long) Integer.BYTES * options.roster().getSettings().dimension();
-    return Math.clamp(
-        Math.min(runtime.maxMemory() / (4 * vectorSize), runtime.availableProcessors() + 1),
-        1,
-        MAX_WINDOW_SIZE);
+    long affordableCount = runtime.maxMemory() / (4 * vectorSize);
+    if (affordableCount < 1) {
+      throw new IllegalArgumentException(
+          "this model needs a larger heap; set NAREVA_JAVA_OPTS=-Xmx%dg"
+              .formatted(Math.ceilDiv(4 * vectorSize, 1L << 30)));
+    }
+    return (int)
+        Math.min(affordableCount, Math.min(runtime.availableProcessors() + 1, MAX_WINDOW_SIZE));
   }
 
   private static <T> T awaitResult(Future<T> future) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -232,7 +233,7 @@ final class VersionVerifier {
     // A fingerprint cannot distinguish values that differ by a multiple of the modulus.
     int maxMagnitude = spec.getModulus().getValue() / 2;
     require(
-        Arrays.stream(aggregate).allMatch(value -> Math.abs((long) value) <= maxMagnitude),
+        Ints.min(aggregate) >= -maxMagnitude && Ints.max(aggregate) <= maxMagnitude,
         number,
         Rule.AGGREGATE,
         "a value exceeds half the modulus, %d",
