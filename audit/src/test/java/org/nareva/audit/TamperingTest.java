@@ -116,7 +116,10 @@ class TamperingTest extends AuditFixture {
             Rule.AGGREGATE,
             "half the modulus",
             r -> r.editAggregate = values -> values[7] += getModulus()),
-        createCase(Rule.AGGREGATE, "half the modulus", r -> r.editAggregate = values -> values[7] -= getModulus()),
+        createCase(
+            Rule.AGGREGATE,
+            "half the modulus",
+            r -> r.editAggregate = values -> values[7] -= getModulus()),
         createCase(Rule.MODEL, "trained from", r -> r.modelHash = OTHER_HASH),
         createCase(Rule.MODEL, "server step", r -> r.editWeights = TamperingTest::flipBit),
         createCase(Rule.MODEL, "server step", r -> r.editOptimizerState = TamperingTest::flipBit));

@@ -177,7 +177,7 @@ final class PrivacyReport {
     | Traffic in one round | %s up, %s down |
     | Traffic in 30 days, at most %d rounds | %s up, %s down |
 
-    Heartbeats and TLS add to the traffic. The site only dials out, and listens on no port.\
+    Heartbeats add about 1 GB in 30 days at the default site_timeout. The site only dials out.\
     """
         .formatted(
             formatSize((double) resources.diskSize()),
