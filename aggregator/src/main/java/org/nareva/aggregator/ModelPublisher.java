@@ -138,8 +138,12 @@ final class ModelPublisher {
     checkLayout(state, request, readLayout(earlier));
     // Repairs this replica's copy, from which the others get theirs if they lack one.
     replica.getPayloads().getVerified(Blobs.toId(earlier.getOptimizerState()));
-    return versionWriter
-        .createVersion()
+    Version.Builder version = versionWriter.createVersion();
+    if (earlier.hasTrainingCopy()) {
+      replica.getPayloads().getVerified(Blobs.toId(earlier.getTrainingCopy()));
+      version.setTrainingCopy(earlier.getTrainingCopy());
+    }
+    return version
         .setWeights(earlier.getWeights())
         .setOptimizerState(earlier.getOptimizerState())
         .setOrigin(Version.Origin.REPUBLISHED)

@@ -13,6 +13,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ServerStep;
@@ -108,6 +109,12 @@ final class VersionWriter {
     BlobRef weightsFile =
         putFile(
             weights -> version.setOptimizerState(putFile(state -> writer.writeTo(weights, state))));
+    Optional<byte[]> trainingCopy =
+        TrainingCopy.encode(
+            Safetensors.readFloats(replica.getPayloads().getVerified(Blobs.toId(weightsFile))));
+    if (trainingCopy.isPresent()) {
+      version.setTrainingCopy(putFile(output -> output.write(trainingCopy.get())));
+    }
     return version.setWeights(weightsFile);
   }
 

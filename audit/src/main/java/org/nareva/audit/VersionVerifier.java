@@ -21,6 +21,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.RefusedException;
@@ -28,6 +29,7 @@ import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Approvals;
@@ -125,7 +127,7 @@ final class VersionVerifier {
     runCheck(Rule.APPROVALS, () -> verifyApprovals(manifest));
     verifyListing(manifest);
     require(
-        claimedSpec.getModelHash().equals(previous.version().getWeights().getHash()),
+        claimedSpec.getModelHash().equals(Versions.getTrainingModel(previous.version()).getHash()),
         number,
         Rule.MODEL,
         "the sites trained from a model other than the weights of version %d",
@@ -186,6 +188,18 @@ final class VersionVerifier {
         number,
         Rule.RECORD,
         "it states a round or contributions but has no manifest");
+    require(
+        !version.hasTrainingCopy() || runCheck(Rule.MODEL, this::matchesTrainingCopy),
+        number,
+        Rule.MODEL,
+        "its training copy is not derived from its weights");
+  }
+
+  private boolean matchesTrainingCopy() throws IOException {
+    return TrainingCopy.encode(Safetensors.readFloats(getFile(Artifact.WEIGHTS)))
+        .map(Hashes::compute)
+        .filter(version.getTrainingCopy().getHash()::equals)
+        .isPresent();
   }
 
   private Approvals verifyApprovals(RoundManifest manifest) throws IOException {

@@ -160,6 +160,13 @@ class AuditorTest extends AuditFixture {
   }
 
   @Test
+  void rejectsATrainingCopyOfOtherWeights() throws Exception {
+    history.publishRound(
+        round -> round.editRecord = record -> record.setTrainingCopy(record.getOptimizerState()));
+    assertViolation(2, Rule.MODEL, "training copy");
+  }
+
+  @Test
   void unusableStateFileIsRefusedAndKept() throws Exception {
     runAudit();
     String valid = Files.readString(getStateFile());

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
-import org.nareva.model.Safetensors;
 import org.nareva.model.Trainer;
+import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 
@@ -49,9 +49,10 @@ final class Training {
   FloatTensors readModel(Path file) throws IOException {
     FloatTensors model;
     try {
-      model = Safetensors.readFloats(file);
+      model = TrainingCopy.read(file, dimension);
     } catch (InvalidTensorFileException _) {
-      throw new RefusedException(Reason.INVALID_MODEL, "the model is not a valid safetensors file");
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the model is neither safetensors nor a training copy");
     }
     if (!isValid(model.values())) {
       throw new RefusedException(

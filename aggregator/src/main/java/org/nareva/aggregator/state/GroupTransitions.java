@@ -11,6 +11,7 @@ import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Phase;
@@ -96,7 +97,7 @@ public final class GroupTransitions {
           Reason.ROUND_NOT_READY, "training is paused, or the previous round has not ended");
     }
     if (state.getVersionsCount() > 0
-        && !open.getModel().equals(Rounds.getLatestVersion(state).getWeights())) {
+        && !open.getModel().equals(Versions.getTrainingModel(Rounds.getLatestVersion(state)))) {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "round " + number + " does not start from the latest version");
     }

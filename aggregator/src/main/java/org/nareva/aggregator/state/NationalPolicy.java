@@ -11,6 +11,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
@@ -75,7 +76,7 @@ public final class NationalPolicy {
         Commands.createNationalOpen(
             previous + 1,
             inputs.roster(),
-            Rounds.getLatestVersion(state).getWeights(),
+            Versions.getTrainingModel(Rounds.getLatestVersion(state)),
             state.getBarredSitesList()));
   }
 

@@ -150,10 +150,11 @@ public final class Rounds {
     return parseVersion(state.getVersionsList().getLast());
   }
 
-  /** Returns the files of {@code version}. One that no round produced has only two. */
+  /** Returns the files that {@code version} has. */
   public static List<BlobRef> getArtifacts(Version version) {
     return List.of(
             version.getWeights(),
+            version.getTrainingCopy(),
             version.getOptimizerState(),
             version.getAggregate(),
             version.getKeySum(),
