@@ -1,0 +1,14 @@
+package org.nareva.protocol;
+
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
+
+/** Rules about a saved version that the national tier and auditors share. */
+public final class Versions {
+  private Versions() {}
+
+  /** Returns the file that sites train from in the round after {@code version}. */
+  public static BlobRef getTrainingModel(Version version) {
+    return version.hasTrainingCopy() ? version.getTrainingCopy() : version.getWeights();
+  }
+}
