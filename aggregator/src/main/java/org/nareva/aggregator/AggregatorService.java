@@ -138,7 +138,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     Runnable onProgress =
         caller.role() == Role.SITE ? () -> presence.recordActivity(caller.id()) : () -> {};
     try {
-      downloads.start(request, (ServerCallStreamObserver<DownloadChunk>) response, onProgress);
+      downloads.start(
+          caller.id(), request, (ServerCallStreamObserver<DownloadChunk>) response, onProgress);
     } catch (IOException e) {
       throw Replica.convertToRefusal(e);
     }

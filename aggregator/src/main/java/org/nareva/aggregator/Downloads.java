@@ -5,12 +5,15 @@ import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.replication.Payloads;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Refusals;
 
@@ -22,12 +25,16 @@ final class Downloads {
   private final Replica replica;
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
 
+  /** The file that each member requested last. */
+  private final Map<String, BlobId> lastRequests = new ConcurrentHashMap<>();
+
   Downloads(Replica replica) {
     this.replica = replica;
   }
 
   /** Starts a download. {@code onProgress} runs after each chunk. */
   void start(
+      String callerId,
       DownloadRequest request,
       ServerCallStreamObserver<DownloadChunk> response,
       Runnable onProgress)
@@ -48,7 +55,10 @@ final class Downloads {
     }
     FileChannel file;
     try {
-      file = FileChannel.open(replica.getPayloads().getVerified(id));
+      // Every client checks the hash, and after a mismatch it requests the whole file again.
+      boolean isRepeated = id.equals(lastRequests.put(callerId, id)) && request.getOffset() == 0;
+      Payloads payloads = replica.getPayloads();
+      file = FileChannel.open(isRepeated ? payloads.getVerified(id) : payloads.getFile(id));
     } catch (IOException | RuntimeException e) {
       streamPermits.release();
       throw e;

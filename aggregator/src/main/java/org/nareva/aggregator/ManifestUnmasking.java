@@ -21,7 +21,6 @@ import org.nareva.masking.Ring;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.HolderKey;
 import org.nareva.protocol.ManifestApprovals;
-import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -177,10 +176,7 @@ final class ManifestUnmasking implements AutoCloseable {
       }
       for (Child region : Rounds.getAcceptedChildren(round)) {
         keyHolders.deliverShares(
-            spec,
-            keyIndex,
-            region.getOffer(),
-            PayloadFormat.readShares(replica.getPayloadFile(region), spec));
+            spec, keyIndex, region.getOffer(), replica.readShares(region, spec));
       }
       approval = approve.run();
     }

@@ -136,7 +136,8 @@ final class RegionalDuties implements TierDuties {
   public void copyArtifact(BlobRef artifact, OutputStream output)
       throws IOException, InterruptedException {
     try {
-      national.download(artifact, 0, Channels.newChannel(output)::write, RELAY_STALL_TIMEOUT);
+      var sink = new VerifyingSink(Blobs.toId(artifact), Channels.newChannel(output)::write);
+      national.download(artifact, 0, sink, RELAY_STALL_TIMEOUT);
     } catch (UnavailableException e) {
       throw new RefusedException(Reason.BUSY, "the national tier did not send the file");
     }
@@ -204,7 +205,7 @@ final class RegionalDuties implements TierDuties {
               .setPayload(Blobs.toRef(summary))
               .addAllHeaders(Rounds.getAcceptedHeaders(round))
               .build(),
-          replica.getPayloads().getVerified(summary));
+          replica.getPayloads().getFile(summary));
       outcome.setConfirmDelivery(Commands.MARKER);
     } catch (RefusedException e) {
       outcome.setRefuse(e.getRefusal());
@@ -220,7 +221,7 @@ final class RegionalDuties implements TierDuties {
     int[] total = sum.getTotal(round);
     ShareBundle.Builder shares = ShareBundle.newBuilder();
     for (Child site : Rounds.getAcceptedChildren(round)) {
-      shares.mergeFrom(PayloadFormat.readShares(replica.getPayloadFile(site), spec));
+      shares.mergeFrom(replica.readShares(site, spec));
     }
     return replica
         .getPayloads()

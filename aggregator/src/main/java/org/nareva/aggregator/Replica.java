@@ -17,8 +17,10 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -26,6 +28,7 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.Payloads;
@@ -76,8 +79,23 @@ final class Replica implements AutoCloseable {
     return group.getPayloads();
   }
 
-  Path getPayloadFile(Child child) throws IOException {
-    return getPayloads().getVerified(Blobs.toId(child.getOffer().getPayload()));
+  /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */
+  Path getPayloadFile(Child child, boolean rehash) throws IOException {
+    BlobId id = Blobs.toId(child.getOffer().getPayload());
+    return rehash ? getPayloads().getVerified(id) : getPayloads().getFile(id);
+  }
+
+  /** Returns the shares of an accepted child, checked against their signed hashes. */
+  ShareBundle readShares(Child child, RoundSpec spec) throws IOException {
+    try {
+      ShareBundle shares = PayloadFormat.readShares(getPayloadFile(child, false), spec);
+      PayloadFormat.verifyShares(
+          shares, spec, child.getOffer().getHeadersList().stream().map(SiteHeader::parse).toList());
+      return shares;
+    } catch (RefusedException _) {
+      // They passed this check before the acceptance, so the disk has damaged them.
+      return PayloadFormat.readShares(getPayloadFile(child, true), spec);
+    }
   }
 
   /** Returns the spec, checked against this node's roster. The last result is cached. */

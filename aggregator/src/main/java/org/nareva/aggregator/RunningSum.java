@@ -11,6 +11,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.masking.Fingerprint;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Phase;
@@ -30,6 +31,9 @@ final class RunningSum {
   private final Set<String> addedChildren = new HashSet<>();
   private long roundNumber;
   private int[] sum = EMPTY;
+
+  /** A round in which a stored payload proved damaged. Its payloads are hashed again. */
+  private volatile long damagedRound;
 
   RunningSum(Replica replica) {
     this.replica = replica;
@@ -65,6 +69,7 @@ final class RunningSum {
         SiteHeader.sumFingerprints(
             Rounds.getAcceptedHeaders(round).stream().map(SiteHeader::parse).toList(), spec);
     if (!Arrays.equals(fingerprint.compute(total), expected)) {
+      damagedRound = round.getNumber();
       discard(round.getNumber());
       throw new IOException("the sum of round " + round.getNumber() + " fails its fingerprint");
     }
@@ -84,11 +89,14 @@ final class RunningSum {
       roundNumber = 0;
       for (Child child : Rounds.getAcceptedChildren(round)) {
         if (addedChildren.add(child.getId())) {
-          PayloadFormat.addTo(sum, replica.getPayloadFile(child), spec);
+          PayloadFormat.addTo(sum, replica.getPayloadFile(child, damagedRound == number), spec);
         }
       }
       roundNumber = number;
       return sum;
+    } catch (RefusedException e) {
+      damagedRound = number;
+      throw new IOException("a stored payload of round " + number + " is damaged", e);
     } finally {
       lock.unlock();
     }

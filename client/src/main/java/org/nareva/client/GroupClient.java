@@ -40,6 +40,7 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.VersionRequest;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
+import org.nareva.transport.Refusals;
 
 /**
  * The gRPC client of one aggregator group. After {@link #close}, calls fail with {@link
@@ -106,11 +107,7 @@ public final class GroupClient implements Upstream {
           throw refusal;
         }
         // If the file is intact, the group's copy was damaged, and the group has discarded it.
-        BlobRef expected = offer.getPayload();
-        if (!BlobId.compute(payload)
-            .equals(BlobId.of(expected.getHash().toByteArray(), expected.getSize()))) {
-          throw new IOException(payload + " does not have the offered hash", refusal);
-        }
+        requireIntactPayload(offer, payload, refusal);
       }
     }
   }
@@ -228,14 +225,36 @@ public final class GroupClient implements Upstream {
     Receipt receipt =
         reservation.hasReceipt()
             ? reservation.getReceipt()
-            : Transfers.uploadPayload(
-                target, offer, payload, reservation.getOffset(), operation::recordProgress);
+            : uploadPayload(operation, target, offer, payload, reservation.getOffset());
     if (receipt.getRound() != offer.getRound()
         || !receipt.getPayload().equals(offer.getPayload())) {
       throw new RefusedException(
           Reason.MALFORMED, "the receipt does not match the offer of round " + offer.getRound());
     }
     return receipt;
+  }
+
+  private static Receipt uploadPayload(
+      Operation operation, Target target, Offer offer, Path payload, long offset)
+      throws IOException, StatusException, InterruptedException {
+    try {
+      return Transfers.uploadPayload(target, offer, payload, offset, operation::recordProgress);
+    } catch (StatusException failure) {
+      // This is also the answer to a first hash mismatch. A second one would be final.
+      if (Refusals.find(failure).filter(r -> r.getReason() == Reason.WRONG_OFFSET).isPresent()) {
+        requireIntactPayload(offer, payload, failure);
+      }
+      throw failure;
+    }
+  }
+
+  private static void requireIntactPayload(Offer offer, Path payload, Exception cause)
+      throws IOException {
+    BlobRef expected = offer.getPayload();
+    if (!BlobId.compute(payload)
+        .equals(BlobId.of(expected.getHash().toByteArray(), expected.getSize()))) {
+      throw new IOException(payload + " does not have the offered hash", cause);
+    }
   }
 
   private <Q, R> R callLeader(

@@ -98,7 +98,8 @@ public final class PayloadFormat {
     }
   }
 
-  private static void verifyShares(ShareBundle bundle, RoundSpec spec, List<Header> headers) {
+  /** Refuses {@code bundle} unless it has exactly the shares that {@code headers} sign. */
+  public static void verifyShares(ShareBundle bundle, RoundSpec spec, List<Header> headers) {
     require(
         bundle.getSitesCount() == headers.size(),
         Reason.INVALID_SHARES,

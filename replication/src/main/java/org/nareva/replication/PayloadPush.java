@@ -35,6 +35,7 @@ final class PayloadPush {
   private final Set<PeerClient> activePeers = new HashSet<>();
   private int userCount;
   private long progressCount;
+  private long corruptionCount;
 
   PayloadPush(Blob blob, List<PeerClient> peers, int majority, Runnable idleListener) {
     this.blob = blob;
@@ -79,9 +80,13 @@ final class PayloadPush {
     BooleanSupplier reached =
         () -> statuses.values().stream().filter(condition).count() >= requiredPeerCount;
     long seenProgress = progressCount;
+    long seenCorruptions = corruptionCount;
     long lastProgressNanos = System.nanoTime();
     try {
       while (!Monitors.waitUntil(this, reached, POLL_INTERVAL)) {
+        if (seenCorruptions != corruptionCount) {
+          throw new IOException("the local copy of " + blob.getId() + " was corrupt");
+        }
         if (seenProgress != progressCount) {
           seenProgress = progressCount;
           lastProgressNanos = System.nanoTime();
@@ -108,6 +113,9 @@ final class PayloadPush {
           longestLength = Math.max(longestLength, status.length());
         } catch (IOException e) {
           LOGGER.debug("pushing {} failed", blob.getId(), e);
+          if (status != null) {
+            checkLocalCopy();
+          }
           status = null;
           Thread.sleep(RETRY_DELAY);
         }
@@ -116,6 +124,19 @@ final class PayloadPush {
       throw new IllegalStateException("nothing interrupts a push thread", e);
     }
     idleListener.run();
+  }
+
+  /** A peer fails a chunk if the content has the wrong hash, which no retry would change. */
+  private void checkLocalCopy() {
+    try {
+      if (blob.isComplete() && !blob.verify(true)) {
+        synchronized (this) {
+          corruptionCount++;
+        }
+      }
+    } catch (IOException e) {
+      LOGGER.warn("cannot verify {}: {}", blob.getId(), e.toString());
+    }
   }
 
   private PayloadStatus pushNextChunk(PeerClient peer, @Nullable PayloadStatus status)

@@ -107,6 +107,10 @@ final class PayloadService {
   byte[] handleRead(ByteBuffer buffer) throws IOException {
     try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(buffer))) {
       long offset = buffer.getLong();
+      if (offset == 0) {
+        // A peer that rejects this copy starts again at offset 0, and may have no other source.
+        pin.getBlob().verify(true);
+      }
       byte[] chunk = new byte[Math.clamp(pin.getBlob().getLength() - offset, 0, CHUNK_SIZE)];
       if (chunk.length > 0) {
         pin.getBlob().read(offset, ByteBuffer.wrap(chunk));

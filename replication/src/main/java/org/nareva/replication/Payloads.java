@@ -24,11 +24,18 @@ public interface Payloads {
 
   /**
    * Returns a local file that matches {@code id}, fetching or repairing it from a peer if needed.
-   * The file is deleted once the payload is no longer in use.
+   * It hashes the whole file. The file is deleted once the payload is no longer in use.
    *
    * @throws IOException if no reachable replica has an intact copy
    */
   Path getVerified(BlobId id) throws IOException;
+
+  /**
+   * As {@link #getVerified}, but trusts an earlier hash if the size and modification time are
+   * unchanged. That misses damage by the disk itself, so the content's consumer must check it, and
+   * a failed check must lead to {@link #getVerified}.
+   */
+  Path getFile(BlobId id) throws IOException;
 
   /** Returns whether a complete local copy exists, without verifying it. */
   boolean contains(BlobId id);

@@ -101,6 +101,15 @@ final class ReplicatedPayloads implements Payloads {
   public Path getVerified(BlobId id) throws IOException {
     checkOpen();
     try (BlobStore.Pin pin = store.acquirePin(id)) {
+      pin.getBlob().verify(true);
+      return getFile(id);
+    }
+  }
+
+  @Override
+  public Path getFile(BlobId id) throws IOException {
+    checkOpen();
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
       if (!PayloadFetcher.ensureComplete(pin.getBlob(), peers)) {
         throw new NoSuchFileException(id.hash(), null, "no replica has an intact copy");
       }
@@ -127,7 +136,7 @@ final class ReplicatedPayloads implements Payloads {
     List<PayloadPush> started = new ArrayList<>();
     try {
       for (Blob blob : pins.getBlobs()) {
-        getVerified(blob.getId());
+        getFile(blob.getId());
         started.add(joinPush(blob));
       }
       for (PayloadPush push : started) {

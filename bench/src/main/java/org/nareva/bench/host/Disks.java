@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -65,13 +66,14 @@ final class Disks {
             .filter(file -> !excludedNames.contains(file.toFile().getName()))
             .max(Comparator.comparingLong(file -> file.toFile().lastModified()));
     if (newest.isPresent()) {
-
       flipBytes(newest.get());
     }
     return newest.map(file -> file.toFile().getName());
   }
 
+  /** Keeps the size and the modification time, as a failing disk does. */
   private static void flipBytes(Path path) throws IOException {
+    FileTime modified = Files.getLastModifiedTime(path);
     try (var file = new RandomAccessFile(path.toFile(), "rw")) {
       long start = file.length() / 2;
       long end = Math.min(file.length(), start + FLIPPED_BYTE_COUNT);
@@ -82,6 +84,7 @@ final class Disks {
         file.write(~value);
       }
     }
+    Files.setLastModifiedTime(path, modified);
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {
