@@ -31,6 +31,7 @@
     <module>cli</module>
     <module>bench</module>
     <module>simulation</module>
+    <module>experiments</module>
   </modules>
 
   <properties>
@@ -238,7 +239,7 @@
                   <compilerArgs combine.children="append">
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.nareva -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:UnannotatedSubPackages=org.nareva.protocol.v1,org.nareva.aggregator.v1</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.nareva -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:UnannotatedSubPackages=org.nareva.protocol.v1,org.nareva.aggregator.v1,org.nareva.experiments.pairwise.v1</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

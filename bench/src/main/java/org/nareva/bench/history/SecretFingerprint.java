@@ -9,19 +9,19 @@ import java.util.SplittableRandom;
  * <p>A value's coefficient is the product of one for its index in a block and one for its block, so
  * the table stays in the L1 cache.
  */
-final class SecretFingerprint {
+public final class SecretFingerprint {
   private static final int BLOCK_LENGTH = 2048;
 
   private final long[] coefficients;
   private final long blockSeed;
 
-  SecretFingerprint(long seed) {
+  public SecretFingerprint(long seed) {
     var random = new SplittableRandom(seed);
     coefficients = random.longs(BLOCK_LENGTH).toArray();
     blockSeed = random.nextLong();
   }
 
-  long compute(int[] values) {
+  public long compute(int[] values) {
     var blockCoefficients = new SplittableRandom(blockSeed);
     long sum = 0;
     for (int offset = 0; offset < values.length; offset += BLOCK_LENGTH) {

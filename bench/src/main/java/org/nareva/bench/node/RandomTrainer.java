@@ -5,7 +5,7 @@ import org.nareva.bench.workload.SitePlan;
 import org.nareva.model.Trainer;
 
 /** Returns a new dense update, uniform in [-1, 1], for each site and round. */
-record RandomTrainer(SitePlan plan, SiteIndex site) implements Trainer {
+public record RandomTrainer(SitePlan plan, SiteIndex site) implements Trainer {
   @Override
   public float[] computeUpdate(float[] model, long round) {
     int key = plan.createRandom("update", site.region(), site.site(), round).nextInt();
