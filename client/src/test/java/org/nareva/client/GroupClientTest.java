@@ -220,6 +220,20 @@ class GroupClientTest {
     assertThatThrownBy(() -> client.deliver(offer, payload)).isInstanceOf(IOException.class);
   }
 
+  /** A real group answers the first mismatch this way, and refuses the child after the second. */
+  @Test
+  void doesNotSendCorruptPayloadTwice() throws Exception {
+    Files.write(payload, new byte[content.size()]);
+    runOnce(
+        step -> step.name().equals("accept"),
+        () -> {
+          throw new RefusedException(Reason.WRONG_OFFSET, "the bytes do not match the hash");
+        });
+
+    assertThatThrownBy(() -> client.deliver(offer, payload)).isInstanceOf(IOException.class);
+    assertThat(group.getSteps("reserve")).hasSize(1);
+  }
+
   @Test
   void resumesDownloadWhenLeaderIsPausedAndReplaced() throws Exception {
     pollTerm();

@@ -48,11 +48,18 @@ class PayloadsTest {
   }
 
   private static void corruptFile(Path file) throws IOException {
+    corruptSilently(file);
+    Files.setLastModifiedTime(
+        file, FileTime.from(Files.getLastModifiedTime(file).toInstant().plusSeconds(1)));
+  }
+
+  /** Keeps the size and the modification time. */
+  private static void corruptSilently(Path file) throws IOException {
     FileTime modified = Files.getLastModifiedTime(file);
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
       channel.write(ByteBuffer.wrap(new byte[16]), 1000);
     }
-    Files.setLastModifiedTime(file, FileTime.from(modified.toInstant().plusSeconds(1)));
+    Files.setLastModifiedTime(file, modified);
   }
 
   private static boolean hasContent(Node node) {
@@ -195,6 +202,37 @@ class PayloadsTest {
       waitUntil(() -> hasContent(second)); // Only the scrub reads a file from before the start.
       assertThatThrownBy(() -> first.getPayloads().getVerified(BlobId.compute(new byte[1])))
           .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void silentCorruptionIsRepairedOnReadAndDoesNotStallWipedReplica() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.commitPayload(CONTENT);
+      waitUntil(() -> cluster.nodes.stream().allMatch(node -> node.getPayloads().contains(ID)));
+      Node leader = cluster.awaitLeader();
+      corruptSilently(leader.getPayloadFile(ID));
+      assertThat(leader.getPayloads().getVerified(ID)).hasBinaryContent(CONTENT);
+
+      corruptSilently(leader.getPayloadFile(ID));
+      Node wiped = cluster.getOthers(leader).getFirst();
+      wiped.wipeDisk();
+      wiped.start();
+      wiped.awaitCommand(USE_COMMAND);
+      waitUntil(() -> cluster.nodes.stream().allMatch(PayloadsTest::hasContent));
+    }
+  }
+
+  @Test
+  void proposalDiscardsSilentlyCorruptPayloadThatPeersReject() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      leader.getPayloads().put(output -> output.write(CONTENT));
+      corruptSilently(leader.getPayloadFile(ID));
+
+      assertThatThrownBy(leader.propose(USE_COMMAND, ID)::get).hasMessageContaining("corrupt");
+      assertThat(leader.getPayloads().contains(ID)).isFalse();
+      cluster.commitPayload(CONTENT);
     }
   }
 
