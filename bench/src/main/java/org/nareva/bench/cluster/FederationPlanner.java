@@ -25,7 +25,7 @@ import org.nareva.protocol.config.Settings;
 /**
  * Turns a workload into a federation. {@code endpoints} are the free ones of each server's host.
  */
-record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint>> endpoints) {
+public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint>> endpoints) {
   FederationFile planFederation(Collection<ProcessPlan> processes) {
     List<NodePlan> nodes = new ArrayList<>();
     Map<String, Integer> countsByGroup = new HashMap<>();
@@ -42,10 +42,10 @@ record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint>> endp
       nodes.add(NodePlan.createSite(site.formatRegionId(), site.site(), 1, records));
     }
     nodes.add(NodePlan.createOperator());
-    return new FederationFile("bench", createSettings(), nodes);
+    return new FederationFile("bench", createSettings(workload), nodes);
   }
 
-  private Settings createSettings() {
+  public static Settings createSettings(Workload workload) {
     var schedule =
         new Schedule(
             workload.period(),

@@ -1,0 +1,65 @@
+package org.nareva.experiments.pairwise;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.nareva.masking.Modulus;
+import org.nareva.privacy.Calibration;
+
+/**
+ * The bit stream of {@link org.nareva.masking.Packing} at the same width, for the modulus {@code
+ * 2^bitWidth}, which that class rejects. Counts are multiples of 32.
+ */
+record VectorCodec(int bitWidth) {
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Values in one upload message: at most 128 KiB. */
+  static final int CHUNK_LENGTH = 32 * 1024;
+
+  static VectorCodec create(Calibration calibration) {
+    return new VectorCodec(Modulus.of(calibration.modulus()).getBitWidth());
+  }
+
+  int getPackedSize(int count) {
+    return count / Byte.SIZE * bitWidth;
+  }
+
+  /** Packs the low {@code bitWidth} bits of each value. */
+  ByteString packValues(int[] values, int offset, int count) {
+    byte[] bytes = new byte[getPackedSize(count)];
+    long valueMask = (1L << bitWidth) - 1;
+    long pendingBits = 0;
+    for (int i = 0; i < count; i++) {
+      int bitIndex = i * bitWidth;
+      int shift = bitIndex & 31;
+      pendingBits |= (values[offset + i] & valueMask) << shift;
+      INTS.set(bytes, bitIndex >>> 5 << 2, (int) pendingBits);
+      pendingBits >>>= (shift + bitWidth) & 32;
+    }
+    return UnsafeByteOperations.unsafeWrap(bytes);
+  }
+
+  /** Adds the packed values to {@code sum}, whose bits from {@code bitWidth} up are unspecified. */
+  void addPacked(ByteString packed, int[] sum, int offset) {
+    byte[] bytes = new byte[packed.size() + Long.BYTES];
+    packed.copyTo(bytes, 0);
+    int count = packed.size() * Byte.SIZE / bitWidth;
+    for (int i = 0; i < count; i++) {
+      int bitIndex = i * bitWidth;
+      sum[offset + i] += (int) ((long) LONGS.get(bytes, bitIndex >>> 3) >>> (bitIndex & 7));
+    }
+  }
+
+  /** Replaces each value by the signed value of its low {@code bitWidth} bits. */
+  void centerValues(int[] values) {
+    int shift = Integer.SIZE - bitWidth;
+    for (int i = 0; i < values.length; i++) {
+      values[i] = values[i] << shift >> shift;
+    }
+  }
+}
