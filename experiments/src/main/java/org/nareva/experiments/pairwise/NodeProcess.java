@@ -107,7 +107,8 @@ final class NodeProcess {
           sum.maskCount(),
           fingerprint.compute(sum.values()));
     } catch (RefusedException e) {
-      return new RoundEnded(round, e.getMessage(), getSecondsSince(start), timeline, Set.of(), 0, 0);
+      return new RoundEnded(
+          round, e.getMessage(), getSecondsSince(start), timeline, Set.of(), 0, 0);
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("round " + round + " failed", e);
     }

@@ -35,7 +35,9 @@ import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 
-/** Runs one workload: a server process, a process for all sites, and a shaped link for each site. */
+/**
+ * Runs one workload: a server process, a process for all sites, and a shaped link for each site.
+ */
 final class PairwiseRun implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final double MIB = 1 << 20;
@@ -181,7 +183,8 @@ final class PairwiseRun implements AutoCloseable {
             NodeProcess.class,
             List.of(role.name()));
     command.addAll(arguments);
-    // Nothing is spilled to disk, so the heap limit grows with the site count. The last -Xmx applies.
+    // Nothing is spilled to disk, so the heap limit grows with the site count. The last -Xmx
+    // applies.
     long vectorCount = (role == Role.SITE ? 6L : 2L) * siteCount + 8;
     long heapSize = (256L << 20) + vectorCount * Integer.BYTES * workload.dimension();
     command.add(command.indexOf("-cp"), "-Xmx" + (heapSize >> 20) + "m");

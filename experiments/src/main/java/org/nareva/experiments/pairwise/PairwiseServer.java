@@ -5,36 +5,40 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.experiments.pairwise.ServerRound.Aggregate;
+import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
-import org.nareva.storage.DurableFiles;
 import org.nareva.transport.RpcServer;
 
-/** The only server. It keeps the model in memory, and the optimizer state in an unsynced file. */
+/** The only server. It holds uploads in memory, and never fsyncs the model that it writes. */
 final class PairwiseServer implements AutoCloseable {
+  private interface ModelWriter {
+    void writeTo(OutputStream weights, OutputStream state) throws IOException;
+  }
+
   private final Roster roster;
   private final int neighborCount;
-  private final Path stateFile;
+  private final Path directory;
   private final PairwiseService service;
   private final RpcServer server;
   private ByteString model;
+  private long version;
 
   PairwiseServer(NodeConfig config, int neighborCount) throws IOException {
     this.neighborCount = neighborCount;
     roster = config.getRoster();
-    stateFile = Files.createDirectories(config.getDataDirectory()).resolve("optimizer_state");
-    ByteString.Output weights = ByteString.newOutput();
-    try (OutputStream state = Files.newOutputStream(stateFile)) {
-      ServerOptimizer.writeInitial(roster.getSettings().dimension(), weights, state);
-    }
-    model = weights.toByteString();
+    directory = Files.createDirectories(config.getDataDirectory());
+    int dimension = roster.getSettings().dimension();
+    model =
+        writeModel(0, (weights, state) -> ServerOptimizer.writeInitial(dimension, weights, state));
     service = new PairwiseService(roster);
     server = RpcServer.start(config, List.of(service), List.of());
   }
@@ -48,7 +52,8 @@ final class PairwiseServer implements AutoCloseable {
 
   /**
    * Runs a round and applies its sum to the model, or throws a {@code RefusedException}. As in the
-   * product, a site is awaited until it has been silent for the site timeout, or until the deadline.
+   * product, a site is awaited until it has been silent for the site timeout, or until the
+   * deadline.
    */
   Aggregate runRound(long number, Consumer<String> stepListener)
       throws IOException, InterruptedException {
@@ -68,19 +73,29 @@ final class PairwiseServer implements AutoCloseable {
               }
               stepListener.accept(step);
             });
-    applyAggregate(aggregate);
+    var step =
+        new ServerStep(
+            roster, aggregate.calibration(), aggregate.values(), aggregate.sites().size());
+    Path previousState = getStateFile(version);
+    model = writeModel(++version, (weights, state) -> step.apply(previousState, weights, state));
+    Files.delete(previousState);
     return aggregate;
   }
 
-  private void applyAggregate(Aggregate aggregate) throws IOException {
-    Path nextStateFile = Path.of(stateFile + DurableFiles.TEMPORARY_SUFFIX);
-    ByteString.Output weights = ByteString.newOutput(model.size());
-    try (OutputStream state = Files.newOutputStream(nextStateFile)) {
-      new ServerStep(roster, aggregate.calibration(), aggregate.values(), aggregate.sites().size())
-          .apply(stateFile, weights, state);
+  /** Returns the model in the form that the product's sites download. */
+  private ByteString writeModel(long newVersion, ModelWriter writer) throws IOException {
+    Path weightsFile = directory.resolve("weights");
+    Files.deleteIfExists(weightsFile);
+    try (OutputStream weights = Files.newOutputStream(weightsFile);
+        OutputStream state = Files.newOutputStream(getStateFile(newVersion))) {
+      writer.writeTo(weights, state);
     }
-    Files.move(nextStateFile, stateFile, StandardCopyOption.REPLACE_EXISTING);
-    model = weights.toByteString();
+    Optional<byte[]> copy = TrainingCopy.encode(Safetensors.readFloats(weightsFile));
+    return ByteString.copyFrom(copy.isPresent() ? copy.get() : Files.readAllBytes(weightsFile));
+  }
+
+  private Path getStateFile(long number) {
+    return directory.resolve("optimizer_state-" + number);
   }
 
   @Override

@@ -45,7 +45,10 @@ final class PairwiseService extends PairwiseGrpc.PairwiseImplBase {
 
   synchronized void openRound(ServerRound round, ByteString model) {
     Opening opening =
-        Opening.newBuilder().setRound(round.getNumber()).setModelHash(Hashes.compute(model)).build();
+        Opening.newBuilder()
+            .setRound(round.getNumber())
+            .setModelHash(Hashes.compute(model))
+            .build();
     long now = System.nanoTime();
     lastContactNanos.replaceAll((_, _) -> now);
     open = new OpenRound(round, model, opening);

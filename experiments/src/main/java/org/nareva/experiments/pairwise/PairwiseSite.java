@@ -26,8 +26,8 @@ import org.nareva.experiments.pairwise.v1.RoundRef;
 import org.nareva.experiments.pairwise.v1.SignedRequest;
 import org.nareva.experiments.pairwise.v1.SiteValues;
 import org.nareva.masking.Keystream;
-import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
+import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -133,7 +133,7 @@ final class PairwiseSite implements AutoCloseable {
 
     int[] values =
         Release.create(
-            options.trainer().computeUpdate(ModelFile.read(download.get()), round),
+            options.trainer().computeUpdate(readModel(download.get()), round),
             roster.getSettings().clipNorm(),
             config.getSelf().weight(),
             state.getCalibration(),
@@ -153,6 +153,10 @@ final class PairwiseSite implements AutoCloseable {
     var signatures = stub.confirmSurvivors(createRequest(round, state.confirmSurvivors(survivors)));
     stub.revealShares(createRequest(round, state.revealShares(signatures.getValuesMap())));
     return true;
+  }
+
+  private float[] readModel(Path file) throws IOException {
+    return TrainingCopy.read(file, roster.getSettings().dimension()).values();
   }
 
   private Path downloadModel(Opening opening)

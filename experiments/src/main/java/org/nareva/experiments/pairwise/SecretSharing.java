@@ -10,12 +10,15 @@ import java.util.List;
 import java.util.Map;
 import org.bouncycastle.util.BigIntegers;
 
-/** Shamir sharing of a 32-byte secret. The share of site {@code i} is the value at {@code i + 1}. */
+/**
+ * Shamir sharing of a 32-byte secret. The share of site {@code i} is the value at {@code i + 1}.
+ */
 final class SecretSharing {
   static final int SECRET_LENGTH = 32;
 
   private static final int SHARE_LENGTH = SECRET_LENGTH + 1;
-  private static final BigInteger PRIME = BigInteger.ONE.shiftLeft(256).add(BigInteger.valueOf(297));
+  private static final BigInteger PRIME =
+      BigInteger.ONE.shiftLeft(256).add(BigInteger.valueOf(297));
 
   private SecretSharing() {}
 
