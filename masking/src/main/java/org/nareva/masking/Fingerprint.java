@@ -55,6 +55,14 @@ public final class Fingerprint {
     return result;
   }
 
+  /**
+   * Adds to {@code sum} the fingerprint of {@code values[0, count)} at block {@code firstBlock}.
+   */
+  public void accumulate(int[] sum, int[] values, int count, int firstBlock) {
+    int[] partial = compute(values, 0, count, firstBlock);
+    System.arraycopy(add(sum, partial), 0, sum, 0, LENGTH);
+  }
+
   /** Returns the sum. Throws IllegalArgumentException unless both are {@code LENGTH} residues. */
   public int[] add(int[] left, int[] right) {
     checkFingerprint(left);

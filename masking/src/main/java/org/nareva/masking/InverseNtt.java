@@ -1,14 +1,26 @@
 package org.nareva.masking;
 
+import static org.nareva.masking.Lanes.DOUBLES;
+
+import jdk.incubator.vector.DoubleVector;
+
 /**
- * The inverse negacyclic NTT of many ring elements at once: {@code rows[i][lane]} is entry {@code
- * i} of the element in that lane. Each butterfly is a loop over two separate arrays with one index,
- * the form that C2 vectorizes.
+ * The inverse negacyclic NTT of a group of ring elements, one in each SIMD lane: {@code data[8 i +
+ * lane]} is entry {@code i} of the element in that lane, so no butterfly crosses lanes.
  *
  * <p>Integers are held in doubles and all arithmetic is exact. A product is reduced to a magnitude
  * below {@code q}; sums are left unreduced, so after 11 levels a magnitude is below 2^42.
  */
 final class InverseNtt {
+  static final int LANE_COUNT = 8;
+  static final int GROUP_LENGTH = LANE_COUNT * Ring.DEGREE;
+
+  /** Adding this to a magnitude below 2^51 rounds it to an integer. */
+  private static final double ROUNDING_BIAS = 0x1.8p52;
+
+  /** The values of a tile, 32 KiB, fit the L1 cache. */
+  private static final int TILE_LENGTH = GROUP_LENGTH / 4;
+
   private static final int LEVEL_COUNT = Integer.numberOfTrailingZeros(Ring.DEGREE);
 
   private final Modulus modulus;
@@ -17,7 +29,7 @@ final class InverseNtt {
   private final int inverseDegree;
 
   /** {@code twiddles[i]} is psi to the power of minus the bit reversal of {@code i}. */
-  private final int[] twiddles = new int[Ring.DEGREE];
+  private final double[] twiddles = new double[Ring.DEGREE];
 
   InverseNtt(Modulus modulus) {
     this.modulus = modulus;
@@ -32,48 +44,87 @@ final class InverseNtt {
     }
   }
 
-  /** Loads {@code residues[lane] * factor} into an input row, with the transform's 1/2048. */
-  void loadProducts(double[] row, int[] residues, int factor) {
-    double scaledFactor = modulus.multiply(factor, inverseDegree);
+  /** Returns the factors that multiply by {@code sign * key}, with the transform's 1/2048. */
+  double[] createFactors(int[] key, int sign) {
+    double[] factors = new double[Ring.DEGREE];
+    for (int i = 0; i < Ring.DEGREE; i++) {
+      factors[i] = modulus.multiply(sign * key[i], inverseDegree);
+    }
+    return factors;
+  }
+
+  /**
+   * Multiplies entry {@code i} of each lane by {@code factors[i]}, and replaces the entries by
+   * unreduced coefficients. Entries may be any 32-bit integers.
+   */
+  void transformProduct(double[] data, double[] factors) {
+    for (int start = 0; start < GROUP_LENGTH; start += TILE_LENGTH) {
+      applyFirstLevel(data, start, factors);
+      for (int distance = 2 * LANE_COUNT; distance < TILE_LENGTH; distance *= 4) {
+        applyTwoLevels(data, distance, start / 4);
+      }
+    }
+    for (int first = 0; first < GROUP_LENGTH / 4; first += TILE_LENGTH / 4) {
+      applyTwoLevels(data, TILE_LENGTH, first);
+    }
+  }
+
+  /**
+   * Multiplies a tile by the factors, and applies the Gentleman-Sande level of adjacent entries.
+   */
+  private void applyFirstLevel(double[] data, int start, double[] factors) {
     double q = this.q;
     double reciprocal = this.reciprocal;
-    for (int lane = 0; lane < row.length; lane++) {
-      row[lane] = multiplyModulo(residues[lane], scaledFactor, q, reciprocal);
+    for (int n = start / 2; n < (start + TILE_LENGTH) / 2; n += DOUBLES.length()) {
+      int index = n + (n & -LANE_COUNT);
+      int pair = n / LANE_COUNT;
+      DoubleVector x = multiplyModulo(load(data, index), factors[2 * pair], q, reciprocal);
+      DoubleVector y =
+          multiplyModulo(load(data, index + LANE_COUNT), factors[2 * pair + 1], q, reciprocal);
+      x.add(y).intoArray(data, index);
+      multiplyModulo(x.sub(y), twiddles[Ring.DEGREE / 2 + pair], q, reciprocal)
+          .intoArray(data, index + LANE_COUNT);
     }
   }
 
-  /** Replaces loaded rows by unreduced coefficients. */
-  void transformRows(double[][] rows) {
-    transformRange(rows, 0, Ring.DEGREE, 1);
+  /**
+   * Applies the levels at {@code distance} and twice that to a tile's worth of values: the radix-4
+   * butterflies from number {@code first}, counted over all lanes.
+   */
+  private void applyTwoLevels(double[] data, int distance, int first) {
+    double q = this.q;
+    double reciprocal = this.reciprocal;
+    int distanceBits = Integer.numberOfTrailingZeros(distance);
+    for (int n = first; n < first + TILE_LENGTH / 4; n += DOUBLES.length()) {
+      int index = n + 3 * (n & -distance);
+      int node = (GROUP_LENGTH / 4 + n) >>> distanceBits;
+      DoubleVector x0 = load(data, index);
+      DoubleVector x1 = load(data, index + distance);
+      DoubleVector x2 = load(data, index + 2 * distance);
+      DoubleVector x3 = load(data, index + 3 * distance);
+      DoubleVector y0 = x0.add(x1);
+      DoubleVector y1 = multiplyModulo(x0.sub(x1), twiddles[2 * node], q, reciprocal);
+      DoubleVector y2 = x2.add(x3);
+      DoubleVector y3 = multiplyModulo(x2.sub(x3), twiddles[2 * node + 1], q, reciprocal);
+      double twiddle = twiddles[node];
+      y0.add(y2).intoArray(data, index);
+      y1.add(y3).intoArray(data, index + distance);
+      multiplyModulo(y0.sub(y2), twiddle, q, reciprocal).intoArray(data, index + 2 * distance);
+      multiplyModulo(y1.sub(y3), twiddle, q, reciprocal).intoArray(data, index + 3 * distance);
+    }
   }
 
-  /** Gentleman-Sande, depth first so that the lower levels stay in cache. */
-  private void transformRange(double[][] rows, int start, int length, int twiddleIndex) {
-    int half = length / 2;
-    if (half > 1) {
-      transformRange(rows, start, half, 2 * twiddleIndex);
-      transformRange(rows, start + half, half, 2 * twiddleIndex + 1);
-    }
-    for (int i = start; i < start + half; i++) {
-      applyButterfly(rows[i], rows[i + half], twiddles[twiddleIndex], q, reciprocal);
-    }
+  private static DoubleVector load(double[] data, int index) {
+    return DoubleVector.fromArray(DOUBLES, data, index);
   }
 
-  private static void applyButterfly(
-      double[] low, double[] high, double twiddle, double q, double reciprocal) {
-    for (int lane = 0; lane < low.length; lane++) {
-      double x = low[lane];
-      double y = high[lane];
-      low[lane] = x + y;
-      high[lane] = multiplyModulo(x - y, twiddle, q, reciprocal);
-    }
-  }
-
-  /** One FMA recovers the rounding error of the product; the other subtracts a multiple of q. */
-  private static double multiplyModulo(double x, double y, double q, double reciprocal) {
-    double product = x * y;
-    double roundingError = Math.fma(x, y, -product);
-    return Math.fma(Math.rint(product * reciprocal), -q, product) + roundingError;
+  /** One FMA recovers the rounding error of the product; another subtracts a multiple of q. */
+  private static DoubleVector multiplyModulo(
+      DoubleVector x, double factor, double q, double reciprocal) {
+    DoubleVector product = x.mul(-factor);
+    DoubleVector roundingError = x.fma(DoubleVector.broadcast(DOUBLES, factor), product);
+    DoubleVector quotient = product.fma(reciprocal, ROUNDING_BIAS).sub(ROUNDING_BIAS);
+    return roundingError.sub(quotient.fma(DoubleVector.broadcast(DOUBLES, -q), product));
   }
 
   /** Returns psi, the 4096th root of unity derived from the smallest quadratic non-residue. */

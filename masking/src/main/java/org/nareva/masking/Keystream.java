@@ -101,6 +101,21 @@ public final class Keystream implements RandomGenerator {
     }
   }
 
+  /**
+   * Fills {@code target} with signed words that are exactly uniform mod q. The few words above the
+   * last whole multiple of q are replaced in order, which needs no compaction.
+   */
+  void fillUniformWords(Modulus modulus, int[] target) {
+    int q = modulus.getValue();
+    int maxWord = Integer.MAX_VALUE - Integer.remainderUnsigned(-q, q);
+    fillInts(target, 0, target.length);
+    for (int i = Vectors.findAbove(target, 0, maxWord);
+        i < target.length;
+        i = Vectors.findAbove(target, i, maxWord)) {
+      target[i] = nextInt();
+    }
+  }
+
   /** Returns the next {@code count} uniform residues. */
   public int[] sampleResidues(Modulus modulus, int count) {
     int[] residues = new int[count];

@@ -1,19 +1,18 @@
 package org.nareva.masking;
 
+import java.util.Objects;
+
 /**
- * Adds or subtracts {@code a * key} in each block, where the public ring elements {@code a} are
- * expanded from the spec hash. The mask is linear in the key, so a sum of masked vectors is
- * unmasked by the sum of their keys. Keys are held in the NTT domain.
+ * Adds or subtracts {@code a * key}, where the public ring elements {@code a} are expanded from the
+ * spec hash. The mask is linear in the key, so a sum of masked vectors is unmasked by the sum of
+ * their keys. Keys are held in the NTT domain.
  *
  * <p>Only a vector that already holds discrete Gaussian noise is hidden, and a key must mask one
- * vector only. Thread-safe; a call allocates about 2 MiB at most.
+ * vector only. Thread-safe.
  */
 public final class Mask {
-  /** Blocks in a group. Part of the wire format: it fixes the order in which a is expanded. */
-  private static final int GROUP_SIZE = 128;
-
-  /** Lanes transposed together: the doubles in one cache line. */
-  private static final int TILE_SIZE = 8;
+  /** The values that 8 interleaved ring elements mask. Part of the wire format. */
+  public static final int GROUP_LENGTH = InverseNtt.GROUP_LENGTH;
 
   private final Modulus modulus;
   private final byte[] specHash;
@@ -32,62 +31,88 @@ public final class Mask {
 
   /** Replaces whole blocks of signed {@code values} by the residues of {@code values + a * key}. */
   public void apply(int[] values, int[] key) {
-    addSignedMask(values, key, 1);
-    int q = modulus.getValue();
-    for (int i = 0; i < values.length; i++) {
-      values[i] += (values[i] >> 31) & q;
-    }
+    startApplying(key).transformNext(values, 0, values.length);
   }
 
   /** Replaces whole blocks of {@code values} by {@code values - a * key}, centered on zero. */
   public void remove(int[] values, int[] key) {
-    addSignedMask(values, key, -1);
+    startRemoving(key).transformNext(values, 0, values.length);
   }
 
-  private void addSignedMask(int[] values, int[] key, int sign) {
-    int blockCount = Ring.countBlocks(values.length);
-    if (key.length != Ring.DEGREE) {
-      throw new IllegalArgumentException(
-          "key length must be " + Ring.DEGREE + ", got " + key.length);
-    }
-    modulus.checkResidues(key, 0, key.length);
-    Keystream publicStream = Keystream.fromSeed(specHash, "nareva/mask/v1");
-    int maxLaneCount = Math.min(Math.ceilDiv(blockCount, TILE_SIZE) * TILE_SIZE, GROUP_SIZE);
-    double[][] rows = new double[Ring.DEGREE][maxLaneCount];
-    int[] publicRow = new int[maxLaneCount];
-    double[][] blocks = new double[TILE_SIZE][Ring.DEGREE];
-    for (int firstBlock = 0; firstBlock < blockCount; firstBlock += GROUP_SIZE) {
-      int laneCount = Math.min(GROUP_SIZE, blockCount - firstBlock);
-      for (int i = 0; i < Ring.DEGREE; i++) {
-        publicStream.fillResidues(modulus, publicRow, 0, laneCount);
-        ntt.loadProducts(rows[i], publicRow, sign * key[i]);
+  /** As {@link #apply}, for a vector that is processed in consecutive chunks. */
+  public Cursor startApplying(int[] key) {
+    return new Cursor(key, 1);
+  }
+
+  /** As {@link #remove}, for a vector that is processed in consecutive chunks. */
+  public Cursor startRemoving(int[] key) {
+    return new Cursor(key, -1);
+  }
+
+  /** One pass over a vector. Holds about 200 KiB. Not thread-safe. */
+  public final class Cursor {
+    private final Keystream publicStream = Keystream.fromSeed(specHash, "nareva/mask/v2");
+    private final int[] words = new int[GROUP_LENGTH];
+    private final double[] group = new double[GROUP_LENGTH];
+    private final double[] factors;
+
+    /** Added to a negative result: q for residues, 0 for centered values. */
+    private final int negativeOffset;
+
+    private boolean finished;
+
+    private Cursor(int[] key, int sign) {
+      if (key.length != Ring.DEGREE) {
+        throw new IllegalArgumentException(
+            "key length must be " + Ring.DEGREE + ", got " + key.length);
       }
-      ntt.transformRows(rows);
-      for (int lane = 0; lane < laneCount; lane++) {
-        if (lane % TILE_SIZE == 0) {
-          transposeTile(rows, lane, blocks);
+      modulus.checkResidues(key, 0, key.length);
+      factors = ntt.createFactors(key, sign);
+      negativeOffset = sign > 0 ? modulus.getValue() : 0;
+    }
+
+    /**
+     * Transforms the vector's next {@code count} values, which are at {@code values[offset]}. The
+     * last chunk consists of whole blocks, and every other chunk of whole groups.
+     */
+    public void transformNext(int[] values, int offset, int count) {
+      Objects.checkFromIndexSize(offset, count, values.length);
+      Ring.countBlocks(count);
+      if (finished) {
+        throw new IllegalStateException("only the last chunk may end inside a group");
+      }
+      finished = count % GROUP_LENGTH != 0;
+      for (int start = 0; start < count; start += GROUP_LENGTH) {
+        publicStream.fillUniformWords(modulus, words);
+        for (int first = 0; first < GROUP_LENGTH; first += Ring.DEGREE) {
+          convertBlock(words, group, first);
         }
-        double[] block = blocks[lane % TILE_SIZE];
-        addCentered(values, (firstBlock + lane) * Ring.DEGREE, block, modulus.getValue());
+        ntt.transformProduct(group, factors);
+        for (int first = 0; first < Math.min(GROUP_LENGTH, count - start); first += Ring.DEGREE) {
+          addBlock(values, offset + start + first, first);
+        }
       }
     }
-  }
 
-  private static void transposeTile(double[][] rows, int firstLane, double[][] blocks) {
-    for (int i = 0; i < Ring.DEGREE; i++) {
-      double[] row = rows[i];
-      for (int lane = 0; lane < TILE_SIZE; lane++) {
-        blocks[lane][i] = row[firstLane + lane];
+    private static void convertBlock(int[] words, double[] group, int first) {
+      for (int i = first; i < first + Ring.DEGREE; i++) {
+        group[i] = words[i];
       }
     }
-  }
 
-  /** The quotient is exact: its error is below 2^-9 / q, and q odd keeps it 0.5 / q from a tie. */
-  private static void addCentered(int[] values, int offset, double[] block, double q) {
-    double reciprocal = 1 / q;
-    for (int i = 0; i < block.length; i++) {
-      double sum = values[offset + i] + block[i];
-      values[offset + i] = (int) (sum - q * Math.rint(sum * reciprocal));
+    /**
+     * The quotient is exact: its error is below 2^-9 / q, and q odd keeps it 0.5 / q from a tie.
+     */
+    private void addBlock(int[] values, int offset, int first) {
+      double[] group = this.group;
+      double q = modulus.getValue();
+      double reciprocal = 1 / q;
+      int negativeOffset = this.negativeOffset;
+      for (int i = 0; i < Ring.DEGREE; i++) {
+        double sum = values[offset + i] + group[first + i];
+        int centered = (int) (sum - q * Math.rint(sum * reciprocal));
+        values[offset + i] = centered + ((centered >> 31) & negativeOffset);
+      }
     }
   }
 }

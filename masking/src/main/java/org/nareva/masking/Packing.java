@@ -1,18 +1,26 @@
 package org.nareva.masking;
 
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+import static org.nareva.masking.Lanes.INTS;
+
 import java.nio.BufferOverflowException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Objects;
+import jdk.incubator.vector.IntVector;
 
 /**
- * Whole blocks of residues as a little-endian bit stream at the modulus's bit width. The encoding
- * is canonical, and each block ends on a byte boundary. A buffer's byte order is ignored; its
- * position advances only on success. Thread-safe.
+ * Whole blocks of residues at the modulus's bit width. A block is 16 little-endian bit streams,
+ * interleaved word by word, so that one SIMD shift serves 16 values. The encoding is canonical. A
+ * buffer's byte order is ignored; its position advances only on success. Thread-safe.
  */
 public final class Packing {
+  /** Part of the wire format: value {@code n} of a block is in stream {@code n mod 16}. */
+  private static final int STREAM_COUNT = 16;
+
   private final Modulus modulus;
   private final int bitWidth;
   private final int wordsPerBlock;
@@ -56,7 +64,7 @@ public final class Packing {
       throw new BufferUnderflowException();
     }
     IntBuffer view = createWordView(in);
-    int[] words = new int[wordsPerBlock + 1];
+    int[] words = new int[wordsPerBlock + STREAM_COUNT];
     for (int start = offset; start < offset + count; start += Ring.DEGREE) {
       view.get(words, 0, wordsPerBlock);
       unpackBlock(words, values, start);
@@ -66,24 +74,37 @@ public final class Packing {
   }
 
   private void packBlock(int[] values, int offset, int[] words) {
-    long pendingBits = 0;
-    int bitIndex = 0;
-    for (int i = 0; i < Ring.DEGREE; i++) {
-      int shift = bitIndex & 31;
-      pendingBits |= (long) values[offset + i] << shift;
-      words[bitIndex >>> 5] = (int) pendingBits;
-      pendingBits >>>= (shift + bitWidth) & 32;
-      bitIndex += bitWidth;
+    for (int stream = 0; stream < STREAM_COUNT; stream += INTS.length()) {
+      IntVector pending = IntVector.zero(INTS);
+      int wordIndex = stream;
+      int shift = 0;
+      for (int i = stream; i < Ring.DEGREE; i += STREAM_COUNT) {
+        IntVector value = IntVector.fromArray(INTS, values, offset + i);
+        pending = pending.or(value.lanewise(LSHL, shift));
+        shift += bitWidth;
+        if (shift >= Integer.SIZE) {
+          pending.intoArray(words, wordIndex);
+          wordIndex += STREAM_COUNT;
+          shift -= Integer.SIZE;
+          pending = value.lanewise(LSHR, bitWidth - shift);
+        }
+      }
     }
   }
 
   private void unpackBlock(int[] words, int[] values, int offset) {
     int valueMask = -1 >>> (Integer.SIZE - bitWidth);
-    for (int i = 0; i < Ring.DEGREE; i++) {
-      int bitIndex = i * bitWidth;
-      int wordIndex = bitIndex >>> 5;
-      long pair = Integer.toUnsignedLong(words[wordIndex]) | (long) words[wordIndex + 1] << 32;
-      values[offset + i] = (int) (pair >>> (bitIndex & 31)) & valueMask;
+    for (int i = 0; i < Ring.DEGREE; i += INTS.length()) {
+      int bitIndex = (i / STREAM_COUNT) * bitWidth;
+      int wordIndex = (bitIndex >>> 5) * STREAM_COUNT + (i & (STREAM_COUNT - 1));
+      int shift = bitIndex & 31;
+      IntVector low = IntVector.fromArray(INTS, words, wordIndex);
+      IntVector high = IntVector.fromArray(INTS, words, wordIndex + STREAM_COUNT);
+      // Two left shifts, because a shift count of 32 would be taken as 0.
+      low.lanewise(LSHR, shift)
+          .or(high.lanewise(LSHL, 1).lanewise(LSHL, 31 - shift))
+          .and(valueMask)
+          .intoArray(values, offset + i);
     }
   }
 

@@ -5,6 +5,9 @@ import java.util.Arrays;
 /**
  * Shamir sharing of a vector over {@code Z_q}, one polynomial for each coordinate. Shares at the
  * same point add up to a share of the sum. Points are distinct and in {@code [1, q)}.
+ *
+ * <p>To share a new uniform secret, draw {@code threshold} uniform shares. They determine the
+ * secret and the other shares, and any {@code threshold} of all these values are independent.
  */
 public final class Shamir {
   private final Modulus modulus;
@@ -18,55 +21,43 @@ public final class Shamir {
     this.threshold = threshold;
   }
 
-  /** Returns one share for each point. Fewer than {@code threshold} shares are uniform. */
-  public int[][] split(int[] secret, int[] points, Keystream random) {
-    checkPoints(points);
-    modulus.checkResidues(secret, 0, secret.length);
-    int[][] shares = new int[points.length][secret.length];
-    for (int degree = threshold - 1; degree >= 0; degree--) {
-      int[] coefficients = degree == 0 ? secret : random.sampleResidues(modulus, secret.length);
-      for (int holder = 0; holder < points.length; holder++) {
-        int[] share = shares[holder];
-        for (int i = 0; i < share.length; i++) {
-          share[i] = modulus.reduce((long) share[i] * points[holder] + coefficients[i]);
-        }
-      }
-    }
-    return shares;
-  }
-
   /**
    * Returns the value at zero of the polynomial through all the given shares, of which there must
    * be at least {@code threshold}. A wrong share gives a wrong result, not an error.
    */
   public int[] interpolate(int[] points, int[][] shares) {
+    return evaluateAt(0, points, shares);
+  }
+
+  /** As {@link #interpolate}, at {@code target}: the share of the holder at that point. */
+  public int[] evaluateAt(int target, int[] points, int[][] shares) {
     checkPoints(points);
     if (shares.length != points.length) {
       throw new IllegalArgumentException(
           "expected " + points.length + " shares, got " + shares.length);
     }
-    int[] secret = new int[shares[0].length];
+    int[] result = new int[shares[0].length];
     for (int holder = 0; holder < points.length; holder++) {
       int[] share = shares[holder];
-      if (share.length != secret.length) {
+      if (share.length != result.length) {
         throw new IllegalArgumentException(
-            "share lengths differ: " + secret.length + " and " + share.length);
+            "share lengths differ: " + result.length + " and " + share.length);
       }
       modulus.checkResidues(share, 0, share.length);
-      long coefficient = computeLagrangeCoefficient(points, points[holder]);
-      for (int i = 0; i < secret.length; i++) {
-        secret[i] = modulus.reduce(secret[i] + coefficient * share[i]);
+      long coefficient = computeLagrangeCoefficient(target, points, points[holder]);
+      for (int i = 0; i < result.length; i++) {
+        result[i] = modulus.reduce(result[i] + coefficient * share[i]);
       }
     }
-    return secret;
+    return result;
   }
 
-  private int computeLagrangeCoefficient(int[] points, int point) {
+  private int computeLagrangeCoefficient(int target, int[] points, int point) {
     int numerator = 1;
     int denominator = 1;
     for (int other : points) {
       if (other != point) {
-        numerator = modulus.multiply(numerator, other);
+        numerator = modulus.multiply(numerator, other - target);
         denominator = modulus.multiply(denominator, other - point);
       }
     }

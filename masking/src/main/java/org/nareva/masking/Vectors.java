@@ -1,26 +1,63 @@
 package org.nareva.masking;
 
+import static jdk.incubator.vector.VectorOperators.ASHR;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static org.nareva.masking.Lanes.INTS;
+
 import java.util.Objects;
+import jdk.incubator.vector.IntVector;
 
-/** In-place arithmetic on ranges of residues. Ranges within one array must not partly overlap. */
+/**
+ * SIMD scans, and in-place arithmetic on residues. Ranges within one array must not partly overlap.
+ */
 public final class Vectors {
-  private static final int CHUNK_LENGTH = 2048;
-
   private Vectors() {}
 
   /** Adds {@code count} residues of {@code source} to those of {@code target}. */
   public static void add(
       Modulus modulus, int[] target, int targetOffset, int[] source, int sourceOffset, int count) {
-    combineRanges(modulus, target, targetOffset, source, sourceOffset, count, false);
+    combineRanges(modulus, target, targetOffset, source, sourceOffset, count, 1);
   }
 
   /** Subtracts {@code count} residues of {@code source} from those of {@code target}. */
   public static void subtract(
       Modulus modulus, int[] target, int targetOffset, int[] source, int sourceOffset, int count) {
-    combineRanges(modulus, target, targetOffset, source, sourceOffset, count, true);
+    combineRanges(modulus, target, targetOffset, source, sourceOffset, count, -1);
   }
 
-  /** Copies chunks to index 0: C2 does not vectorize over two int arrays at different offsets. */
+  /** Returns the first index from {@code start} of a value above {@code limit}, or the length. */
+  public static int findAbove(int[] values, int start, int limit) {
+    int i = start;
+    while (i <= values.length - INTS.length()
+        && !IntVector.fromArray(INTS, values, i).compare(GT, limit).anyTrue()) {
+      i += INTS.length();
+    }
+    while (i < values.length && values[i] <= limit) {
+      i++;
+    }
+    return i;
+  }
+
+  /** Returns whether no value is NaN or infinite. */
+  public static boolean isFinite(float[] values) {
+    float max = 0;
+    for (int start = 0; start < values.length; start += Ring.DEGREE) {
+      max =
+          Math.max(
+              max, findMaxMagnitude(values, start, Math.min(Ring.DEGREE, values.length - start)));
+    }
+    return Float.isFinite(max);
+  }
+
+  /** {@code Math.max} propagates NaN, and C2 vectorizes it. */
+  private static float findMaxMagnitude(float[] values, int start, int count) {
+    float max = 0;
+    for (int i = start; i < start + count; i++) {
+      max = Math.max(max, Math.abs(values[i]));
+    }
+    return max;
+  }
+
   private static void combineRanges(
       Modulus modulus,
       int[] target,
@@ -28,26 +65,24 @@ public final class Vectors {
       int[] source,
       int sourceOffset,
       int count,
-      boolean isSubtraction) {
+      int sign) {
     Objects.checkFromIndexSize(targetOffset, count, target.length);
     Objects.checkFromIndexSize(sourceOffset, count, source.length);
     int q = modulus.getValue();
-    int[] left = new int[Math.min(count, CHUNK_LENGTH)];
-    int[] right = new int[left.length];
-    for (int start = 0; start < count; start += CHUNK_LENGTH) {
-      int length = Math.min(CHUNK_LENGTH, count - start);
-      System.arraycopy(target, targetOffset + start, left, 0, length);
-      System.arraycopy(source, sourceOffset + start, right, 0, length);
-      combineChunks(left, right, q, isSubtraction ? -1 : 1, isSubtraction ? 0 : -q);
-      System.arraycopy(left, 0, target, targetOffset + start, length);
+    // The bias moves a result into [-q, q), where its sign selects the correction.
+    int bias = sign > 0 ? -q : 0;
+    int i = 0;
+    for (; i <= count - INTS.length(); i += INTS.length()) {
+      IntVector result =
+          IntVector.fromArray(INTS, source, sourceOffset + i)
+              .mul(sign)
+              .add(bias)
+              .add(IntVector.fromArray(INTS, target, targetOffset + i));
+      result.add(result.lanewise(ASHR, 31).and(q)).intoArray(target, targetOffset + i);
     }
-  }
-
-  /** {@code bias} moves the result into {@code [-q, q)}, where its sign selects the correction. */
-  private static void combineChunks(int[] left, int[] right, int q, int sign, int bias) {
-    for (int i = 0; i < left.length; i++) {
-      int result = left[i] + bias + sign * right[i];
-      left[i] = result + ((result >> 31) & q);
+    for (; i < count; i++) {
+      target[targetOffset + i] =
+          modulus.reduce(target[targetOffset + i] + (long) sign * source[sourceOffset + i]);
     }
   }
 }

@@ -2,10 +2,13 @@ package org.nareva.masking;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.nareva.masking.Ring.DEGREE;
 
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,24 +22,53 @@ class MaskTest {
     int q = modulus.getValue();
     Mask mask = new Mask(modulus, Fixtures.SPEC_HASH);
     int[] key = mask.sampleKey(random);
-    int[] masked = new int[131 * DEGREE];
+    int[] masked = new int[11 * DEGREE];
     mask.apply(masked, key);
 
-    ReferenceStream stream = new ReferenceStream(Fixtures.SPEC_HASH, "nareva/mask/v1");
+    ReferenceStream stream = new ReferenceStream(Fixtures.SPEC_HASH, "nareva/mask/v2");
     int[] keyCoefficients = interpolateCoefficients(key, q);
-    int firstBlock = 0;
-    for (int groupSize : new int[] {128, 3}) {
-      int[] group = stream.readResidues(q, groupSize * DEGREE);
-      for (int lane : new int[] {0, groupSize - 1}) {
-        int[] evaluations = new int[DEGREE];
-        Arrays.setAll(evaluations, i -> group[i * groupSize + lane]);
-        int start = (firstBlock + lane) * DEGREE;
-        assertThat(Arrays.copyOfRange(masked, start, start + DEGREE))
-            .isEqualTo(
-                multiplySchoolbook(interpolateCoefficients(evaluations, q), keyCoefficients, q));
+    for (int start = 0; start < masked.length; start += 8 * DEGREE) {
+      int[] group = stream.readGroup(q);
+      int[] expected = new int[group.length];
+      for (int lane = 0; lane < 8; lane++) {
+        int[] coefficients = interpolateCoefficients(selectLane(group, lane), q);
+        int[] product = multiplySchoolbook(coefficients, keyCoefficients, q);
+        for (int j = 0; j < DEGREE; j++) {
+          expected[8 * j + lane] = product[j];
+        }
       }
-      firstBlock += groupSize;
+      int count = Math.min(group.length, masked.length - start);
+      assertThat(Arrays.copyOfRange(masked, start, start + count))
+          .isEqualTo(Arrays.copyOf(expected, count));
     }
+  }
+
+  @Test
+  void chunksMatchWholeVectorAndCannotFollowPartialGroup() {
+    Mask mask = new Mask(Fixtures.LARGEST, Fixtures.SPEC_HASH);
+    int[] key = mask.sampleKey(random);
+    int[] expected = new int[Mask.GROUP_LENGTH + DEGREE];
+    mask.apply(expected, key);
+    int[] actual = new int[expected.length];
+    Mask.Cursor cursor = mask.startApplying(key);
+    cursor.transformNext(actual, 0, Mask.GROUP_LENGTH);
+    cursor.transformNext(actual, Mask.GROUP_LENGTH, DEGREE);
+    assertThat(actual).isEqualTo(expected);
+    assertThatIllegalStateException().isThrownBy(() -> cursor.transformNext(actual, 0, DEGREE));
+  }
+
+  @Test
+  void matchesDocumentedTestVector() {
+    Modulus modulus = Fixtures.SMALLEST;
+    int[] values = new int[2 * DEGREE];
+    new Mask(modulus, Fixtures.SPEC_HASH).apply(values, IntStream.range(0, DEGREE).toArray());
+    ByteBuffer packed = ByteBuffer.allocate(4 * values.length);
+    new Packing(modulus).pack(values, 0, values.length, packed);
+    assertThat(Arrays.copyOf(values, 4)).containsExactly(4065, 9430, 8464, 3943);
+    assertThat(Arrays.copyOfRange(values, 2048, 2052)).containsExactly(8031, 795, 1264, 8947);
+    assertThat(packed.getLong(0)).isEqualTo(0xe18f59d8d6a440b7L);
+    assertThat(new Fingerprint(modulus, Fixtures.SPEC_HASH).compute(values))
+        .containsExactly(9426, 4162, 2470, 6026, 2434);
   }
 
   @ParameterizedTest
@@ -65,14 +97,16 @@ class MaskTest {
   void transformIsExactForExtremeInputs(Modulus modulus) {
     int q = modulus.getValue();
     int[] evaluations = new int[DEGREE];
-    Arrays.setAll(evaluations, i -> i < DEGREE / 2 ? q - 1 : 1 - q);
-    double[][] rows = new double[DEGREE][];
-    Arrays.setAll(rows, i -> new double[] {evaluations[i]});
-    new InverseNtt(modulus).transformRows(rows);
+    Arrays.setAll(evaluations, i -> i < DEGREE / 2 ? Integer.MAX_VALUE : Integer.MIN_VALUE);
+    double[] data = new double[Mask.GROUP_LENGTH];
+    Arrays.setAll(data, i -> evaluations[i / 8]);
+    double[] factors = new double[DEGREE];
+    Arrays.fill(factors, q - 1);
+    new InverseNtt(modulus).transformProduct(data, factors);
     int[] expected = interpolateCoefficients(evaluations, q);
-    for (int i = 0; i < DEGREE; i++) {
-      assertThat(modulus.reduce((long) rows[i][0]))
-          .isEqualTo(modulus.multiply(expected[i], DEGREE));
+    for (int i = 0; i < data.length; i++) {
+      assertThat(modulus.reduce((long) data[i]))
+          .isEqualTo(modulus.multiply(expected[i / 8], -DEGREE));
     }
   }
 
@@ -99,6 +133,10 @@ class MaskTest {
     assertThatIllegalArgumentException().isThrownBy(() -> mask.apply(new int[DEGREE], new int[1]));
     key[7] = Fixtures.SMALLEST.getValue();
     assertThatIllegalArgumentException().isThrownBy(() -> mask.remove(new int[DEGREE], key));
+  }
+
+  private static int[] selectLane(int[] group, int lane) {
+    return IntStream.range(0, DEGREE).map(i -> group[8 * i + lane]).toArray();
   }
 
   /** The quadratic-time definition of the inverse NTT in docs/masking.md. */

@@ -66,8 +66,12 @@ class PackingTest {
   private static byte[] packBitwise(int[] values, Modulus modulus) {
     int width = modulus.getBitWidth();
     byte[] bytes = new byte[values.length * width / 8];
-    for (int bit = 0; bit < values.length * width; bit++) {
-      bytes[bit / 8] |= (byte) (((values[bit / width] >> (bit % width)) & 1) << (bit % 8));
+    for (int n = 0; n < values.length; n++) {
+      for (int k = 0; k < width; k++) {
+        int streamBit = n / 16 * width + k;
+        int bit = (streamBit / 32 * 16 + n % 16) * 32 + streamBit % 32;
+        bytes[bit / 8] |= (byte) (((values[n] >> k) & 1) << (bit % 8));
+      }
     }
     return bytes;
   }

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -31,6 +32,18 @@ final class ReferenceStream {
       block = ByteBuffer.wrap(cipher.update(counterBlock)).order(ByteOrder.LITTLE_ENDIAN);
     }
     return Integer.toUnsignedLong(block.getInt());
+  }
+
+  /** Returns the NTT entries of one group of {@code a}. */
+  int[] readGroup(int q) {
+    int[] words = new int[8 * 2048];
+    Arrays.setAll(words, _ -> (int) readWord());
+    for (int i = 0; i < words.length; i++) {
+      while (words[i] >= (1L << 31) - (1L << 32) % q) {
+        words[i] = (int) readWord();
+      }
+    }
+    return Arrays.stream(words).map(word -> Math.floorMod(word, q)).toArray();
   }
 
   int[] readResidues(int q, int count) {

@@ -3,8 +3,8 @@ package org.nareva.masking;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,18 +17,21 @@ class ShamirTest {
 
   @ParameterizedTest
   @MethodSource(Fixtures.EDGE_MODULI)
-  void sharesAreValuesOfOneRandomPolynomial(Modulus modulus) {
+  void fiveValuesDetermineTheirPolynomial(Modulus modulus) {
+    int[] coefficients = random.sampleResidues(modulus, 5);
+    IntFunction<int[]> polynomial =
+        x -> {
+          int value = 0;
+          for (int coefficient : coefficients) {
+            value = modulus.reduce((long) value * x + coefficient);
+          }
+          return new int[] {value};
+        };
     int[] points = {1, 2, 3, 4, modulus.getValue() - 1};
-    int[][] shares = new Shamir(modulus, 5).split(new int[] {42}, points, random);
-    int[] coefficients = Fixtures.createStream().sampleResidues(modulus, 4);
-    for (int holder = 0; holder < points.length; holder++) {
-      BigInteger value = BigInteger.valueOf(42);
-      for (int degree = 1; degree <= 4; degree++) {
-        BigInteger power = BigInteger.valueOf(points[holder]).pow(degree);
-        value = value.add(power.multiply(BigInteger.valueOf(coefficients[4 - degree])));
-      }
-      assertThat(shares[holder])
-          .containsExactly(value.mod(BigInteger.valueOf(modulus.getValue())).intValueExact());
+    int[][] shares = Arrays.stream(points).mapToObj(polynomial).toArray(int[][]::new);
+    for (int target : new int[] {0, 3, 7, modulus.getValue() - 2}) {
+      assertThat(new Shamir(modulus, 5).evaluateAt(target, points, shares))
+          .isEqualTo(polynomial.apply(target));
     }
   }
 
@@ -39,11 +42,13 @@ class ShamirTest {
     int[] secretSum = new int[16];
     int[][] shareSums = new int[POINTS.length][16];
     for (int site = 0; site < 3; site++) {
-      int[] secret = random.sampleResidues(modulus, 16);
-      Vectors.add(modulus, secretSum, 0, secret, 0, 16);
-      int[][] shares = shamir.split(secret, POINTS, random);
+      int[] drawnPoints = Arrays.copyOf(POINTS, 5);
+      int[][] drawn = new int[5][];
+      Arrays.setAll(drawn, _ -> random.sampleResidues(modulus, 16));
+      Vectors.add(modulus, secretSum, 0, shamir.interpolate(drawnPoints, drawn), 0, 16);
       for (int holder = 0; holder < POINTS.length; holder++) {
-        Vectors.add(modulus, shareSums[holder], 0, shares[holder], 0, 16);
+        int[] share = shamir.evaluateAt(POINTS[holder], drawnPoints, drawn);
+        Vectors.add(modulus, shareSums[holder], 0, share, 0, 16);
       }
     }
     for (int subset : IntStream.range(1, 128).toArray()) {
@@ -58,8 +63,6 @@ class ShamirTest {
   void rejectsInvalidPointsAndShares() {
     Shamir shamir = new Shamir(Fixtures.SMALLEST, 2);
     for (int[] points : new int[][] {{1}, {1, 1}, {0, 1}, {1, 12289}}) {
-      assertThatIllegalArgumentException()
-          .isThrownBy(() -> shamir.split(new int[1], points, random));
       assertThatIllegalArgumentException()
           .isThrownBy(() -> shamir.interpolate(points, new int[points.length][1]));
     }

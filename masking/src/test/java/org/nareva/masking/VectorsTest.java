@@ -3,10 +3,36 @@ package org.nareva.masking;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VectorsTest {
+  @Test
+  void findsOneValueAboveTheLimitAtEveryIndex() {
+    for (int index = 0; index < 37; index++) {
+      int[] values = new int[37];
+      values[index] = 1;
+      assertThat(Vectors.findAbove(values, 0, 0)).isEqualTo(index);
+      assertThat(Vectors.findAbove(values, index, 0)).isEqualTo(index);
+      assertThat(Vectors.findAbove(values, index + 1, 0)).isEqualTo(values.length);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(floats = {Float.NaN, Float.POSITIVE_INFINITY, Float.NEGATIVE_INFINITY})
+  void findsOneNonFiniteValueAtEveryIndex(float invalid) {
+    float[] values = new float[2 * Ring.DEGREE + 37];
+    Arrays.fill(values, -Float.MAX_VALUE);
+    assertThat(Vectors.isFinite(values)).isTrue();
+    for (int index = 0; index < values.length; index++) {
+      values[index] = invalid;
+      assertThat(Vectors.isFinite(values)).isFalse();
+      values[index] = Float.MAX_VALUE;
+    }
+  }
+
   @ParameterizedTest
   @MethodSource(Fixtures.EDGE_MODULI)
   void matchesLongArithmeticWithinTheRangeOnly(Modulus modulus) {

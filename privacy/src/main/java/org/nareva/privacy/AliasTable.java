@@ -48,13 +48,29 @@ final class AliasTable {
   int sampleOutcome(int word, RandomGenerator random) {
     int column = word & (SIZE - 1);
     int entry = entries[column];
-    int alias = entry & (SIZE - 1);
-    int difference = (word >>> INDEX_BITS) - (entry >>> INDEX_BITS);
-    if (difference == 0) {
-      return isBelowSuffix(column, random) ? column : alias;
+    if (computeTieMask(word, entry) != 0) {
+      return isBelowSuffix(column, random) ? column : entry & (SIZE - 1);
     }
-    // Branch-free form of (difference < 0 ? column : alias), which is unpredictable.
-    return alias ^ ((alias ^ column) & (difference >> 31));
+    return selectOutcome(word, entry);
+  }
+
+  /** Stores the table entry of each of {@code words} at the same index of {@code target}. */
+  void lookUpEntries(int[] words, int[] target) {
+    int[] entries = this.entries;
+    for (int i = 0; i < words.length; i++) {
+      target[i] = entries[words[i] & (entries.length - 1)];
+    }
+  }
+
+  /** Returns -1 if {@code word} does not decide the outcome, and otherwise 0. Branch-free. */
+  static int computeTieMask(int word, int entry) {
+    return (((word ^ entry) >>> INDEX_BITS) - 1) >> 31;
+  }
+
+  /** Returns the column below the threshold, and otherwise its alias. Branch-free. */
+  static int selectOutcome(int word, int entry) {
+    int difference = (word >>> INDEX_BITS) - (entry >>> INDEX_BITS);
+    return (entry ^ ((entry ^ word) & (difference >> 31))) & (SIZE - 1);
   }
 
   private boolean isBelowSuffix(int column, RandomGenerator random) {

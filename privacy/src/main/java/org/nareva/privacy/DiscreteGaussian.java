@@ -1,10 +1,10 @@
 package org.nareva.privacy;
 
 import java.math.BigInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.masking.Keystream;
+import org.nareva.masking.Vectors;
 
 /**
  * Samples integers with probability proportional to {@code exp(-x^2 / (2 sigma^2))}, within 2^-120
@@ -23,15 +23,24 @@ final class DiscreteGaussian {
   private static final int TAIL_DEVIATIONS = 13;
   private static final int TRIAL_BITS = 10;
   private static final int TRIAL_SHIFT = 20;
-  private static final int CHUNK_LENGTH = 1024;
+  private static final int SLOPE_BITS = 16;
+  private static final int CHUNK_LENGTH = 2048;
 
-  /** All releases of a round share one sigma, so one cache entry is enough. */
-  private static final AtomicReference<@Nullable DiscreteGaussian> CACHE = new AtomicReference<>();
+  /** Stands for a proposal that is rejected or undecided. No sample is this large. */
+  static final int NO_SAMPLE = Integer.MAX_VALUE;
+
+  /**
+   * All releases of a round share one sigma, so one cache entry is enough. Guarded by the class.
+   */
+  private static @Nullable DiscreteGaussian cachedSampler;
 
   private final int sigma;
   private final long twiceVariance;
   private final int offsetBits;
   private final AliasTable buckets;
+
+  /** In bucket b, {@code gamma * 2^(TRIAL_BITS + SLOPE_BITS)} is at most {@code (b + 1) slope}. */
+  private final int slope;
 
   private DiscreteGaussian(int sigma) {
     this.sigma = sigma;
@@ -40,56 +49,107 @@ final class DiscreteGaussian {
     offsetBits = Integer.SIZE - Integer.numberOfLeadingZeros((cutoff - 1) / AliasTable.SIZE);
     int width = 1 << offsetBits;
     buckets = new AliasTable(computeWeights(sigma, width, Math.ceilDiv(cutoff, width)));
+    slope =
+        Math.toIntExact(
+            Math.ceilDiv(
+                ((width - 1L) * width) << (TRIAL_BITS + SLOPE_BITS), (long) sigma * sigma));
   }
 
   /** {@code sigma} is in the range that {@link Calibration} enforces. */
-  static DiscreteGaussian of(int sigma) {
-    DiscreteGaussian sampler = CACHE.get();
-    if (sampler == null || sampler.sigma != sigma) {
-      sampler = new DiscreteGaussian(sigma);
-      CACHE.set(sampler);
+  static synchronized DiscreteGaussian of(int sigma) {
+    if (cachedSampler == null || cachedSampler.sigma != sigma) {
+      cachedSampler = new DiscreteGaussian(sigma);
     }
-    return sampler;
+    return cachedSampler;
   }
 
   /** Adds an independent sample to each of {@code values}. */
   void addNoise(int[] values, Keystream random) {
-    int[] words = new int[2 * CHUNK_LENGTH];
-    for (int index = 0; index < values.length; ) {
-      int proposalCount = Math.min(CHUNK_LENGTH, values.length - index);
-      random.fillInts(words, 0, 2 * proposalCount);
-      index = addAcceptedProposals(words, proposalCount, values, index, random);
+    int[] bucketWords = new int[CHUNK_LENGTH];
+    int[] offsetWords = new int[CHUNK_LENGTH];
+    int[] samples = new int[CHUNK_LENGTH];
+    for (int start = 0; start < values.length; start += CHUNK_LENGTH) {
+      random.fillInts(bucketWords, 0, CHUNK_LENGTH);
+      random.fillInts(offsetWords, 0, CHUNK_LENGTH);
+      screenProposals(bucketWords, offsetWords, samples);
+      completeSamples(bucketWords, offsetWords, samples, random);
+      int count = Math.min(CHUNK_LENGTH, values.length - start);
+      addChunk(values, start, count, samples, bucketWords);
+    }
+  }
+
+  /** Adds through {@code scratch}: C2 does not vectorize over int arrays at different offsets. */
+  private static void addChunk(int[] values, int start, int count, int[] samples, int[] scratch) {
+    System.arraycopy(values, start, scratch, 0, count);
+    for (int i = 0; i < count; i++) {
+      scratch[i] += samples[i];
+    }
+    System.arraycopy(scratch, 0, values, start, count);
+  }
+
+  /**
+   * The fast path of {@link #decideProposal}: stores its result where that is an acceptance which
+   * needs no more random bits, with a margin, and {@link #NO_SAMPLE} elsewhere. C2 vectorizes it.
+   */
+  void screenProposals(int[] bucketWords, int[] offsetWords, int[] samples) {
+    buckets.lookUpEntries(bucketWords, samples);
+    int offsetBits = this.offsetBits;
+    int offsetMask = (1 << offsetBits) - 1;
+    int slope = this.slope;
+    for (int i = 0; i < samples.length; i++) {
+      int entry = samples[i];
+      samples[i] =
+          AliasTable.selectOutcome(bucketWords[i], entry)
+              | (AliasTable.computeTieMask(bucketWords[i], entry) << 31);
+    }
+    for (int i = 0; i < samples.length; i++) {
+      int bucket = samples[i];
+      int word = offsetWords[i];
+      int magnitude = (bucket << offsetBits) + (word & offsetMask);
+      int signMask = word >> 31;
+      int margin = (getTrialPrefix(word) << SLOPE_BITS) - (bucket + 1) * slope;
+      int undecidedMask = (bucket | margin | (magnitude + signMask)) >> 31;
+      samples[i] = (((magnitude ^ signMask) - signMask) | undecidedMask) ^ (undecidedMask << 31);
+    }
+  }
+
+  /** Decides each undecided proposal, and replaces a rejected one until one is accepted. */
+  private void completeSamples(
+      int[] bucketWords, int[] offsetWords, int[] samples, Keystream random) {
+    for (int i = Vectors.findAbove(samples, 0, NO_SAMPLE - 1);
+        i < samples.length;
+        i = Vectors.findAbove(samples, i + 1, NO_SAMPLE - 1)) {
+      int sample = decideProposal(bucketWords[i], offsetWords[i], random);
+      while (sample == NO_SAMPLE) {
+        sample = decideProposal(random.nextInt(), random.nextInt(), random);
+      }
+      samples[i] = sample;
     }
   }
 
   /**
-   * Returns the index after the last value that received noise. Of a proposal's two words, the
-   * first selects the bucket; the second holds the sign (bit 31), the trial prefix (bits 20 to 29)
-   * and the offset (low bits). Each first word is overwritten by its bucket.
+   * Returns the proposal's value if it is accepted, and otherwise {@link #NO_SAMPLE}. {@code
+   * offsetWord} holds the sign (bit 31), the trial prefix (bits 20 to 29) and the offset (low
+   * bits).
    */
-  int addAcceptedProposals(
-      int[] words, int proposalCount, int[] values, int startIndex, RandomGenerator random) {
-    for (int i = 0; i < proposalCount; i++) {
-      words[2 * i] = buckets.sampleOutcome(words[2 * i], random);
+  int decideProposal(int bucketWord, int offsetWord, RandomGenerator random) {
+    int start = buckets.sampleOutcome(bucketWord, random) << offsetBits;
+    int offset = offsetWord & ((1 << offsetBits) - 1);
+    int magnitude = start + offset;
+    boolean isNegative = offsetWord < 0;
+    long numerator = (long) offset * (start + magnitude);
+    long trialPrefix = getTrialPrefix(offsetWord) * twiceVariance;
+    boolean isAccepted =
+        trialPrefix >= numerator << TRIAL_BITS || completeTrial(numerator, trialPrefix, random);
+    // Negative zero would double the probability of zero.
+    if (!isAccepted || (isNegative && magnitude == 0)) {
+      return NO_SAMPLE;
     }
-    int index = startIndex;
-    int offsetMask = (1 << offsetBits) - 1;
-    for (int i = 0; i < proposalCount; i++) {
-      int start = words[2 * i] << offsetBits;
-      int word = words[2 * i + 1];
-      int offset = word & offsetMask;
-      int magnitude = start + offset;
-      int signMask = word >> 31;
-      long numerator = (long) offset * (start + magnitude);
-      long trialPrefix = ((word >>> TRIAL_SHIFT) & ((1 << TRIAL_BITS) - 1)) * twiceVariance;
-      boolean isAccepted =
-          trialPrefix >= numerator << TRIAL_BITS || completeTrial(numerator, trialPrefix, random);
-      // The sum is -1 only for negative zero, which would double the probability of zero.
-      if (isAccepted && magnitude + signMask >= 0) {
-        values[index++] += (magnitude ^ signMask) - signMask;
-      }
-    }
-    return index;
+    return isNegative ? -magnitude : magnitude;
+  }
+
+  private static int getTrialPrefix(int offsetWord) {
+    return (offsetWord >>> TRIAL_SHIFT) & ((1 << TRIAL_BITS) - 1);
   }
 
   /**

@@ -59,13 +59,16 @@ public final class Release {
   private static double computeSquaredNorm(float[] update) {
     double[] sums = new double[CHUNK_LENGTH];
     for (int start = 0; start < update.length; start += CHUNK_LENGTH) {
-      int length = Math.min(CHUNK_LENGTH, update.length - start);
-      for (int i = 0; i < length; i++) {
-        double value = update[start + i];
-        sums[i] += value * value;
-      }
+      addSquares(update, start, Math.min(CHUNK_LENGTH, update.length - start), sums);
     }
     return Arrays.stream(sums).sum();
+  }
+
+  private static void addSquares(float[] update, int start, int count, double[] sums) {
+    for (int i = 0; i < count; i++) {
+      double value = update[start + i];
+      sums[i] += value * value;
+    }
   }
 
   /** Returns the exact squared norm of {@code rounded}. */

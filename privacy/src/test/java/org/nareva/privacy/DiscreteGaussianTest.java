@@ -1,6 +1,7 @@
 package org.nareva.privacy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.within;
 
 import java.math.BigDecimal;
@@ -60,16 +61,49 @@ class DiscreteGaussianTest {
     int bucket = 12 * sigma / width;
     int trialCount = 2_000_000;
     int acceptedCount = 0;
-    int[] value = new int[1];
     var source = new ZeroSuffixSource(random);
     for (int trial = 0; trial < trialCount; trial++) {
-      int[] words = {bucket, (random.nextInt() & -width) | (width - 1)};
-      acceptedCount += sampler.addAcceptedProposals(words, 1, value, 0, source);
+      int offsetWord = (random.nextInt() & -width) | (width - 1);
+      if (sampler.decideProposal(bucket, offsetWord, source) != DiscreteGaussian.NO_SAMPLE) {
+        acceptedCount++;
+      }
     }
     double start = (double) bucket * width;
     double expected = computeDensity(start + width - 1, sigma) / computeDensity(start, sigma);
     assertThat((double) acceptedCount / trialCount)
         .isCloseTo(expected, within(5 * Math.sqrt((1 - expected) / trialCount)));
+  }
+
+  /** Covers every column and trial prefix, both signs, the extreme offsets and alias ties. */
+  @ParameterizedTest
+  @ValueSource(ints = {8, 315, 316, 22_000, 3_000_001, DiscreteGaussian.MAX_SIGMA})
+  void fastPathAcceptsOnlyWhatTheExactPathAcceptsWithoutMoreBits(int sigma) {
+    DiscreteGaussian sampler = DiscreteGaussian.of(sigma);
+    RandomGenerator noBits =
+        () -> {
+          throw new AssertionError("the fast path accepted a proposal that needs more bits");
+        };
+    int[] bucketWords = new int[AliasTable.SIZE];
+    int[] offsetWords = new int[AliasTable.SIZE];
+    int[] samples = new int[AliasTable.SIZE];
+    long acceptedCount = 0;
+    for (int highBits = 0; highBits < 4096; highBits++) {
+      // Bit 30 is unused, so it selects the offset. A threshold prefix of 0 ties in a full column.
+      int offsetWord = (highBits << 20) | ((highBits & 1024) == 0 ? 0 : 0xFFFFF);
+      Arrays.fill(offsetWords, offsetWord);
+      Arrays.setAll(bucketWords, i -> (random.nextInt() << (12 + random.nextInt(20))) | i);
+      sampler.screenProposals(bucketWords, offsetWords, samples);
+      for (int i = 0; i < samples.length; i++) {
+        if (samples[i] != DiscreteGaussian.NO_SAMPLE) {
+          acceptedCount++;
+          int expected = sampler.decideProposal(bucketWords[i], offsetWord, noBits);
+          if (samples[i] != expected) {
+            fail("column %d, word %x: %d, expected %d", i, offsetWord, samples[i], expected);
+          }
+        }
+      }
+    }
+    assertThat(acceptedCount).isGreaterThan(4096L * samples.length / 2);
   }
 
   @ParameterizedTest

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import org.nareva.masking.Fingerprint;
+import org.nareva.masking.Mask;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
@@ -29,28 +30,42 @@ import org.nareva.protocol.v1.SiteShares;
  */
 public final class PayloadFormat {
   /** 128 KiB of values, and at most as much packed. */
-  static final int CHUNK_LENGTH = 16 * Ring.DEGREE;
+  static final int CHUNK_LENGTH = 2 * Mask.GROUP_LENGTH;
 
   private PayloadFormat() {}
 
   private interface ChunkConsumer {
-    /** Receives the vector's elements from {@code offset}, in {@code values[0, count)}. */
+    /** Receives the elements from {@code offset} in {@code values[0, count)}; may change them. */
     void accept(int[] values, int offset, int count);
   }
 
   /** Writes a payload. Does not flush or close {@code output}. */
   public static void write(OutputStream output, RoundSpec spec, int[] residues, ShareBundle shares)
       throws IOException {
-    checkLength(residues, spec);
-    Packing packing = spec.createPacking();
-    byte[] bytes = allocateChunk(spec);
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    for (int offset = 0; offset < residues.length; offset += CHUNK_LENGTH) {
-      int count = Math.min(CHUNK_LENGTH, residues.length - offset);
-      packing.pack(residues, offset, count, buffer.clear());
-      output.write(bytes, 0, Math.toIntExact(packing.getPackedSize(count)));
-    }
+    writeVector(output, spec, residues, (_, _, _) -> {});
     output.write(shares.toByteArray());
+  }
+
+  /**
+   * As {@link #write}, for the vector that is {@code release} masked with {@code key}. Returns that
+   * vector's fingerprint, and leaves {@code release} unchanged.
+   */
+  public static int[] writeMasked(
+      OutputStream output, RoundSpec spec, int[] release, int[] key, ShareBundle shares)
+      throws IOException {
+    Mask.Cursor mask = spec.createMask().startApplying(key);
+    Fingerprint fingerprint = spec.createFingerprint();
+    int[] sum = new int[Fingerprint.LENGTH];
+    writeVector(
+        output,
+        spec,
+        release,
+        (values, offset, count) -> {
+          mask.transformNext(values, 0, count);
+          fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE);
+        });
+    output.write(shares.toByteArray());
+    return sum;
   }
 
   /**
@@ -59,25 +74,25 @@ public final class PayloadFormat {
    */
   public static ShareBundle verify(Path file, RoundSpec spec, List<Header> headers)
       throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      ShareBundle bundle = readTrailer(channel, spec, headers.size());
-      verifyShares(bundle, spec, headers);
-      Fingerprint fingerprint = spec.createFingerprint();
-      int[] actual = new int[Fingerprint.LENGTH];
-      readVector(
-          channel,
-          spec,
-          (values, offset, count) -> {
-            int[] partial = fingerprint.compute(values, 0, count, offset / Ring.DEGREE);
-            Vectors.add(spec.getModulus(), actual, 0, partial, 0, actual.length);
-          });
-      require(
-          Arrays.equals(actual, SiteHeader.sumFingerprints(headers, spec)),
-          Reason.FINGERPRINT_MISMATCH,
-          "the vector's fingerprint differs from the sum of the fingerprints in its %d headers",
-          headers.size());
-      return bundle;
-    }
+    return verifyAndRead(file, spec, headers, (_, _, _) -> {});
+  }
+
+  /** As {@link #verify}; also requires that {@code key} unmasks the vector to {@code release}. */
+  public static void verifyMasked(
+      Path file, RoundSpec spec, Header header, int[] release, int[] key) throws IOException {
+    checkLength(release, spec);
+    Mask.Cursor mask = spec.createMask().startRemoving(key);
+    verifyAndRead(
+        file,
+        spec,
+        List.of(header),
+        (values, offset, count) -> {
+          mask.transformNext(values, 0, count);
+          require(
+              Arrays.equals(values, 0, count, release, offset, offset + count),
+              Reason.INTEGRITY_FAILURE,
+              "the masked values do not open to the release");
+        });
   }
 
   /** Adds the payload's vector to {@code sum}. After an exception, {@code sum} is undefined. */
@@ -98,6 +113,47 @@ public final class PayloadFormat {
     }
   }
 
+  private static ShareBundle verifyAndRead(
+      Path file, RoundSpec spec, List<Header> headers, ChunkConsumer consumer) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ShareBundle bundle = readTrailer(channel, spec, headers.size());
+      verifyShares(bundle, spec, headers);
+      Fingerprint fingerprint = spec.createFingerprint();
+      int[] actual = new int[Fingerprint.LENGTH];
+      readVector(
+          channel,
+          spec,
+          (values, offset, count) -> {
+            fingerprint.accumulate(actual, values, count, offset / Ring.DEGREE);
+            consumer.accept(values, offset, count);
+          });
+      require(
+          Arrays.equals(actual, SiteHeader.sumFingerprints(headers, spec)),
+          Reason.FINGERPRINT_MISMATCH,
+          "the vector's fingerprint differs from the sum of the fingerprints in its %d headers",
+          headers.size());
+      return bundle;
+    }
+  }
+
+  /** Packs a copy of each chunk, after {@code transformer} has seen it. */
+  private static void writeVector(
+      OutputStream output, RoundSpec spec, int[] vector, ChunkConsumer transformer)
+      throws IOException {
+    checkLength(vector, spec);
+    Packing packing = spec.createPacking();
+    byte[] bytes = allocateChunk(spec);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int[] values = new int[Math.min(CHUNK_LENGTH, vector.length)];
+    for (int offset = 0; offset < vector.length; offset += CHUNK_LENGTH) {
+      int count = Math.min(CHUNK_LENGTH, vector.length - offset);
+      System.arraycopy(vector, offset, values, 0, count);
+      transformer.accept(values, offset, count);
+      packing.pack(values, 0, count, buffer.clear());
+      output.write(bytes, 0, buffer.position());
+    }
+  }
+
   /** Refuses {@code bundle} unless it has exactly the shares that {@code headers} sign. */
   public static void verifyShares(ShareBundle bundle, RoundSpec spec, List<Header> headers) {
     require(
@@ -107,21 +163,20 @@ public final class PayloadFormat {
         bundle.getSitesCount(),
         headers.size());
     int holderCount = spec.getHolderKeys().size();
-    long sealedSize = ShareSealing.getSealedSize(spec);
     for (int siteIndex = 0; siteIndex < headers.size(); siteIndex++) {
       Header header = headers.get(siteIndex);
       SiteShares shares = bundle.getSites(siteIndex);
       require(
           shares.getSiteId().equals(header.getSiteId())
               && shares.getSealedSharesCount() == holderCount
-              && shares.getSealedSharesList().stream().allMatch(s -> s.size() == sealedSize)
+              && shares.getSealedSharesList().stream()
+                  .allMatch(share -> ShareSealing.hasValidSize(spec, share))
               && shares.getUnknownFields().getSerializedSize() == 0,
           Reason.INVALID_SHARES,
-          "trailer entry %d must hold exactly %d sealed shares of %s, of %d bytes each",
+          "trailer entry %d must hold exactly %d sealed shares of %s, each of a valid size",
           siteIndex,
           holderCount,
-          header.getSiteId(),
-          sealedSize);
+          header.getSiteId());
       for (int holderIndex = 0; holderIndex < holderCount; holderIndex++) {
         SiteHeader.verifyShare(header, holderIndex, shares.getSealedShares(holderIndex));
       }

@@ -227,7 +227,7 @@ public final class RoundSpec {
 
   /** Returns an upper bound on the size of a payload that holds the shares of that many sites. */
   public long getMaxPayloadSize(int siteCount) {
-    long sharesSize = holderKeys.size() * (ShareSealing.getSealedSize(this) + FIELD_OVERHEAD);
+    long sharesSize = holderKeys.size() * (ShareSealing.getMaxSealedSize(this) + FIELD_OVERHEAD);
     return getVectorSize() + siteCount * (sharesSize + maxSiteIdSize + 2 * FIELD_OVERHEAD);
   }
 

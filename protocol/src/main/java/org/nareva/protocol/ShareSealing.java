@@ -20,15 +20,17 @@ import org.nareva.protocol.config.Roster;
 /**
  * Seals key shares with HPKE (RFC 9180, base mode: X-Wing, HKDF-SHA256, AES-256-GCM).
  *
- * <p>A sealed share is the encapsulated key followed by the ciphertext of 2048 packed residues. The
- * associated data is the spec's hash followed by the site's id, so a share cannot be replayed for
- * another spec or site. Anyone can seal: only the hash in the signed header authenticates a share.
+ * <p>A sealed share is the encapsulated key followed by the ciphertext of either 2048 packed
+ * residues or a seed that expands to them. The associated data is the spec's hash followed by the
+ * site's id, so a share cannot be replayed for another spec or site. Anyone can seal: only the hash
+ * in the signed header authenticates a share.
  */
 public final class ShareSealing {
   private static final byte[] INFO = "nareva.key-share.v1".getBytes(StandardCharsets.US_ASCII);
   private static final int PUBLIC_KEY_SIZE = 1216;
   private static final int ENCAPSULATION_SIZE = 1120;
   private static final int TAG_SIZE = 16;
+  private static final int SHARE_SEED_SIZE = 32;
   private static final int KEY_SEED_SIZE = 32;
   private static final int ENCAPSULATION_SEED_SIZE = 64;
 
@@ -59,35 +61,48 @@ public final class ShareSealing {
     return new KeyPair(keys, ByteString.copyFrom(hpke.serializePublicKey(keys.getPublic())));
   }
 
+  /** A new mask key, and its sealed shares in the order of the spec's round keys. */
+  @SuppressWarnings("ArrayRecordComponent") // The key is used as an array, and never compared.
+  public record SharedKey(int[] key, List<ByteString> sealedShares) {}
+
   /**
-   * Splits a site's mask key and seals one share to each round key, in the spec's order.
+   * Draws a mask key. The first 5 holders get seeds, whose shares determine the key and the others.
    *
-   * @throws IllegalStateException if the shares do not interpolate to {@code key}
+   * @throws IllegalStateException if the shares do not interpolate to the key
    */
-  public static List<ByteString> createSealedShares(
-      RoundSpec spec, String siteId, int[] key, Keystream random) {
+  public static SharedKey createSharedKey(RoundSpec spec, String siteId, Keystream random) {
+    int threshold = Roster.KEY_THRESHOLD;
     List<HolderKey> holderKeys = spec.getHolderKeys();
     int[] points = holderKeys.stream().mapToInt(HolderKey::point).toArray();
-    Shamir shamir = new Shamir(spec.getModulus(), Roster.KEY_THRESHOLD);
-    int[][] shares = shamir.split(key, points, random);
-    // Adjacent windows share the key and 4 points, so all shares lie on one polynomial.
-    for (int end = Roster.KEY_THRESHOLD; end <= points.length; end++) {
-      int start = end - Roster.KEY_THRESHOLD;
+    int[][] shares = new int[points.length][];
+    List<ByteString> sealedShares = new ArrayList<>();
+    for (int index = 0; index < threshold; index++) {
+      byte[] seed = new byte[SHARE_SEED_SIZE];
+      random.nextBytes(seed);
+      shares[index] = expandSeed(spec, seed);
+      sealedShares.add(sealBytes(spec, siteId, holderKeys.get(index).publicKey(), seed, random));
+    }
+    Shamir shamir = new Shamir(spec.getModulus(), threshold);
+    int[] seededPoints = Arrays.copyOf(points, threshold);
+    int[][] seededShares = Arrays.copyOf(shares, threshold);
+    int[] key = shamir.interpolate(seededPoints, seededShares);
+    for (int index = threshold; index < points.length; index++) {
+      shares[index] = shamir.evaluateAt(points[index], seededPoints, seededShares);
+      // Adjacent windows share the key and 4 points, so all shares lie on one polynomial.
+      int start = index + 1 - threshold;
       int[] interpolated =
           shamir.interpolate(
-              Arrays.copyOfRange(points, start, end), Arrays.copyOfRange(shares, start, end));
+              Arrays.copyOfRange(points, start, index + 1),
+              Arrays.copyOfRange(shares, start, index + 1));
       if (!Arrays.equals(interpolated, key)) {
         throw new IllegalStateException(
             "the shares of " + siteId + " do not interpolate to its key");
       }
-    }
-    List<ByteString> sealedShares = new ArrayList<>();
-    for (int index = 0; index < shares.length; index++) {
       sealedShares.add(
           seal(spec, siteId, holderKeys.get(index).publicKey(), shares[index], random));
-      Arrays.fill(shares[index], 0);
     }
-    return List.copyOf(sealedShares);
+    Arrays.stream(shares).forEach(share -> Arrays.fill(share, 0));
+    return new SharedKey(key, List.copyOf(sealedShares));
   }
 
   /** Seals 2048 residues. {@code random} must be cryptographically secure. */
@@ -95,6 +110,16 @@ public final class ShareSealing {
       RoundSpec spec, String siteId, ByteString publicKey, int[] share, RandomGenerator random) {
     byte[] plaintext = new byte[getPackedShareSize(spec)];
     spec.createPacking().pack(share, 0, Ring.DEGREE, ByteBuffer.wrap(plaintext));
+    return sealBytes(spec, siteId, publicKey, plaintext, random);
+  }
+
+  /** Seals {@code plaintext}, and erases it. */
+  private static ByteString sealBytes(
+      RoundSpec spec,
+      String siteId,
+      ByteString publicKey,
+      byte[] plaintext,
+      RandomGenerator random) {
     byte[] seed = new byte[ENCAPSULATION_SEED_SIZE];
     random.nextBytes(seed);
     try {
@@ -110,10 +135,10 @@ public final class ShareSealing {
     }
   }
 
-  /** Returns the share, or empty if it is not 2048 residues sealed to this key, spec and site. */
+  /** Returns the share, or empty if it is not a share sealed to this key, spec and site. */
   public static Optional<int[]> open(
       RoundSpec spec, String siteId, KeyPair keyPair, ByteString sealedShare) {
-    if (sealedShare.size() != getSealedSize(spec)) {
+    if (!hasValidSize(spec, sealedShare)) {
       return Optional.empty();
     }
     byte[] plaintext = new byte[0];
@@ -125,6 +150,9 @@ public final class ShareSealing {
               .open(
                   createAssociatedData(spec, siteId),
                   sealedShare.substring(ENCAPSULATION_SIZE).toByteArray());
+      if (plaintext.length == SHARE_SEED_SIZE) {
+        return Optional.of(expandSeed(spec, plaintext));
+      }
       int[] share = new int[Ring.DEGREE];
       spec.createPacking().unpack(ByteBuffer.wrap(plaintext), share, 0, Ring.DEGREE);
       return Optional.of(share);
@@ -136,9 +164,15 @@ public final class ShareSealing {
     }
   }
 
-  /** Returns the size in bytes of every sealed share of the spec. */
-  public static long getSealedSize(RoundSpec spec) {
+  /** Returns the size in bytes of a sealed share that is not a seed. */
+  static long getMaxSealedSize(RoundSpec spec) {
     return (long) ENCAPSULATION_SIZE + getPackedShareSize(spec) + TAG_SIZE;
+  }
+
+  /** Returns whether {@code sealedShare} has the size of a sealed seed or of sealed residues. */
+  static boolean hasValidSize(RoundSpec spec, ByteString sealedShare) {
+    return sealedShare.size() == ENCAPSULATION_SIZE + SHARE_SEED_SIZE + TAG_SIZE
+        || sealedShare.size() == getMaxSealedSize(spec);
   }
 
   /** Encapsulates once, so that a dishonest holder's key cannot make every site fail to seal. */
@@ -157,6 +191,11 @@ public final class ShareSealing {
   private static HPKEContextWithEncapsulation createSender(ByteString publicKey, byte[] seed) {
     HPKE hpke = createHpke();
     return hpke.setupBaseS(hpke.deserializePublicKey(publicKey.toByteArray()), INFO, seed);
+  }
+
+  private static int[] expandSeed(RoundSpec spec, byte[] seed) {
+    return Keystream.fromSeed(seed, "nareva/share/v1")
+        .sampleResidues(spec.getModulus(), Ring.DEGREE);
   }
 
   private static int getPackedShareSize(RoundSpec spec) {

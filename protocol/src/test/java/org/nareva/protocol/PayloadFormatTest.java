@@ -8,6 +8,8 @@ import static org.nareva.protocol.testing.TestFederation.createPayload;
 import static org.nareva.protocol.testing.TestFederation.getHeaders;
 import static org.nareva.protocol.testing.TestFederation.sumMasked;
 
+import com.google.common.primitives.Ints;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.protocol.testing.TestFederation;
 import org.nareva.protocol.testing.TestFederation.Contribution;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SiteShares;
 
 class PayloadFormatTest {
@@ -57,6 +60,31 @@ class PayloadFormatTest {
     assertThat(PayloadFormat.verify(summary, spec, getHeaders(contributions)).getSitesList())
         .isEqualTo(shares);
     assertThat(PayloadFormat.readShares(summary, spec).getSitesList()).isEqualTo(shares);
+  }
+
+  @Test
+  void maskedPayloadOpensOnlyToItsReleaseWithItsKey() throws IOException {
+    int[] key = spec.createMask().sampleKey(TestFederation.createRandom("key"));
+    int[] release = first.masked().clone();
+    spec.createMask().remove(release, key);
+    var output = new ByteArrayOutputStream();
+    ShareBundle bundle = ShareBundle.newBuilder().addSites(first.shares()).build();
+
+    int[] fingerprint = PayloadFormat.writeMasked(output, spec, release, key, bundle);
+
+    assertThat(output.toByteArray()).isEqualTo(first.payload());
+    assertThat(Ints.asList(fingerprint)).isEqualTo(first.getHeader().getFingerprintList());
+    Path file = writeFile(first.payload());
+    PayloadFormat.verifyMasked(file, spec, first.getHeader(), release, key);
+    int[] wrongKey = key.clone();
+    wrongKey[9] = spec.getModulus().reduce(key[9] + 1L);
+    assertRefused(
+        Reason.INTEGRITY_FAILURE,
+        () -> PayloadFormat.verifyMasked(file, spec, first.getHeader(), release, wrongKey));
+    release[release.length - 1]++;
+    assertRefused(
+        Reason.INTEGRITY_FAILURE,
+        () -> PayloadFormat.verifyMasked(file, spec, first.getHeader(), release, key));
   }
 
   @Test

@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +89,29 @@ class ShareSealingTest {
 
     assertThat(new Shamir(spec.getModulus(), 5).interpolate(new int[] {3, 4, 5, 6, 7}, shares))
         .isEqualTo(contribution.key());
+  }
+
+  @Test
+  void anyFiveOfFiveSeedsAndTwoFullSharesYieldTheKeyAndNoFourDo() {
+    var sharedKey = ShareSealing.createSharedKey(spec, SITE_ID, createRandom("key"));
+    int fullSize = sealedShare.size();
+    assertThat(sharedKey.sealedShares())
+        .extracting(ByteString::size)
+        .containsExactly(1168, 1168, 1168, 1168, 1168, fullSize, fullSize);
+    int[][] shares = new int[7][];
+    for (int index = 0; index < shares.length; index++) {
+      ByteString sealed = sharedKey.sealedShares().get(index);
+      shares[index] =
+          ShareSealing.open(spec, SITE_ID, createKeyPair(index, 1), sealed).orElseThrow();
+    }
+
+    for (int subset : IntStream.range(1, 128).toArray()) {
+      int[] points =
+          IntStream.rangeClosed(1, 7).filter(x -> ((subset >> (x - 1)) & 1) == 1).toArray();
+      int[][] selected = Arrays.stream(points).mapToObj(x -> shares[x - 1]).toArray(int[][]::new);
+      int[] result = new Shamir(spec.getModulus(), 1).interpolate(points, selected);
+      assertThat(Arrays.equals(result, sharedKey.key())).isEqualTo(points.length >= 5);
+    }
   }
 
   @Test

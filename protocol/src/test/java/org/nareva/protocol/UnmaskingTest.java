@@ -11,13 +11,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.masking.Ring;
-import org.nareva.masking.Shamir;
 import org.nareva.masking.Vectors;
 import org.nareva.protocol.testing.TestFederation;
 import org.nareva.protocol.testing.TestFederation.Contribution;
@@ -40,11 +38,19 @@ class UnmaskingTest {
   }
 
   @BeforeEach
-  void splitKeySum() {
+  void sumKeysAndShares() {
     contributions.forEach(c -> Vectors.add(spec.getModulus(), keySum, 0, c.key(), 0, Ring.DEGREE));
-    int[] points = IntStream.rangeClosed(1, 7).toArray();
-    int[][] shares = new Shamir(spec.getModulus(), 5).split(keySum, points, createRandom("split"));
-    IntStream.of(points).forEach(point -> shareSums.put(point, shares[point - 1]));
+    for (int index = 0; index < 7; index++) {
+      int[] sum = new int[Ring.DEGREE];
+      for (Contribution contribution : contributions) {
+        String siteId = contribution.shares().getSiteId();
+        var sealed = contribution.shares().getSealedShares(index);
+        var keyPair = TestFederation.createKeyPair(index, 1);
+        int[] share = ShareSealing.open(spec, siteId, keyPair, sealed).orElseThrow();
+        Vectors.add(spec.getModulus(), sum, 0, share, 0, Ring.DEGREE);
+      }
+      shareSums.put(index + 1, sum);
+    }
   }
 
   @Test

@@ -165,11 +165,11 @@ final class SimulatedSite {
     update[random.nextInt(update.length)] = 1;
     int[] release = Release.create(update, 1, member.weight(), spec.getCalibration(), random);
     Mask mask = spec.createMask();
-    int[] key =
-        scheduler.mutation == Mutation.SKIP_MASK ? new int[Ring.DEGREE] : mask.sampleKey(random);
+    var sharedKey = ShareSealing.createSharedKey(spec, id, random);
+    int[] key = scheduler.mutation == Mutation.SKIP_MASK ? new int[Ring.DEGREE] : sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
-    List<ByteString> shares = ShareSealing.createSealedShares(spec, id, key, random);
+    List<ByteString> shares = sharedKey.sealedShares();
     Payload payload =
         Payload.create(
             spec,

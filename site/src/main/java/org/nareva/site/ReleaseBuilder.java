@@ -1,28 +1,30 @@
 package org.nareva.site;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import org.nareva.masking.Keystream;
-import org.nareva.masking.Mask;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
-import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
 
 /** Turns an update into a release, and a release into a payload and its signed header. */
 final class ReleaseBuilder {
+  private static final int SERIAL_RELEASE_COUNT = 4;
+  private static final SlowStart DRAWING = new SlowStart(SERIAL_RELEASE_COUNT);
+  private static final SlowStart WRITING = new SlowStart(SERIAL_RELEASE_COUNT);
+
   private final NodeConfig config;
   private final Outbox outbox;
 
@@ -31,38 +33,45 @@ final class ReleaseBuilder {
     this.outbox = outbox;
   }
 
-  int[] drawRelease(float[] update, RoundSpec spec) {
-    return Release.create(
-        update,
-        config.getRoster().getSettings().clipNorm(),
-        config.getSelf().weight(),
-        spec.getCalibration(),
-        Keystream.createSecret());
+  int[] drawRelease(float[] update, RoundSpec spec) throws IOException {
+    return DRAWING.call(
+        () ->
+            Release.create(
+                update,
+                config.getRoster().getSettings().clipNorm(),
+                config.getSelf().weight(),
+                spec.getCalibration(),
+                Keystream.createSecret()));
   }
 
   /**
    * Masks {@code release} with a new key, writes the payload to the outbox, and returns its header.
    *
    * <p>One bad payload makes the whole round fail, so the site checks its own first: the shares
-   * interpolate to the key, the key opens the masked values to the release, and the file has the
-   * fingerprint of those values. The array is overwritten.
+   * interpolate to the key, and the file has the header's fingerprint and opens to the release.
    */
   Signed writePayload(int[] release, RoundSpec spec, long totalSpent) throws IOException {
+    return WRITING.call(() -> writeCheckedPayload(release, spec, totalSpent));
+  }
+
+  private Signed writeCheckedPayload(int[] release, RoundSpec spec, long totalSpent)
+      throws IOException {
     String siteId = config.getSelf().id();
-    Keystream random = Keystream.createSecret();
-    Mask mask = spec.createMask();
-    int[] key = mask.sampleKey(random);
-    List<ByteString> shares = ShareSealing.createSealedShares(spec, siteId, key, random);
+    var sharedKey = ShareSealing.createSharedKey(spec, siteId, Keystream.createSecret());
+    int[] key = sharedKey.key();
+    List<ByteString> shares = sharedKey.sealedShares();
     ShareBundle bundle =
         ShareBundle.newBuilder()
             .addSites(SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(shares))
             .build();
 
-    int releaseChecksum = Arrays.hashCode(release);
-    mask.apply(release, key);
+    var fingerprint = new ArrayList<Integer>();
     BlobRef payload =
         outbox.writePayload(
-            spec.getRound(), output -> PayloadFormat.write(output, spec, release, bundle));
+            spec.getRound(),
+            output ->
+                fingerprint.addAll(
+                    Ints.asList(PayloadFormat.writeMasked(output, spec, release, key, bundle))));
     Header header =
         Header.newBuilder()
             .setFederation(config.getRoster().getFederation())
@@ -73,16 +82,9 @@ final class ReleaseBuilder {
             .addAllShareHashes(shares.stream().map(Hashes::compute).toList())
             .setCost(spec.getCost())
             .setTotalSpent(totalSpent)
-            .addAllFingerprint(
-                Arrays.stream(spec.createFingerprint().compute(release)).boxed().toList())
+            .addAllFingerprint(fingerprint)
             .build();
-
-    mask.remove(release, key);
-    if (Arrays.hashCode(release) != releaseChecksum) {
-      throw new RefusedException(
-          Reason.INTEGRITY_FAILURE, "the masked values do not open to the release");
-    }
-    PayloadFormat.verify(outbox.getPath(spec.getRound()), spec, List.of(header));
+    PayloadFormat.verifyMasked(outbox.getPath(spec.getRound()), spec, header, release, key);
     return SiteHeader.sign(config.getIdentity(), header);
   }
 }

@@ -36,10 +36,7 @@ public sealed interface SiteEvent {
   /** Training failed, so the release is noise alone. {@code cause} must not leave the site. */
   record TrainingFailed(long round, Throwable cause) implements SiteEvent {}
 
-  /**
-   * A release exists in memory and is not yet recorded. {@code release} is secret, and is masked in
-   * place once the listener returns.
-   */
+  /** A release exists in memory and is not yet recorded. {@code release} is secret. */
   @SuppressWarnings("ArrayRecordComponent") // A copy would take 16 MB.
   record ReleaseDrawn(long round, int[] release) implements SiteEvent {}
 

@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.nareva.masking.Vectors;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.Trainer;
@@ -95,12 +96,6 @@ final class Training {
   }
 
   private boolean isValid(float[] values) {
-    // NaN and infinity have all exponent bits set. An integer maximum vectorizes; a branch does
-    // not.
-    int maxMagnitude = 0;
-    for (float value : values) {
-      maxMagnitude = Math.max(maxMagnitude, Float.floatToRawIntBits(value) & Integer.MAX_VALUE);
-    }
-    return values.length == dimension && Float.isFinite(Float.intBitsToFloat(maxMagnitude));
+    return values.length == dimension && Vectors.isFinite(values);
   }
 }

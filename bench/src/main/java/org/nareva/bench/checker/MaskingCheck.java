@@ -16,6 +16,7 @@ import org.nareva.bench.history.SiteObserver;
 /** P3: what aggregators receive is uniform mod q, under a mask that no other site used. */
 record MaskingCheck(HistoryIndex history, Findings findings) {
   private static final int BLOCK_LENGTH = 2048;
+  private static final int STREAM_COUNT = 16;
   private static final int SAMPLE_LENGTH = SiteObserver.SAMPLE_LENGTH;
   // A uniform value is within q/16 of 0 with probability 1/8; 36 of 64 are with less than 1e-15.
   private static final int SMALL_VALUE_LIMIT = 36;
@@ -77,16 +78,21 @@ record MaskingCheck(HistoryIndex history, Findings findings) {
         .toArray();
   }
 
-  /** Decodes the little-endian bit stream, leaving out whatever follows the vector. */
+  /** Decodes the 16 interleaved bit streams, leaving out whatever follows the vector. */
   private static long[] unpackValues(PayloadSampled sample, SpecInfo spec) {
     int width = Integer.SIZE - Integer.numberOfLeadingZeros(spec.modulus());
     long paddedLength = (long) Math.ceilDiv(spec.dimension(), BLOCK_LENGTH) * BLOCK_LENGTH;
-    long firstIndex = Math.ceilDiv(sample.offset() * Byte.SIZE, width);
-    int firstBit = (int) (firstIndex * width - sample.offset() * Byte.SIZE);
+    long firstStreamBit = Math.ceilDiv(sample.offset(), STREAM_COUNT * Integer.BYTES) * 32;
+    long firstIndex = Math.ceilDiv(firstStreamBit, width) * STREAM_COUNT;
     BitSet bits = BitSet.valueOf(Base64.getDecoder().decode(sample.bytes()));
-    return IntStream.range(0, Math.clamp(paddedLength - firstIndex, 0, SAMPLE_LENGTH))
-        .mapToObj(index -> bits.get(firstBit + index * width, firstBit + (index + 1) * width))
-        .mapToLong(value -> value.isEmpty() ? 0 : value.toLongArray()[0])
-        .toArray();
+    long[] values = new long[Math.clamp(paddedLength - firstIndex, 0, SAMPLE_LENGTH)];
+    for (int i = 0; i < values.length; i++) {
+      for (int k = 0; k < width; k++) {
+        long streamBit = (firstIndex + i) / STREAM_COUNT * width + k;
+        long bit = (streamBit / 32 * STREAM_COUNT + i % STREAM_COUNT) * 32 + streamBit % 32;
+        values[i] |= bits.get((int) (bit - sample.offset() * Byte.SIZE)) ? 1L << k : 0;
+      }
+    }
+    return values;
   }
 }

@@ -42,8 +42,8 @@ import org.nareva.transport.Callers;
 
 /** Records what an aggregator replica or a key holder receives and answers. Thread-safe. */
 public final class ServerObserver implements ServerInterceptor {
-  // Holds SAMPLE_LENGTH values of up to 31 bits at any bit offset.
-  private static final int SAMPLE_SIZE = SiteObserver.SAMPLE_LENGTH * Integer.BYTES;
+  // Holds SAMPLE_LENGTH values of up to 31 bits at any offset: two rows of 16 words align them.
+  private static final int SAMPLE_SIZE = (SiteObserver.SAMPLE_LENGTH + 32) * Integer.BYTES;
   private static final int FULL_SCAN_SIZE = 1 << 20;
   private static final int SAMPLING_INTERVAL = 16;
 

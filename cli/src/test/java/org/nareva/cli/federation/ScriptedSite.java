@@ -38,12 +38,10 @@ final class ScriptedSite implements AutoCloseable {
 
     private Draft(RoundSpec spec, String siteId) {
       this.spec = spec;
-      int[] key = spec.createMask().sampleKey(Keystream.createSecret());
+      var sharedKey = ShareSealing.createSharedKey(spec, siteId, Keystream.createSecret());
       values = new int[spec.getPaddedLength()];
-      spec.createMask().apply(values, key);
-      shares =
-          new ArrayList<>(
-              ShareSealing.createSealedShares(spec, siteId, key, Keystream.createSecret()));
+      spec.createMask().apply(values, sharedKey.key());
+      shares = new ArrayList<>(sharedKey.sealedShares());
     }
   }
 

@@ -118,10 +118,11 @@ public final class TestFederation {
     update[random.nextInt(update.length)] = 1;
     int[] release = Release.create(update, 1, 1, spec.getCalibration(), random);
     Mask mask = spec.createMask();
-    int[] key = mask.sampleKey(random);
+    var sharedKey = ShareSealing.createSharedKey(spec, siteId, random);
+    int[] key = sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
-    List<ByteString> sealedShares = ShareSealing.createSealedShares(spec, siteId, key, random);
+    List<ByteString> sealedShares = sharedKey.sealedShares();
     SiteShares shares =
         SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(sealedShares).build();
     byte[] payload = createPayload(spec, masked, List.of(shares));
