@@ -2,7 +2,6 @@ package org.nareva.cli;
 
 import java.time.Duration;
 import org.nareva.masking.Modulus;
-import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.config.Role;
@@ -33,10 +32,12 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
 
   /** {@code calibration} is that of the lowest floor, whose modulus is the largest. */
   static SiteResources estimate(Calibration calibration, long releaseCount) {
-    Packing packing = new Packing(Modulus.of(calibration.modulus()));
+    Modulus modulus = Modulus.of(calibration.modulus());
+    int fullShareCount = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;
     long uploadSize =
-        packing.getPackedSize(Ring.getPaddedLength(calibration.dimension()))
-            + Roster.KEY_HOLDER_COUNT * (packing.getPackedSize(Ring.DEGREE) + KEY_OVERHEAD);
+        modulus.getPackedSize(Ring.getPaddedLength(calibration.dimension()))
+            + fullShareCount * modulus.getPackedSize(Ring.DEGREE)
+            + Roster.KEY_HOLDER_COUNT * KEY_OVERHEAD;
     long modelSize = (long) Float.BYTES * calibration.dimension();
     // The data directory holds the model, an update that waits for the spec, and the release.
     long diskSize = 2 * modelSize + uploadSize + releaseCount * LEDGER_ROW_SIZE + LEDGER_LOG_SIZE;

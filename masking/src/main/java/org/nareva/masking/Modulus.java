@@ -40,6 +40,11 @@ public final class Modulus {
     return Integer.SIZE - Integer.numberOfLeadingZeros(value - 1);
   }
 
+  /** As {@link Packing#getPackedSize}, for a JVM without the Vector API. */
+  public long getPackedSize(int valueCount) {
+    return (long) Ring.countBlocks(valueCount) * (Ring.DEGREE / Byte.SIZE) * getBitWidth();
+  }
+
   /** Returns the representative of {@code residue} in {@code (-q/2, q/2)}. */
   public int center(int residue) {
     return residue > value / 2 ? residue - value : residue;

@@ -33,7 +33,7 @@ public final class Packing {
 
   /** Returns the size in bytes of {@code valueCount} values, a multiple of the ring degree. */
   public long getPackedSize(int valueCount) {
-    return (long) Ring.countBlocks(valueCount) * wordsPerBlock * Integer.BYTES;
+    return modulus.getPackedSize(valueCount);
   }
 
   /** Writes {@code count} values. Throws IllegalArgumentException if one is not a residue. */
