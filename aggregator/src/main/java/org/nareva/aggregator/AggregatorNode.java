@@ -5,10 +5,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.nareva.aggregator.http.Dashboard;
 import org.nareva.aggregator.http.ReadApi;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.transport.RpcServer;
 
 /** A running replica of a regional or the national aggregator group. */
@@ -17,6 +20,7 @@ public final class AggregatorNode implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   private final Replica replica;
+  private Supplier<ReplicaStatus> status = ReplicaStatus::getDefaultInstance;
 
   private AggregatorNode(Replica replica) {
     this.replica = replica;
@@ -48,6 +52,11 @@ public final class AggregatorNode implements AutoCloseable {
     return replica.group.getTermination();
   }
 
+  /** Returns what this replica would answer to an operator's {@code GetStatus}. */
+  public ReplicaStatus getStatus() {
+    return status.get();
+  }
+
   @Override
   public synchronized void close() {
     while (!closers.isEmpty()) {
@@ -69,7 +78,12 @@ public final class AggregatorNode implements AutoCloseable {
     AggregatorService service =
         new AggregatorService(replica, duties, presence, intake, uploads, publisher);
     closers.push(RpcServer.start(replica.config, List.of(service), options.interceptors())::close);
-    closers.push(ReadApi.start(replica.config.getHttp(), duties)::close);
+    status = service::createStatus;
+    Dashboard dashboard =
+        replica.tier == Tier.NATIONAL
+            ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
+            : null;
+    closers.push(ReadApi.start(replica.config.getHttp(), duties, dashboard)::close);
     closers.push(new LeaderLoop(replica, duties, sum, uploads)::close);
   }
 }

@@ -75,8 +75,10 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
   @Override
   public void getStatus(StatusRequest request, StreamObserver<ReplicaStatus> response) {
-    boolean isOperator = requireReader().role() == Role.OPERATOR;
-    respond(response, () -> isOperator ? createStatus() : createLeaderStatus().build());
+    // National replicas show the status on their dashboard.
+    boolean isMonitor =
+        Callers.getCaller().role() == Role.NATIONAL || requireReader().role() == Role.OPERATOR;
+    respond(response, () -> isMonitor ? createStatus() : createLeaderStatus().build());
   }
 
   @Override

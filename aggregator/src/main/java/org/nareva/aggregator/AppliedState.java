@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.nareva.aggregator.state.GroupTransitions;
+import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
@@ -67,6 +68,7 @@ final class AppliedState implements ReplicatedState {
     GroupState after;
     try {
       after = GroupTransitions.apply(tier, before, command);
+      after = tier == Tier.NATIONAL ? RoundHistory.update(before, after, command) : after;
     } catch (RefusedException e) {
       return e.getRefusal().toByteArray();
     }

@@ -131,7 +131,8 @@ final class Replica implements AutoCloseable {
    *     outcome is unknown
    */
   void commit(Command command, List<BlobId> payloads) throws InterruptedException {
-    byte[] result = awaitResult(group.propose(command.toByteArray(), payloads));
+    Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
+    byte[] result = awaitResult(group.propose(stamped.toByteArray(), payloads));
     if (result.length > 0) {
       throw new RefusedException(
           Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));

@@ -24,12 +24,18 @@ final class AggregatorCommand extends NodeCommand {
   boolean overrideFence;
 
   @Override
-  void startNodes() throws IOException {
+  void startNodes(Monitor monitor) throws IOException {
     NodeConfig config = loadConfig(path, "aggregator");
     String id = config.getSelf().id();
     AggregatorOptions options =
-        new AggregatorOptions(EventLogs.createAggregatorListener(id), List.of(), overrideFence);
-    exitOnFailure(registerResource(AggregatorNode.start(config, options)).getTermination());
+        new AggregatorOptions(
+            EventLogs.createAggregatorListener(id)
+                .andThen(monitor.createAggregatorListener(config)),
+            List.of(),
+            overrideFence);
+    AggregatorNode node = registerResource(AggregatorNode.start(config, options));
+    exitOnFailure(node.getTermination());
+    monitor.addAggregator(config, node);
     EventLogs.getLogger(id)
         .info(
             "listening on {} (API), {} (Raft) and {} (HTTP)",

@@ -13,25 +13,27 @@ import org.slf4j.LoggerFactory;
  * release, a key or a share.
  */
 public final class EventLogs {
+  static final String NODE_LOGGER_PREFIX = "org.nareva.node.";
+
   private EventLogs() {}
 
   public static Consumer<AggregatorEvent> createAggregatorListener(String nodeId) {
     Logger log = getLogger(nodeId);
-    return event -> logEvent(log, event);
+    return event -> JsonLogger.runWithEvent(event, () -> logEvent(log, event));
   }
 
   public static Consumer<SiteEvent> createSiteListener(String nodeId) {
     Logger log = getLogger(nodeId);
-    return event -> logEvent(log, event);
+    return event -> JsonLogger.runWithEvent(event, () -> logEvent(log, event));
   }
 
   public static Consumer<KeyHolderEvent> createKeyHolderListener(String nodeId) {
     Logger log = getLogger(nodeId);
-    return event -> logEvent(log, event);
+    return event -> JsonLogger.runWithEvent(event, () -> logEvent(log, event));
   }
 
   static Logger getLogger(String nodeId) {
-    return LoggerFactory.getLogger("org.nareva.node." + nodeId);
+    return LoggerFactory.getLogger(NODE_LOGGER_PREFIX + nodeId);
   }
 
   private static void logEvent(Logger log, AggregatorEvent event) {

@@ -15,10 +15,13 @@ final class KeyHolderCommand extends NodeCommand {
   Path path;
 
   @Override
-  void startNodes() throws IOException {
+  void startNodes(Monitor monitor) throws IOException {
     NodeConfig config = loadConfig(path, "keyholder");
     String id = config.getSelf().id();
-    registerResource(KeyHolderNode.start(config, List.of(), EventLogs.createKeyHolderListener(id)));
+    var listener =
+        EventLogs.createKeyHolderListener(id).andThen(monitor.createKeyHolderListener(config));
+    registerResource(KeyHolderNode.start(config, List.of(), listener));
+    monitor.addKeyHolder(config);
     EventLogs.getLogger(id).info("listening on {}", config.getApiListenAddress());
   }
 }

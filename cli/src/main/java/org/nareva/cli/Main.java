@@ -36,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       AuditCommand.class,
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
+      SkipRoundsCommand.class,
       ControlCommand.Readmit.class
     },
     footer = {
@@ -53,6 +54,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    JsonLogs.enableIfRequested(System.getenv());
     // gRPC reports routine start-up steps through java.util.logging.
     Logger.getLogger("").setLevel(Level.WARNING);
     String[] effectiveArguments = arguments.length == 0 ? new String[] {"--help"} : arguments;

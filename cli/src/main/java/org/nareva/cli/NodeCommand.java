@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -20,10 +21,16 @@ abstract class NodeCommand implements Callable<Integer> {
   @Option(names = EXIT_WITH_PARENT, hidden = true)
   boolean exitWithParent;
 
+  @Option(
+      names = "--metrics",
+      paramLabel = "[HOST:]PORT",
+      description = "Serve /metrics, /healthz and /readyz. The default host is 127.0.0.1.")
+  @Nullable String metricsAddress;
+
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
-  abstract void startNodes() throws Exception;
+  abstract void startNodes(Monitor monitor) throws Exception;
 
   @Override
   public Integer call() throws Exception {
@@ -31,7 +38,12 @@ abstract class NodeCommand implements Callable<Integer> {
       ParentWatchdog.start();
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeResources));
-    startNodes();
+    Monitor monitor =
+        metricsAddress == null
+            ? Monitor.DISABLED
+            : registerResource(new PrometheusMonitor(metricsAddress));
+    startNodes(monitor);
+    monitor.markStarted();
     try {
       termination.get();
     } catch (ExecutionException e) {

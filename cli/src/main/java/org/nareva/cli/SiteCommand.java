@@ -21,7 +21,7 @@ final class SiteCommand extends NodeCommand {
   List<Path> paths;
 
   @Override
-  void startNodes() throws IOException {
+  void startNodes(Monitor monitor) throws IOException {
     List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
     // No site starts, and so none spends, unless every trainer has passed its trial.
     List<Trainer> trainers = configs.parallelStream().map(SiteCommand::createTrainer).toList();
@@ -30,7 +30,9 @@ final class SiteCommand extends NodeCommand {
       String id = config.getSelf().id();
       Trainer trainer = trainers.get(index);
       GroupClient upstream = registerResource(ClientOptions.openClient(config));
-      registerResource(SiteNode.start(config, trainer, upstream, EventLogs.createSiteListener(id)));
+      var listener = EventLogs.createSiteListener(id).andThen(monitor.createSiteListener(config));
+      monitor.addSite(
+          config, registerResource(SiteNode.start(config, trainer, upstream, listener)));
       EventLogs.getLogger(id).info("started in region {}", config.getSelf().group());
     }
   }

@@ -58,7 +58,7 @@ final class StatusCommand implements Callable<Integer> {
     return status.getNationalGroup().leader() == null ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 
-  private static FederationStatus queryNodes(NodeConfig config, Duration timeout)
+  static FederationStatus queryNodes(NodeConfig config, Duration timeout)
       throws InterruptedException, ExecutionException {
     Map<String, ReplicaStatus> replicas = new ConcurrentHashMap<>();
     Map<String, KeyHolderStatus> holders = new ConcurrentHashMap<>();

@@ -119,10 +119,10 @@ final class UpCommand implements Callable<Integer> {
       FederationDirectory federation, ReplicaStatus leader, PrintWriter out) {
     if (!leader.getNodeId().equals(reportedLeader)) {
       reportedLeader = leader.getNodeId();
-      var http = federation.loadNode(reportedLeader).getHttp();
+      String url = federation.loadNode(reportedLeader).getHttp().getUrl();
       out.printf(
-          "%s leads the national group; models are at %s://%s/v1/models/latest%n",
-          reportedLeader, http.certificate() == null ? "http" : "https", http.listen());
+          "%s leads the national group; models are at %sv1/models/latest%n", reportedLeader, url);
+      out.println("Dashboard: " + url);
     }
     for (RoundResult result : leader.getRecentRoundsList()) {
       if (result.getRound() > reportedRound) {

@@ -11,11 +11,13 @@ import org.slf4j.LoggerFactory;
 /** Polls the region until interrupted, and keeps the latest view, which never goes back. */
 final class Heartbeat implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Heartbeat.class);
+  private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   private final String siteId;
   private final Upstream upstream;
   private RoundView view = RoundView.getDefaultInstance();
+  private volatile long answeredAtNanos = System.nanoTime() - CONNECTED_TIMEOUT.toNanos();
 
   Heartbeat(String siteId, Upstream upstream) {
     this.siteId = siteId;
@@ -35,6 +37,7 @@ final class Heartbeat implements Runnable {
           knownRound = answer.getRound();
           knownPhase = answer.getPhase();
           failing = false;
+          answeredAtNanos = System.nanoTime();
           publishView(answer);
         } catch (RuntimeException failure) {
           if (!failing) {
@@ -49,6 +52,10 @@ final class Heartbeat implements Runnable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  boolean isConnected() {
+    return System.nanoTime() - answeredAtNanos < CONNECTED_TIMEOUT.toNanos();
   }
 
   synchronized RoundView getView() {

@@ -117,6 +117,11 @@ public final class SiteNode implements AutoCloseable {
     return new ReadmissionTrainer(records, settings.training());
   }
 
+  /** Returns whether the region's leader has answered a heartbeat in the last 15 s. */
+  public boolean isConnected() {
+    return site.heartbeat().isConnected();
+  }
+
   /** Stops the site. A recorded release stays in the outbox for the next start. */
   @Override
   public void close() {

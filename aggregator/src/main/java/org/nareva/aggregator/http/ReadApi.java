@@ -13,8 +13,10 @@ import io.javalin.http.HttpStatus;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.Base64;
 import java.util.OptionalLong;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.v1.BlobRef;
@@ -31,17 +33,21 @@ public final class ReadApi implements AutoCloseable {
   private final HttpConfig config;
   private final VersionSource source;
   private final VersionJson json;
+  private final @Nullable Dashboard dashboard;
   private final Javalin server;
 
-  private ReadApi(HttpConfig config, VersionSource source) {
+  private ReadApi(HttpConfig config, VersionSource source, @Nullable Dashboard dashboard) {
+    this.dashboard = dashboard;
     this.config = config;
     this.source = source;
     json = new VersionJson(source);
     server = Javalin.create(this::configureServer);
   }
 
-  public static ReadApi start(HttpConfig config, VersionSource source) throws IOException {
-    ReadApi api = new ReadApi(config, source);
+  /** Starts the server, which also serves and closes {@code dashboard}. */
+  public static ReadApi start(
+      HttpConfig config, VersionSource source, @Nullable Dashboard dashboard) throws IOException {
+    ReadApi api = new ReadApi(config, source, dashboard);
     try {
       api.server.start();
     } catch (JavalinException e) {
@@ -53,6 +59,9 @@ public final class ReadApi implements AutoCloseable {
   @Override
   public void close() {
     server.stop();
+    if (dashboard != null) {
+      dashboard.close();
+    }
   }
 
   private void configureServer(JavalinConfig javalin) {
@@ -65,6 +74,9 @@ public final class ReadApi implements AutoCloseable {
     javalin.routes.before(this::requireCredential);
     javalin.routes.get("/v1/models/{version}", this::sendDescription);
     javalin.routes.get("/v1/models/{version}/{artifact}", this::sendArtifact);
+    if (dashboard != null) {
+      dashboard.addRoutes(javalin);
+    }
     javalin.routes.exception(RefusedException.class, ReadApi::sendRefusal);
     javalin.routes.exception(
         IOException.class,
@@ -78,11 +90,27 @@ public final class ReadApi implements AutoCloseable {
     if (token == null) {
       return;
     }
-    String received = String.valueOf(context.header(Header.AUTHORIZATION));
-    if (!MessageDigest.isEqual(received.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8))) {
-      context.header(Header.WWW_AUTHENTICATE, "Bearer");
+    if (!MessageDigest.isEqual(readToken(context).getBytes(UTF_8), token.getBytes(UTF_8))) {
+      boolean isApi = context.path().startsWith("/v1/");
+      context.header(
+          Header.WWW_AUTHENTICATE, isApi ? "Bearer" : "Basic realm=\"nareva\", charset=\"UTF-8\"");
       throw new RefusedException(Reason.UNAUTHORIZED, "send \"Authorization: Bearer TOKEN\"");
     }
+  }
+
+  /** Returns the bearer token, or the password that a browser sends with any user name. */
+  private static String readToken(Context context) {
+    String header = String.valueOf(context.header(Header.AUTHORIZATION));
+    if (header.startsWith("Basic ")) {
+      try {
+        String pair =
+            new String(Base64.getDecoder().decode(header.substring("Basic ".length())), UTF_8);
+        return pair.substring(pair.indexOf(':') + 1);
+      } catch (IllegalArgumentException _) {
+        return "";
+      }
+    }
+    return header.startsWith("Bearer ") ? header.substring("Bearer ".length()) : "";
   }
 
   private void sendDescription(Context context) throws IOException, InterruptedException {

@@ -1,4 +1,4 @@
-/** The HTTP read API. */
+/** The HTTP read API and the dashboard. */
 @NullMarked
 package org.nareva.aggregator.http;
 

@@ -33,6 +33,7 @@ public final class GroupTransitions {
       GroupState.newBuilder().setFormatVersion(Commands.FORMAT_VERSION).build();
 
   private static final int RECENT_ROUND_COUNT = 32;
+  private static final int MAX_SKIPPED_ROUNDS = 1_000_000;
   private static final int INTEGRITY_WINDOW_ROUNDS = 10;
   private static final int INTEGRITY_FAILURE_LIMIT = 2;
 
@@ -247,10 +248,32 @@ public final class GroupTransitions {
                   state.getBarredSitesList().stream()
                       .filter(siteId -> !siteId.equals(request.getReadmitSite()))
                       .toList());
+      case SKIP_THROUGH_ROUND -> {
+        return skipRounds(state, request.getSkipThroughRound());
+      }
       case ACTION_NOT_SET ->
           throw new RefusedException(Reason.MALFORMED, "control request has no action");
     }
     return next.build();
+  }
+
+  /** Ends a round that the rest of the federation has moved past, and raises the next number. */
+  private static GroupState skipRounds(GroupState state, long lastRound) {
+    long current = state.getRound().getNumber();
+    if (lastRound <= Math.max(current, state.getSkippedThroughRound())) {
+      return state;
+    }
+    if (lastRound - current > MAX_SKIPPED_ROUNDS) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "round %d is over %d rounds after round %d"
+              .formatted(lastRound, MAX_SKIPPED_ROUNDS, current));
+    }
+    Refusal refusal =
+        RefusedException.createRefusal(
+            Reason.ROUND_CLOSED, "an operator skipped through round " + lastRound);
+    GroupState ended = Rounds.isInProgress(state.getRound()) ? endRound(state, 0, refusal) : state;
+    return ended.toBuilder().setSkippedThroughRound(lastRound).build();
   }
 
   private static GroupState setPhase(GroupState state, Phase phase) {

@@ -66,7 +66,7 @@ public final class NationalPolicy {
 
   private static Optional<Command> decideOpening(GroupState state, Inputs inputs) {
     Schedule schedule = inputs.getSchedule();
-    long previous = state.getRound().getNumber();
+    long previous = Math.max(state.getRound().getNumber(), state.getSkippedThroughRound());
     if (!state.getPauseCause().isEmpty()
         || (schedule.maxRounds() > 0 && previous >= schedule.maxRounds())
         || (previous > 0 && !hasElapsed(inputs.sinceOpening(), schedule.period()))) {

@@ -40,7 +40,8 @@ final class TestGroup {
   }
 
   void apply(Command.Builder command) {
-    state = GroupTransitions.apply(tier, state, command.build());
+    GroupState next = GroupTransitions.apply(tier, state, command.build());
+    state = tier == Tier.NATIONAL ? RoundHistory.update(state, next, command.build()) : next;
   }
 
   void assertRefused(Command.Builder command, Reason reason) {

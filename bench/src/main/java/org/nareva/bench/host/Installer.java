@@ -57,12 +57,15 @@ record Installer(WorkDirectory directory, Network network) {
     Path file = federation.getNodeFile(nodeId);
     ObjectNode table = TOML.readValue(file, ObjectNode.class);
     table
-        .retain("root_public_key", "api_listen", "raft_listen", "http", "records")
+        .retain("root_public_key", "api_listen", "raft_listen", "http", "records", "validation")
         .put("id", nodeId)
         .put("roster", federation.getRosterFile().toString())
         .put("data_directory", directory.getDataDirectory(nodeId).toString());
     if (table.get("records") instanceof ObjectNode records) {
       records.retain("synthetic_seed", "hospital_index", "record_count");
+    }
+    if (table.get("validation") instanceof ObjectNode validation) {
+      validation.retain("synthetic_seed", "record_count");
     }
     if (table.get("http") instanceof ObjectNode http
         && http.retain("listen", "token").has("token")) {

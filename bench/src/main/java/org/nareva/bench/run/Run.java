@@ -15,6 +15,7 @@ import org.nareva.bench.fault.FaultInjector;
 import org.nareva.bench.history.History;
 import org.nareva.bench.history.ModelWatcher;
 import org.nareva.bench.history.Recorder;
+import org.nareva.bench.history.Replica;
 import org.nareva.bench.report.Report;
 import org.nareva.bench.report.ReportBuilder;
 import org.nareva.bench.report.RoundLog;
@@ -87,6 +88,8 @@ final class Run implements ClusterListener {
                 cluster.getHostCount() == 1 ? "" : " on " + cluster.getHostCount() + " hosts"));
     cluster.startProcesses(this);
     awaitHealthyCluster();
+    String nationalId = cluster.listReplicaIds(Roster.NATIONAL_GROUP).getFirst();
+    progress.accept("dashboard: " + Replica.of(cluster.getConfig(nationalId)).baseUri() + "/");
     injector.prepareFirstRound();
     awaitHealthyCluster();
   }

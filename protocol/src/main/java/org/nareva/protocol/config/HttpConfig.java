@@ -27,6 +27,11 @@ public record HttpConfig(
     ConfigException.require(token == null || !token.isBlank(), "token must not be blank");
   }
 
+  /** Returns the URL of the server's root at its listen address. */
+  public String getUrl() {
+    return (certificate == null ? "http://" : "https://") + listen + "/";
+  }
+
   /** Omits the token. */
   @Override
   public String toString() {

@@ -31,6 +31,7 @@ public final class NodeConfig {
   private final @Nullable SitePolicy policy;
   private final @Nullable RecordsConfig records;
   private final @Nullable TrainerConfig trainer;
+  private final @Nullable ValidationConfig validation;
   private final Path initialModelFile;
 
   private record DialOverrides(Map<String, Address> api, Map<String, Address> raft) {
@@ -65,6 +66,7 @@ public final class NodeConfig {
     policy = isSite ? SitePolicy.load(this.file.resolveSibling(POLICY_FILE_NAME)) : null;
     records = isSite ? table.readTable("records", NodeConfig::readRecords) : null;
     trainer = isSite ? TrainerConfig.find(table).orElse(null) : null;
+    validation = self.role() == Role.NATIONAL ? ValidationConfig.find(table).orElse(null) : null;
     initialModelFile = InitialModel.getFile(table.get("roster").asPath());
     ConfigException.require(
         !(records instanceof RecordsConfig.Csv)
@@ -133,6 +135,11 @@ public final class NodeConfig {
 
   public RecordsConfig getRecords() {
     return requirePresent(records, self, "records");
+  }
+
+  /** Returns the public records on which a national replica scores saved versions. */
+  public Optional<ValidationConfig> getValidation() {
+    return Optional.ofNullable(validation);
   }
 
   /** Returns the command that replaces the built-in trainer at this site. */

@@ -61,7 +61,7 @@ public final class Provisioner {
                       identities.get(index),
                       rootPublicKey,
                       policy,
-                      federation.trainer()));
+                      federation));
       if (federation.initialModel() instanceof InitialModel model) {
         model.write(InitialModel.getFile(layout.getRosterFile()));
       }
@@ -100,7 +100,8 @@ public final class Provisioner {
       Identity identity,
       ByteString rootPublicKey,
       String policy,
-      @Nullable TrainerConfig trainer) {
+      FederationFile federation) {
+    TrainerConfig trainer = federation.trainer();
     Path file = layout.getNodeFile(node.id());
     Path directory = file.resolveSibling("");
     ObjectNode table =
@@ -112,6 +113,9 @@ public final class Provisioner {
     addLocalKeys(table, node);
     if (trainer != null && node.role() == Role.SITE) {
       trainer.writeTo(table);
+    }
+    if (node.role() == Role.NATIONAL) {
+      ValidationConfig.writeDefault(federation, table);
     }
     try {
       Files.createDirectories(directory);

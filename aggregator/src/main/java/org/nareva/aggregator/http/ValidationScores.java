@@ -1,0 +1,130 @@
+package org.nareva.aggregator.http;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.model.Evaluation;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelFile;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.ValidationConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The AUC of saved versions on the validation records, computed on demand by one background thread.
+ * The scores are a cache: any replica derives the same ones from the saved weights.
+ */
+final class ValidationScores implements AutoCloseable {
+  /** {@code problem} says why scores are missing, or is empty. */
+  record Scores(NavigableMap<Integer, Double> aucByVersion, String problem) {}
+
+  static final int MAX_VERSION_COUNT = 64;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ValidationScores.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(30);
+
+  private final NodeConfig config;
+  private final DashboardSource source;
+  private final NavigableMap<Integer, Double> aucByVersion = new ConcurrentSkipListMap<>();
+  private volatile String problem = "";
+  private @Nullable Thread worker;
+
+  ValidationScores(NodeConfig config, DashboardSource source) {
+    this.config = config;
+    this.source = source;
+  }
+
+  /** Returns the scores known so far, and starts to compute the missing ones. */
+  synchronized Scores getScores(GroupState state) {
+    Optional<ValidationConfig> validation = config.getValidation();
+    if (validation.isEmpty()) {
+      return new Scores(new TreeMap<>(), "This replica's node.toml has no [validation] table.");
+    }
+    List<Integer> selected = selectVersions(state.getVersionsCount() - 1);
+    aucByVersion.keySet().retainAll(selected);
+    List<Integer> missing =
+        selected.stream().filter(number -> !aucByVersion.containsKey(number)).toList();
+    if (!missing.isEmpty() && (worker == null || !worker.isAlive())) {
+      worker =
+          Thread.ofPlatform()
+              .daemon()
+              .name("validation")
+              .start(() -> scoreVersions(validation.get(), state, missing));
+    }
+    return new Scores(new TreeMap<>(aucByVersion), problem);
+  }
+
+  /** Returns {@code latest} and the multiples of a power of two below it, newest first. */
+  static List<Integer> selectVersions(int latest) {
+    int stride = Math.max(1, 2 * Integer.highestOneBit(Math.max(0, latest) / MAX_VERSION_COUNT));
+    return IntStream.rangeClosed(1, latest)
+        .filter(number -> number == latest || number % stride == 0)
+        .boxed()
+        .toList()
+        .reversed();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (worker != null) {
+      worker.interrupt();
+    }
+  }
+
+  private void scoreVersions(ValidationConfig validation, GroupState state, List<Integer> numbers) {
+    boolean failed = false;
+    for (int number : numbers) {
+      if (Thread.currentThread().isInterrupted()) {
+        return;
+      }
+      try {
+        aucByVersion.put(number, computeAuc(validation, state, number));
+      } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
+        if (!failed) {
+          // The cause can quote a cell of the file, so it is logged and not served.
+          LOGGER.warn(
+              "cannot score version {} on the validation records: {}", number, e.toString());
+          problem = "Version " + number + " cannot be scored; the cause is in this replica's log.";
+        }
+        failed = true;
+      }
+    }
+    if (!failed) {
+      problem = "";
+      return;
+    }
+    try {
+      Thread.sleep(RETRY_DELAY);
+    } catch (InterruptedException _) {
+      // The replica is closing.
+    }
+  }
+
+  private double computeAuc(ValidationConfig validation, GroupState state, int number)
+      throws IOException {
+    FloatTensors model =
+        ModelFile.readFinite(
+            source.getFile(Rounds.parseVersion(state.getVersions(number)).getWeights()));
+    if (!ModelFile.isBuiltIn(model)) {
+      throw new ConfigException("only the built-in model can be scored; remove [validation]");
+    }
+    double auc =
+        Evaluation.computeAuc(
+            model.values(), validation.createRecords(config.getRoster().getSettings()));
+    if (Double.isNaN(auc)) {
+      throw new ConfigException("the validation records need both positive and negative labels");
+    }
+    return auc;
+  }
+}

@@ -1,0 +1,51 @@
+package org.nareva.aggregator.state;
+
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.EndedRound;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.History;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.Signed;
+
+/**
+ * Maintains the dashboard's part of the replicated state, so that every replica shows the same
+ * history. A duration that spans a failover includes the offset between the two leaders' clocks.
+ */
+public final class RoundHistory {
+  static final int MAX_ROUND_COUNT = 504;
+
+  private RoundHistory() {}
+
+  /** Returns {@code after}, with the opening or the end of a round that {@code command} caused. */
+  public static GroupState update(GroupState before, GroupState after, Command command) {
+    Round round = after.getRound();
+    History.Builder history = after.getHistory().toBuilder();
+    if (round.getNumber() != before.getRound().getNumber()) {
+      history.setOpenedAtMillis(command.getProposedAtMillis());
+    } else if (Rounds.isInProgress(before.getRound()) && !Rounds.isInProgress(round)) {
+      addEndedRound(history, after, command.getProposedAtMillis());
+    } else {
+      return after;
+    }
+    return after.toBuilder().setHistory(history).build();
+  }
+
+  private static void addEndedRound(History.Builder history, GroupState state, long endedAtMillis) {
+    RoundResult result = state.getRecentRoundsList().getLast();
+    history.addRounds(
+        EndedRound.newBuilder()
+            .setRound(result.getRound())
+            .setVersion(result.getVersion())
+            .setSiteCount(result.getSiteCount())
+            .setDurationMillis(Math.max(0, endedAtMillis - history.getOpenedAtMillis())));
+    if (history.getRoundsCount() > MAX_ROUND_COUNT) {
+      history.removeRounds(0);
+    }
+    for (Signed header : Rounds.getAcceptedHeaders(state.getRound())) {
+      history.setHighestTotalSpent(
+          Math.max(history.getHighestTotalSpent(), SiteHeader.parse(header).getTotalSpent()));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package org.nareva.aggregator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.EndedRound;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Reason;
+
+class RoundHistoryTest {
+  private final TestGroup group = new TestGroup(Tier.NATIONAL);
+
+  private void refuseRound(long round, long openedAtMillis, long endedAtMillis) {
+    group.apply(group.createOpen(round, 1).setProposedAtMillis(openedAtMillis));
+    group.apply(
+        Commands.createRefusal(round, Reason.BELOW_FLOOR, "").toBuilder()
+            .setProposedAtMillis(endedAtMillis));
+  }
+
+  private static Command.Builder createSkip(long round) {
+    return Commands.forRound(0).setControl(ControlRequest.newBuilder().setSkipThroughRound(round));
+  }
+
+  @Test
+  void durationIsNeverNegativeAndLaterCommandsAddNothing() {
+    refuseRound(1, 1000, 3500);
+    refuseRound(2, 9000, 8000);
+    group.apply(Commands.forRound(0).setStartTerm(Commands.MARKER).setProposedAtMillis(20_000));
+
+    assertThat(group.state.getHistory().getRoundsList())
+        .extracting(EndedRound::getDurationMillis)
+        .containsExactly(2500L, 0L);
+  }
+
+  @Test
+  void historyDropsOldestRound() {
+    for (int round = 1; round <= RoundHistory.MAX_ROUND_COUNT + 1; round++) {
+      refuseRound(round, 0, 0);
+    }
+
+    assertThat(group.state.getHistory().getRoundsCount()).isEqualTo(RoundHistory.MAX_ROUND_COUNT);
+    assertThat(group.state.getHistory().getRounds(0).getRound()).isEqualTo(2);
+  }
+
+  @Test
+  void skipEndsStaleRoundWhoseSpendStillCounts() {
+    group.openWithSpec(3, 2, 8);
+    group.deliver(0, 8);
+
+    group.apply(createSkip(3));
+    assertThat(Rounds.isInProgress(group.getRound())).isTrue();
+    group.assertRefused(createSkip(Long.MAX_VALUE), Reason.MALFORMED);
+    group.apply(createSkip(9));
+    group.apply(createSkip(5));
+
+    assertThat(group.getRound().getRefusal().getReason()).isEqualTo(Reason.ROUND_CLOSED);
+    assertThat(group.state.getSkippedThroughRound()).isEqualTo(9);
+    assertThat(group.state.getHistory().getHighestTotalSpent()).isEqualTo(3 * TestGroup.COST);
+  }
+}

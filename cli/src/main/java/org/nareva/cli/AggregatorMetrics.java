@@ -1,0 +1,83 @@
+package org.nareva.cli;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
+import java.io.File;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.ReplicaStatus;
+
+/** A replica's metrics. Counters advance at the leader only; gauges describe every replica. */
+final class AggregatorMetrics implements Consumer<AggregatorEvent> {
+  private record Opening(long round, long nanos) {}
+
+  private final NodeMeters meters;
+  private final Counter elections;
+  private final Counter acceptances;
+  private final Counter completedRounds;
+  private final Counter failedSteps;
+  private final Timer roundDuration;
+  private volatile Opening opening = new Opening(0, 0);
+
+  AggregatorMetrics(NodeMeters meters) {
+    this.meters = meters;
+    elections = meters.getCounter("elections.won");
+    acceptances = meters.getCounter("acceptances");
+    completedRounds = meters.getCounter("rounds.completed");
+    failedSteps = meters.getCounter("step.failures");
+    roundDuration = meters.getTimer("round.duration");
+    meters.registerRefusals("round");
+    meters.registerRefusals("child");
+  }
+
+  static void addGauges(NodeMeters meters, Supplier<ReplicaStatus> status) {
+    NodeConfig config = meters.config();
+    File dataDirectory = config.getDataDirectory().toFile();
+    meters.addGauge("leader", () -> status.get().getLeader() ? 1 : 0);
+    meters.addGauge("raft.term", () -> status.get().getTerm());
+    meters.addGauge("raft.applied.index", () -> status.get().getAppliedIndex());
+    meters.addGauge("round", () -> status.get().getView().getRound());
+    meters.addGauge("round.phase", () -> status.get().getView().getPhaseValue());
+    meters.addGauge("round.checked.in.sites", () -> status.get().getCheckedInSites());
+    meters.addGauge("round.accepted.children", () -> status.get().getAcceptedChildren());
+    meters.addGauge("connected.children", () -> status.get().getConnectedChildren());
+    meters.addGauge("disk.free.bytes", dataDirectory::getUsableSpace);
+    meters.addGauge("disk.size.bytes", dataDirectory::getTotalSpace);
+    if (config.getSelf().role() == Role.NATIONAL) {
+      meters.addGauge("latest.version", () -> status.get().getLatestVersion());
+      meters.addGauge("paused", () -> status.get().getPaused() ? 1 : 0);
+      meters.addGauge("barred.sites", () -> status.get().getView().getBarredSitesCount());
+      Supplier<Schedule> schedule = () -> config.getRoster().getSettings().schedule();
+      meters.addGauge("max.rounds", () -> schedule.get().maxRounds());
+    }
+  }
+
+  @Override
+  public void accept(AggregatorEvent event) {
+    switch (event) {
+      case AggregatorEvent.LeadershipChanged e when e.leader() -> elections.increment();
+      case AggregatorEvent.RoundOpened e -> opening = new Opening(e.round(), System.nanoTime());
+      case AggregatorEvent.ChildAccepted _ -> acceptances.increment();
+      case AggregatorEvent.ChildRefused e -> meters.countRefusal("child", e.refusal());
+      case AggregatorEvent.RoundRefused e -> meters.countRefusal("round", e.refusal());
+      case AggregatorEvent.SummaryDelivered e -> recordCompletion(e.round());
+      case AggregatorEvent.VersionSaved e -> recordCompletion(e.round());
+      case AggregatorEvent.StepFailed _ -> failedSteps.increment();
+      default -> {}
+    }
+  }
+
+  /** A round that another leader opened is counted but not timed. */
+  private void recordCompletion(long round) {
+    completedRounds.increment();
+    Opening last = opening;
+    if (last.round() == round) {
+      roundDuration.record(System.nanoTime() - last.nanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.AggregatorNode;
+import org.nareva.keyholder.KeyHolderEvent;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.site.SiteEvent;
+import org.nareva.site.SiteNode;
+
+/** Observes the nodes of this process. A node's listener is created before the node is added. */
+interface Monitor {
+  /** Loads no metrics library and opens no port. */
+  Monitor DISABLED = new Monitor() {};
+
+  default Consumer<AggregatorEvent> createAggregatorListener(NodeConfig config) {
+    return _ -> {};
+  }
+
+  default Consumer<SiteEvent> createSiteListener(NodeConfig config) {
+    return _ -> {};
+  }
+
+  default Consumer<KeyHolderEvent> createKeyHolderListener(NodeConfig config) {
+    return _ -> {};
+  }
+
+  default void addAggregator(NodeConfig config, AggregatorNode node) {}
+
+  default void addSite(NodeConfig config, SiteNode node) throws IOException {}
+
+  default void addKeyHolder(NodeConfig config) {}
+
+  /** Signals that every node has been added. The process is not ready before this call. */
+  default void markStarted() {}
+}

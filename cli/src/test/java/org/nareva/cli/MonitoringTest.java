@@ -1,0 +1,194 @@
+package org.nareva.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.FreePorts;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.site.SiteEvent;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class MonitoringTest {
+  private static final int DIMENSION = 3000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  @TempDir Path directory;
+  private FederationDirectory federation;
+  private final List<Process> processes = new ArrayList<>();
+
+  @BeforeEach
+  void createFederation() {
+    Schedule schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 1, false);
+    Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, 5), 8, schedule);
+    federation =
+        Provisioner.create(
+            FederationFile.createLocal(settings, List.of(8), 1, 1),
+            directory.resolve("federation"));
+  }
+
+  @Test
+  void everyRoleServesMetricsAndLogsJson() throws Exception {
+    var roster = federation.loadOperator().getRoster();
+    try {
+      Address sites = startProcess(roster.getSites());
+      waitForBody(sites, "/readyz", "not ready: region-0-site-0");
+      assertThat(fetch(sites, "/readyz").statusCode()).isEqualTo(503);
+      assertThat(fetch(sites, "/healthz").statusCode()).isEqualTo(200);
+      Address region = startProcess(roster.getReplicas("region-0"));
+      Address national = startProcess(roster.getReplicas("national"));
+      List<Address> holders = new ArrayList<>();
+      for (Member holder : roster.getKeyHolders().subList(0, 5)) {
+        holders.add(startProcess(List.of(holder)));
+      }
+
+      String metrics =
+          waitForBody(national, "/metrics", "nareva_latest_version\\{.*} 1.0")
+              + waitForBody(region, "/metrics", "nareva_acceptances_total\\{.*} 8.0")
+              + waitForBody(
+                  holders.getFirst(), "/metrics", "nareva_keyholder_share_sums_total\\{.*} [1-9]");
+      String siteMetrics =
+          waitForBody(sites, "/metrics", "nareva_site_releases_remaining\\{.*site-7.*} 4.0");
+      assertThat(siteMetrics).doesNotContain("jvm_", "cpu");
+      for (Address address : List.of(sites, region, national, holders.getFirst())) {
+        waitForBody(address, "/readyz", "^ready");
+      }
+      String rules = Files.readString(Path.of("../deploy/prometheus/alerts.yml"));
+      assertThat(Pattern.compile("nareva_\\w+").matcher(rules).results().map(MatchResult::group))
+          .isNotEmpty()
+          .allSatisfy(name -> assertThat(metrics + siteMetrics).contains("\n" + name + "{"));
+      List<JsonNode> lines =
+          Files.readAllLines(directory.resolve("national-0.log")).stream()
+              .filter(line -> !line.startsWith("WARNING: Using incubator"))
+              .map(JsonMapper.shared()::readTree)
+              .toList();
+      assertThat(lines)
+          .filteredOn(line -> line.path("event").asString("").equals("version_saved"))
+          .singleElement()
+          .satisfies(
+              line ->
+                  assertThat(line.toString())
+                      .contains("\"node\":\"national-0\"", "\"site_count\":8"));
+    } finally {
+      processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+  }
+
+  @Test
+  void trainingOutcomeChangesNoSiteMetric() {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    var metrics = new SiteMetrics(new NodeMeters(registry, federation.loadNode("region-0-site-0")));
+    metrics.addGauges(0);
+    String before = registry.scrape();
+
+    metrics.accept(new SiteEvent.Trained(1));
+    metrics.accept(new SiteEvent.TrainingFailed(1, new IOException("row 7")));
+    metrics.accept(new SiteEvent.ReleaseDrawn(1, new int[] {5}));
+    assertThat(registry.scrape()).isEqualTo(before);
+
+    metrics.accept(new SiteEvent.RoundOpened(2));
+    assertThat(registry.scrape()).isNotEqualTo(before);
+  }
+
+  @Test
+  void jsonLineEscapesTextAndOmitsRelease() {
+    List<String> lines = new ArrayList<>();
+    Runnable logLine = () -> lines.add(JsonLogger.formatLine("WARN", "name", "a\n\"b\"", null));
+    var refusal = RefusedException.createRefusal(Reason.BELOW_FLOOR, "");
+
+    JsonLogger.runWithEvent(new AggregatorEvent.ChildRefused(4, "north", refusal), logLine);
+    JsonLogger.runWithEvent(new SiteEvent.ReleaseDrawn(3, new int[] {5}), logLine);
+
+    assertThat(lines.getFirst())
+        .hasLineCount(1)
+        .contains("\"round\":4,\"child_id\":\"north\",\"reason\":\"BELOW_FLOOR\"");
+    JsonNode drawn = JsonMapper.shared().readTree(lines.getLast());
+    assertThat(drawn.propertyNames())
+        .containsExactly("time", "level", "logger", "event", "round", "message");
+    assertThat(drawn.get("message").asString()).isEqualTo("a\n\"b\"");
+  }
+
+  @Test
+  void portInUseIsConfigurationError() throws IOException {
+    String port = String.valueOf(FreePorts.allocateAddress().port());
+    try (var _ = new PrometheusMonitor(port)) {
+      assertThatThrownBy(() -> new PrometheusMonitor(port))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining("127.0.0.1:" + port);
+    }
+  }
+
+  private Address startProcess(List<Member> members) throws IOException {
+    Address address = FreePorts.allocateAddress();
+    Role role = members.getFirst().role();
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                NodeCommand.getCommandName(role),
+                NodeCommand.EXIT_WITH_PARENT,
+                "--metrics=" + address.port()));
+    members.forEach(member -> arguments.add(federation.getNodeFile(member.id()).toString()));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                JvmCommand.create(role, DIMENSION, members.size(), Main.class, arguments))
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve(members.getFirst().id() + ".log").toFile());
+    builder.environment().put("NAREVA_LOG_FORMAT", "json");
+    processes.add(builder.start());
+    return address;
+  }
+
+  private static String waitForBody(Address address, String path, String regex)
+      throws InterruptedException {
+    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+    String body = "";
+    while (!Pattern.compile(regex).matcher(body).find() && System.nanoTime() - endNanos < 0) {
+      Thread.sleep(200);
+      try {
+        body = fetch(address, path).body();
+      } catch (IOException e) {
+        body = e.toString();
+      }
+    }
+    assertThat(body).containsPattern(regex);
+    return body;
+  }
+
+  private static HttpResponse<String> fetch(Address address, String path)
+      throws IOException, InterruptedException {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create("http://" + address + path)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+}

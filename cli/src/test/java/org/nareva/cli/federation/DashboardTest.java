@@ -1,0 +1,256 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+import java.util.logging.Level;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.GroupClient;
+import org.nareva.client.ModelReader;
+import org.nareva.model.Evaluation;
+import org.nareva.model.ModelFile;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.HttpConfig;
+import org.nareva.protocol.config.NodePlan;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+class DashboardTest {
+  private static final String TOKEN = "a-token-of-sixteen-characters";
+  private static final String MARKUP = "<img src=x onerror=alert(1)><b>text</b>";
+  private static final String DECLINING_SITE = "region-0-site-0";
+  private static final List<String> NATIONAL_IDS =
+      List.of("national-0", "national-1", "national-2");
+
+  @TempDir Path directory;
+
+  @Test
+  void followersShowSameHistoryAfterFailoverAndDiskReplay() throws Exception {
+    try (var federation = createFederation(3)) {
+      federation.startNodes();
+      federation.resumeTraining();
+      String leaderId = federation.awaitRoundEnd(2).getNodeId();
+      JsonNode expected = waitForScores(federation, leaderId);
+      assertThat(expected.get("history").findValuesAsString("site_count"))
+          .containsExactly("9", "9");
+      assertThat(expected.at("/history/0/duration_s").asDouble()).isPositive();
+      assertThat(expected.at("/budget/remaining_releases").asInt()).isZero();
+      assertThat(expected.at("/budget/epsilon_spent").asDouble()).isCloseTo(8, within(0.05));
+      assertThat(expected.at("/auc/1/auc").asDouble())
+          .isEqualTo(computeAuc(federation, leaderId, 2));
+
+      federation.stopNode(leaderId);
+      List<String> survivors = NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId)).toList();
+      for (String id : survivors) {
+        JsonNode state = waitForScores(federation, id);
+        assertThat(state.at("/national/" + NATIONAL_IDS.indexOf(leaderId) + "/state").asString())
+            .isEqualTo("unreachable");
+        assertSameHistory(state, expected);
+      }
+
+      federation.startNode(leaderId);
+      assertSameHistory(waitForScores(federation, leaderId), expected);
+
+      for (String id : survivors) {
+        federation.stopNode(id);
+      }
+      assertSameHistory(
+          waitUntil(
+              () -> fetchState(federation, leaderId), state -> !state.get("current").asBoolean()),
+          expected);
+    }
+  }
+
+  @Test
+  void everyPathNeedsToken() throws Exception {
+    try (var federation = createFederation(1)) {
+      federation.startNode("national-0");
+      federation.startNode("region-0-replica-0");
+      URI base = federation.getHttpUri("national-0");
+      for (String path : List.of("/", "/dashboard/page.js", "/dashboard/state.json")) {
+        for (String credential :
+            List.of("Bearer wrong", "Basic dXNlcjp3cm9uZw==", "Basic !", "x")) {
+          assertThat(fetch(base.resolve(path), credential).statusCode()).isEqualTo(401);
+        }
+        assertThat(
+                fetch(base.resolve(path), "Bearer " + TOKEN)
+                    .headers()
+                    .firstValue("Content-Security-Policy"))
+            .hasValueSatisfying(
+                policy ->
+                    assertThat(policy).startsWith("default-src 'none'").doesNotContain("unsafe"));
+      }
+      assertThat(
+              fetch(federation.getHttpUri("region-0-replica-0").resolve("/"), "Bearer " + TOKEN)
+                  .statusCode())
+          .isEqualTo(404);
+    }
+  }
+
+  @Test
+  void browserShowsLiveRoundAndKeepsRefusalAsText() throws Exception {
+    ChromeDriver browser = startBrowser();
+    try (var federation = createFederation(1);
+        var site =
+            new GroupClient(federation.directory.loadNode(DECLINING_SITE), "region-0", List.of())) {
+      federation.startNodes(DECLINING_SITE, "keyholder-6");
+      browser.get(
+          "http://user:" + TOKEN + "@" + federation.getHttpUri("national-0").getAuthority());
+      waitForText(browser, "#notices", "Training is paused");
+      waitForText(browser, "#holders-title", "6 up");
+
+      federation.resumeTraining();
+      // The round waits for the ninth site.
+      waitForText(browser, "#regions td:nth-child(3)", "8");
+      waitForText(browser, "#round-note", "Checking in");
+      for (long round = 1; round <= 2; round++) {
+        long expectedRound = round;
+        waitUntil(() -> site.poll(0, Phase.PHASE_IDLE), view -> view.getRound() == expectedRound);
+        site.checkIn(
+            CheckInRequest.newBuilder()
+                .setRound(round)
+                .setRefusal(RefusedException.createRefusal(Reason.POLICY_VIOLATION, MARKUP))
+                .build());
+      }
+
+      waitForText(browser, "#model-note", "AUC");
+      waitForText(browser, "#model", "Version 2");
+      waitForText(browser, "#regions", "delivered88 of 9");
+      waitForText(browser, "#refusals", DECLINING_SITE + "POLICY_VIOLATION " + MARKUP);
+      waitForText(browser, "#sites-plot", "Round 2: 8 sites");
+      waitForText(browser, "#time-plot", "Round 2: ");
+      waitForText(browser, "#auc-plot", "Version 2: 0.");
+      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+          .filteredOn(entry -> entry.getLevel().intValue() >= Level.WARNING.intValue())
+          .isEmpty();
+
+      federation.stopNode("national-0");
+      waitForText(browser, "#notices", "does not answer");
+    } finally {
+      browser.quit();
+    }
+  }
+
+  private InProcessFederation createFederation(int replicaCount) throws Exception {
+    return new InProcessFederation(directory, List.of(9), replicaCount, 2, DashboardTest::addToken);
+  }
+
+  private static NodePlan addToken(NodePlan node) {
+    return node.http() == null
+        ? node
+        : node.withHttp(new HttpConfig(node.http().listen(), null, null, TOKEN));
+  }
+
+  private double computeAuc(InProcessFederation federation, String id, long version)
+      throws Exception {
+    Path file = directory.resolve("weights.safetensors");
+    try (var reader =
+        new ModelReader(
+            List.of(federation.getHttpUri(id)), InProcessFederation.TIMEOUT, TOKEN, null)) {
+      reader.downloadArtifact(
+          reader.getVersion(version).version(), ModelReader.Artifact.WEIGHTS, file);
+    }
+    var validation = federation.directory.loadNode(id).getValidation().orElseThrow();
+    return Evaluation.computeAuc(
+        ModelFile.read(file), validation.createRecords(federation.roster.getSettings()));
+  }
+
+  private static void assertSameHistory(JsonNode actual, JsonNode expected) {
+    for (String key : List.of("history", "auc", "budget", "round")) {
+      assertThat(actual.get(key)).as(key).isEqualTo(expected.get(key));
+    }
+  }
+
+  private static JsonNode waitForScores(InProcessFederation federation, String id)
+      throws Exception {
+    return waitUntil(
+        () -> fetchState(federation, id),
+        state -> state.get("current").asBoolean() && state.get("auc").size() == 2);
+  }
+
+  private static JsonNode fetchState(InProcessFederation federation, String id) throws Exception {
+    URI uri = federation.getHttpUri(id).resolve("/dashboard/state.json");
+    return JsonMapper.shared().readTree(fetch(uri, "Bearer " + TOKEN).body());
+  }
+
+  private static HttpResponse<String> fetch(URI uri, String credential) throws Exception {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(uri).header("Authorization", credential).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static void waitForText(ChromeDriver browser, String selector, String expected)
+      throws Exception {
+    String script = "return document.querySelector(arguments[0])?.textContent";
+    waitUntil(
+        () -> String.valueOf(browser.executeScript(script, selector)),
+        text -> text.contains(expected));
+  }
+
+  private static <T> T waitUntil(Callable<T> reader, Predicate<T> condition) throws Exception {
+    long endNanos = System.nanoTime() + InProcessFederation.TIMEOUT.toNanos();
+    T value = reader.call();
+    while (!condition.test(value) && System.nanoTime() - endNanos < 0) {
+      Thread.sleep(100);
+      value = reader.call();
+    }
+    assertThat(value).matches(condition);
+    return value;
+  }
+
+  private static ChromeDriver startBrowser() {
+    ChromeOptions options = new ChromeOptions();
+    options.setBinary(findProgram("chromium"));
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--disable-dev-shm-usage");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    options.setCapability(ChromeOptions.LOGGING_PREFS, Map.of(LogType.BROWSER, "ALL"));
+    return new ChromeDriver(
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(findProgram("chromedriver"))
+            .build(),
+        options);
+  }
+
+  private static File findProgram(String name) {
+    var program =
+        Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
+            .map(path -> Path.of(path, name))
+            .filter(Files::isExecutable)
+            .findFirst();
+    assumeTrue(program.isPresent(), name + " is not on PATH");
+    return program.get().toFile();
+  }
+}

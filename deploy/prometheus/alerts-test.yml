@@ -1,0 +1,39 @@
+# promtool test rules deploy/prometheus/alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a stalled federation alerts until it is paused
+    interval: 1m
+    input_series:
+      - {series: 'nareva_latest_version{node="national-0"}', values: 0+1x70 70x130}
+      - {series: 'nareva_paused{node="national-0"}', values: 0x170 1x30}
+      - {series: 'nareva_round{role="national"}', values: 80x200}
+      - {series: nareva_max_rounds, values: 0x200}
+    alert_rule_test:
+      - {eval_time: 100m, alertname: NarevaNoNewVersion, exp_alerts: []}
+      - eval_time: 150m
+        alertname: NarevaNoNewVersion
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: No version was saved for an hour.}
+      - {eval_time: 190m, alertname: NarevaNoNewVersion, exp_alerts: []}
+  - name: a federation that reached max_rounds does not alert
+    interval: 1m
+    input_series:
+      - {series: nareva_latest_version, values: 5x100}
+      - {series: 'nareva_round{role="national"}', values: 5x100}
+      - {series: nareva_max_rounds, values: 5x100}
+    alert_rule_test:
+      - {eval_time: 90m, alertname: NarevaNoNewVersion, exp_alerts: []}
+  - name: a failover does not alert, and a lost quorum does
+    interval: 1m
+    input_series:
+      - {series: 'nareva_leader{group="north", node="a"}', values: 1 1 0x10}
+      - {series: 'nareva_leader{group="north", node="b"}', values: 0 0 0 1 1 1 0x6}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: NarevaNoLeader, exp_alerts: []}
+      - eval_time: 10m
+        alertname: NarevaNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: north}
+            exp_annotations: {summary: Group north has no leader.}

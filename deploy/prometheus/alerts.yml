@@ -1,0 +1,75 @@
+# The time ranges assume the default period of 20 minutes.
+groups:
+  # Any Prometheus that scrapes a node can evaluate these.
+  - name: nareva-node
+    rules:
+      - alert: NarevaNodeDown
+        expr: up{job="nareva"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: NarevaNodeNotReady
+        expr: nareva_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is not ready. Its log names the peer that it waits for."}
+      - alert: NarevaDiskLow
+        expr: nareva_disk_free_bytes / nareva_disk_size_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has under 10% of its disk free."}
+      - alert: NarevaStepFailing
+        expr: increase(nareva_step_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} keeps retrying a step. Its log has the cause."}
+      - alert: NarevaSiteRefused
+        expr: increase(nareva_refusals_total{subject="site", reason!="BUDGET_EXHAUSTED"}[1h]) > 1.5
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} repeatedly misses rounds: {{ $labels.reason }}."}
+      - alert: NarevaSiteBudgetLow
+        expr: nareva_site_releases_remaining < 72
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.node }} can pay for {{ $value }} more releases."}
+  # These need every replica of a group, or all 7 key holders, in one Prometheus.
+  - name: nareva-federation
+    rules:
+      - alert: NarevaNoLeader
+        expr: max by (group) (nareva_leader) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Group {{ $labels.group }} has no leader."}
+      - alert: NarevaLeaderUnstable
+        expr: sum by (group) (increase(nareva_elections_won_total[15m])) > 5
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} keeps changing its leader."}
+      - alert: NarevaTooFewKeyHolders
+        expr: sum(nareva_ready{role="key_holder"}) < 5
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Fewer than 5 key holders are up, so no round can be saved."}
+      - alert: NarevaNoNewVersion
+        expr: |
+          max(nareva_latest_version) == max(nareva_latest_version offset 1h)
+          unless max(nareva_paused) == 1
+          unless max(nareva_round{role="national"}) >= (max(nareva_max_rounds) > 0)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No version was saved for an hour."}
+      - alert: NarevaTrainingPaused
+        expr: max(nareva_paused) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Training is paused. The status command shows why."}
+      - alert: NarevaIntegrityFailure
+        expr: increase(nareva_refusals_total{role="national", subject="round", reason="INTEGRITY_FAILURE"}[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A total failed its integrity check, so a site or a region is faulty."}
+      - alert: NarevaRoundsRefused
+        expr: sum by (group, reason) (increase(nareva_refusals_total{subject="round"}[1h])) > 1.5
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} repeatedly refuses rounds: {{ $labels.reason }}."}
+      - alert: NarevaSiteBarred
+        expr: max(nareva_barred_sites) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A site is barred until an operator readmits it."}
