@@ -47,7 +47,7 @@ class RestoreTest {
       copyDirectory(backup, data);
       federation.startNode(NATIONAL_ID);
       federation.resumeTraining();
-      CommandResult skip = CommandResult.run("skip-rounds", federation.directory.path().toString());
+      CommandResult skip = CommandResult.runCommand("skip-rounds", federation.directory.path());
 
       assertThat(skip.out()).contains("The next round is 3.");
       RoundResult result = federation.awaitResult(2);
