@@ -1,0 +1,7 @@
+/**
+ * Masking and packing without the Vector API: slower warm, faster cold. See journal/site-cost.md.
+ */
+@NullMarked
+package org.nareva.experiments.autovector;
+
+import org.jspecify.annotations.NullMarked;
