@@ -19,6 +19,7 @@ import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
@@ -146,9 +147,14 @@ final class NationalDuties implements TierDuties {
   }
 
   private void collectKeys(long round) throws InterruptedException {
-    while (true) {
-      collectedKeys = new CollectedKeys(round, keyHolders.fetchRoundKeys(round));
-      replica.applied.stateChanged.raise();
+    for (boolean isFirstPass = true; ; isFirstPass = false) {
+      List<Signed> keys = keyHolders.fetchRoundKeys(round);
+      // Each key missing from the spec is one failure fewer that the round survives, so a holder
+      // that was only slow is asked a second time.
+      if (!isFirstPass || keys.size() == Roster.KEY_HOLDER_COUNT) {
+        collectedKeys = new CollectedKeys(round, keys);
+        replica.applied.stateChanged.raise();
+      }
       Thread.sleep(KEY_REFRESH_INTERVAL);
     }
   }

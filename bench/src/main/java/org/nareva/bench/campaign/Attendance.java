@@ -31,6 +31,11 @@ record Attendance(Workload workload, SitePlan plan, Set<SiteIndex> targetSites) 
     return (int) streamRegions().filter(region -> countCertainSites(round, region) > 0).count();
   }
 
+  boolean downloadsModel(SiteIndex site, int round) {
+    return countPossibleSites(round, site.region()) >= Roster.MIN_REGION_SITES
+        && plan.findDropout(site, round).filter(Dropout.Phase.OFFLINE::equals).isEmpty();
+  }
+
   IntStream streamRegions() {
     return IntStream.range(0, workload.regions().size());
   }

@@ -3,6 +3,7 @@ package org.nareva.bench.campaign;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Fault.Action;
 import org.nareva.bench.workload.Target;
@@ -16,7 +17,8 @@ import org.nareva.bench.workload.Workload;
  */
 record FaultModel(Attendance attendance, int refusedRound) {
   boolean allowsFaults(List<Fault> faults) {
-    return faults.stream().allMatch(fault -> isReached(fault) && isTolerated(fault, faults));
+    return faults.stream()
+        .allMatch(fault -> isReached(fault) && findsFile(fault) && isTolerated(fault, faults));
   }
 
   private boolean isReached(Fault fault) {
@@ -43,6 +45,15 @@ record FaultModel(Attendance attendance, int refusedRound) {
             case UNMASKING, SAVED -> true;
           };
     };
+  }
+
+  /** A site whose region refuses every round at once never stores a file to corrupt. */
+  private boolean findsFile(Fault fault) {
+    if (fault.action() != Action.CORRUPT || !(fault.target() instanceof Target.Site site)) {
+      return true;
+    }
+    return IntStream.range(fault.round(), attendance.workload().rounds())
+        .anyMatch(round -> attendance.downloadsModel(site.index(), round));
   }
 
   private boolean isTolerated(Fault fault, List<Fault> faults) {
