@@ -40,9 +40,10 @@ export function createPlot(points, { title, xLabel, yRange, minStep }) {
   const yTicks = computeTicks(Math.min(...values), Math.max(...values), minStep);
   const scaleX = createScale(xTicks, MARGIN.left, WIDTH - MARGIN.right);
   const scaleY = createScale(yTicks, HEIGHT - MARGIN.bottom, MARGIN.top);
+  const decimalCount = Math.max(...yTicks.map((tick) => String(tick).split(".")[1]?.length ?? 0));
   for (const tick of yTicks) {
     svg.append(createShape("line", { x1: MARGIN.left, x2: WIDTH - MARGIN.right, y1: scaleY(tick), y2: scaleY(tick) }));
-    addText(MARGIN.left - 8, scaleY(tick) + 4, "end", tick);
+    addText(MARGIN.left - 8, scaleY(tick) + 4, "end", tick.toFixed(decimalCount));
   }
   xTicks.forEach((tick) => addText(scaleX(tick), HEIGHT - MARGIN.bottom + 17, "middle", tick));
   addText((MARGIN.left + WIDTH - MARGIN.right) / 2, HEIGHT - 3, "middle", xLabel);
