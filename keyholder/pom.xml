@@ -14,6 +14,11 @@
       <artifactId>nareva-transport</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>org.nareva</groupId>
+      <artifactId>nareva-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 
   <build>

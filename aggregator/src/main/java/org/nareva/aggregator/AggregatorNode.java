@@ -75,8 +75,10 @@ public final class AggregatorNode implements AutoCloseable {
     closers.push(duties::close);
     Intake intake = new Intake(replica, duties);
     Uploads uploads = new Uploads(replica, intake, presence);
+    RosterUpdates rosters = new RosterUpdates(replica, duties);
+    closers.push(rosters::close);
     AggregatorService service =
-        new AggregatorService(replica, duties, presence, intake, uploads, publisher);
+        new AggregatorService(replica, duties, presence, intake, uploads, rosters, publisher);
     closers.push(RpcServer.start(replica.config, List.of(service), options.interceptors())::close);
     status = service::createStatus;
     Dashboard dashboard =

@@ -13,6 +13,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.CheckInRequest;
@@ -28,6 +29,8 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
+import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.StatusRequest;
@@ -55,6 +58,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private final Intake intake;
   private final Uploads uploads;
   private final Downloads downloads;
+  private final RosterUpdates rosters;
   private final ModelPublisher publisher;
 
   AggregatorService(
@@ -63,6 +67,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       Presence presence,
       Intake intake,
       Uploads uploads,
+      RosterUpdates rosters,
       ModelPublisher publisher) {
     this.publisher = publisher;
     this.replica = replica;
@@ -70,6 +75,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     this.presence = presence;
     this.intake = intake;
     this.uploads = uploads;
+    this.rosters = rosters;
     downloads = new Downloads(replica);
   }
 
@@ -137,6 +143,9 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   @Override
   public void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
     Member caller = requireReader();
+    if (duties.relayDownload(request, (ServerCallStreamObserver<DownloadChunk>) response)) {
+      return;
+    }
     Runnable onProgress =
         caller.role() == Role.SITE ? () -> presence.recordActivity(caller.id()) : () -> {};
     try {
@@ -162,7 +171,11 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     respond(
         response,
         () -> {
-          replica.commit(Commands.forRound(0).setControl(request).build());
+          if (request.hasPublishRoster()) {
+            rosters.publishRoster(request.getPublishRoster());
+          } else {
+            replica.commit(Commands.forRound(0).setControl(request).build());
+          }
           return ControlReply.getDefaultInstance();
         });
   }
@@ -190,6 +203,18 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     };
   }
 
+  /** Admits every caller that the server does: the roster is public among members. */
+  @Override
+  public void getRoster(RosterRequest request, StreamObserver<RosterFile> response) {
+    Roster roster = replica.getRoster();
+    respond(
+        response,
+        () ->
+            roster.getVersion() > request.getKnownVersion()
+                ? RosterFile.newBuilder().setContent(roster.toBytes()).build()
+                : RosterFile.getDefaultInstance());
+  }
+
   ReplicaStatus createStatus() {
     GroupState state = replica.getState();
     Round round = state.getRound();
@@ -212,6 +237,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private ReplicaStatus.Builder createLeaderStatus() {
     return ReplicaStatus.newBuilder()
         .setNodeId(replica.config.getSelf().id())
+        .setRosterVersion(replica.getRoster().getVersion())
         .setTerm(replica.group.getTerm())
         .setLeader(replica.group.isLeader())
         .setReady(replica.group.isReady())

@@ -35,7 +35,7 @@ final class AppliedState implements ReplicatedState {
   /** Raised by every command and leadership change. */
   final Signal stateChanged = new Signal();
 
-  /** Raised only when the round, its phase or the leadership changes. */
+  /** Raised only when the round, its phase, the rosters or the leadership changes. */
   final Signal viewChanged = new Signal();
 
   private final Tier tier;
@@ -133,6 +133,10 @@ final class AppliedState implements ReplicatedState {
       Rounds.getArtifacts(Rounds.parseVersion(next.getVersions(number)))
           .forEach(artifact -> versionArtifacts.add(Blobs.toId(artifact)));
     }
+    int knownRosterCount = previous.state().getRostersCount();
+    next.getRostersList().stream()
+        .skip(knownRosterCount)
+        .forEach(roster -> versionArtifacts.add(Blobs.toId(roster.getFile())));
     Round previousRound = previous.state().getRound();
     boolean newRound = next.getRound().getNumber() != previousRound.getNumber();
     boolean newPhase = newRound || next.getRound().getPhase() != previousRound.getPhase();
@@ -143,7 +147,7 @@ final class AppliedState implements ReplicatedState {
             newRound ? now : previous.openedAtNanos(),
             newPhase ? now : previous.phaseStartedAtNanos());
     stateChanged.raise();
-    if (newPhase) {
+    if (newPhase || next.getRostersCount() != knownRosterCount) {
       viewChanged.raise();
     }
   }

@@ -24,8 +24,11 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.KeyHolderStatusRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.ShareDelivery;
@@ -44,7 +47,7 @@ final class KeyHolders implements AutoCloseable {
   private static final Duration RELAY_LINGER = Duration.ofMillis(100);
 
   private final NodeConfig config;
-  private final Map<Member, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
 
   KeyHolders(NodeConfig config) {
     this.config = config;
@@ -54,18 +57,62 @@ final class KeyHolders implements AutoCloseable {
   List<Signed> fetchRoundKeys(long round) throws InterruptedException {
     Roster roster = config.getRoster();
     List<Member> holders = roster.getKeyHolders();
-    RoundKeyRequest request = RoundKeyRequest.newBuilder().setRound(round).build();
+    RoundKeyRequest request =
+        RoundKeyRequest.newBuilder().setRound(round).setRosterVersion(roster.getVersion()).build();
     return callAll(
         holders.size(),
         KEY_TIMEOUT,
         index -> {
           Member holder = holders.get(index);
-          Signed key = call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
+          Signed key = fetchRoundKey(holder, request, roster);
           if (!RoundKeys.verify(key, roster, round).getHolderId().equals(holder.id())) {
             throw new RefusedException(Reason.INVALID_SPEC, holder.id() + " sent another's key");
           }
           return key;
         });
+  }
+
+  /** Sends the roster to each holder that has a lower one, and drops removed holders' channels. */
+  void updateRosters() throws InterruptedException {
+    Roster roster = config.getRoster();
+    channels.forEach(
+        (id, channel) -> {
+          if (roster.findMember(id).isEmpty() && channels.remove(id, channel)) {
+            channel.shutdownNow();
+          }
+        });
+    if (roster.getVersion() == 1) {
+      return;
+    }
+    List<Member> holders = roster.getKeyHolders();
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    callAll(
+        holders.size(),
+        KEY_TIMEOUT,
+        index -> {
+          Member holder = holders.get(index);
+          KeyHolderStatus status = call(holder, KEY_TIMEOUT, stub -> stub.getStatus(request));
+          return status.getRosterVersion() < roster.getVersion()
+              ? sendRoster(holder, roster)
+              : status;
+        });
+  }
+
+  private Signed fetchRoundKey(Member holder, RoundKeyRequest request, Roster roster) {
+    try {
+      return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.ROUND_NOT_READY) {
+        throw e;
+      }
+      sendRoster(holder, roster);
+      return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
+    }
+  }
+
+  private KeyHolderStatus sendRoster(Member holder, Roster roster) {
+    RosterFile file = RosterFile.newBuilder().setContent(roster.toBytes()).build();
+    return call(holder, CALL_TIMEOUT, stub -> stub.setRoster(file));
   }
 
   /**
@@ -113,7 +160,8 @@ final class KeyHolders implements AutoCloseable {
    */
   <T> T call(
       Member holder, Duration timeout, Function<KeyHolderGrpc.KeyHolderBlockingStub, T> method) {
-    ManagedChannel channel = channels.computeIfAbsent(holder, _ -> Channels.open(config, holder));
+    ManagedChannel channel =
+        channels.computeIfAbsent(holder.id(), _ -> Channels.open(config, holder));
     try {
       return method.apply(KeyHolderGrpc.newBlockingStub(channel).withDeadlineAfter(timeout));
     } catch (StatusRuntimeException e) {

@@ -11,9 +11,11 @@ import java.util.Set;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -38,6 +40,7 @@ final class NationalDuties implements TierDuties {
   private final Replica replica;
   private final RunningSum sum;
   private final KeyHolders keyHolders;
+  private final GroupClient peers;
   private final VersionWriter versionWriter;
   private final ModelPublisher publisher;
   private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
@@ -47,6 +50,7 @@ final class NationalDuties implements TierDuties {
     this.replica = replica;
     this.sum = sum;
     keyHolders = new KeyHolders(replica.config);
+    peers = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     versionWriter = new VersionWriter(replica);
   }
 
@@ -95,11 +99,23 @@ final class NationalDuties implements TierDuties {
         && !Rounds.isInProgress(timed.state().getRound())) {
       return Set.of();
     }
+    Roster roster = replica.getRoster();
+    Round round = timed.state().getRound();
+    if (Rounds.isInProgress(round) && roster.getVersion() > round.getRosterVersion()) {
+      String detail = "roster " + roster.getVersion() + " was installed during the round";
+      return Set.of(
+          new Action.Propose(
+              Commands.createRefusal(round.getNumber(), Reason.INVALID_SPEC, detail)));
+    }
+    if (roster.getVersion() != Rosters.getActive(timed.state()).getVersion()) {
+      // RosterUpdates is about to adopt the committed roster, or to commit this one.
+      return Set.of();
+    }
     CollectedKeys collected = collectedKeys;
     return NationalPolicy.decide(
         timed.state(),
         new NationalPolicy.Inputs(
-            replica.getRoster(),
+            roster,
             collected.round() == timed.state().getRound().getNumber()
                 ? collected.keys()
                 : List.of(),
@@ -142,7 +158,14 @@ final class NationalDuties implements TierDuties {
   }
 
   @Override
+  public void exchangeRosters(Duration timeout) throws InterruptedException {
+    peers.refreshRoster(timeout);
+    keyHolders.updateRosters();
+  }
+
+  @Override
   public void close() {
+    peers.close();
     keyHolders.close();
   }
 

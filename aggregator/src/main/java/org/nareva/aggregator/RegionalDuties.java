@@ -1,6 +1,7 @@
 package org.nareva.aggregator;
 
 import com.google.protobuf.ByteString;
+import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -27,6 +28,8 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.DownloadChunk;
+import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
@@ -53,6 +56,7 @@ final class RegionalDuties implements TierDuties {
   private final RunningSum sum;
   private final String regionId;
   private final GroupClient national;
+  private final Relays relays;
   private volatile RoundView nationalView = RoundView.getDefaultInstance();
   private @Nullable Thread pollThread;
 
@@ -62,6 +66,7 @@ final class RegionalDuties implements TierDuties {
     this.sum = sum;
     regionId = replica.config.getSelf().group();
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
+    relays = new Relays(national);
   }
 
   @Override
@@ -141,6 +146,22 @@ final class RegionalDuties implements TierDuties {
     } catch (UnavailableException e) {
       throw new RefusedException(Reason.BUSY, "the national tier did not send the file");
     }
+  }
+
+  @Override
+  public void exchangeRosters(Duration timeout) throws InterruptedException {
+    national.refreshRoster(timeout);
+  }
+
+  @Override
+  public boolean relayDownload(
+      DownloadRequest request, ServerCallStreamObserver<DownloadChunk> response) {
+    // A follower that lags must not fetch the round's model once for each of its sites.
+    if (!replica.group.isLeader() || replica.applied.isPublished(Blobs.toId(request.getBlob()))) {
+      return false;
+    }
+    relays.startRelay(request, response);
+    return true;
   }
 
   @Override

@@ -102,7 +102,11 @@ final class Replica implements AutoCloseable {
   RoundSpec getSpec(ByteString bytes) {
     RoundSpec spec = verifiedSpec;
     if (spec == null || !spec.getBytes().equals(bytes)) {
-      spec = RoundSpec.verify(bytes, getRoster());
+      Roster roster = getRoster();
+      if (roster.getVersion() < getRound().getRosterVersion()) {
+        throw new RefusedException(Reason.BUSY, "the round's roster has not arrived yet");
+      }
+      spec = RoundSpec.verify(bytes, roster);
       verifiedSpec = spec;
     }
     return spec;

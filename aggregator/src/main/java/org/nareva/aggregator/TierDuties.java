@@ -1,12 +1,16 @@
 package org.nareva.aggregator;
 
+import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.state.Action;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.v1.DownloadChunk;
+import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ShareBundle;
@@ -38,6 +42,15 @@ interface TierDuties extends VersionSource, AutoCloseable {
 
   /** Performs an action of this tier. */
   void perform(Action action) throws IOException, InterruptedException;
+
+  /** Fetches any higher roster from the national replicas. Runs on followers too. */
+  void exchangeRosters(Duration timeout) throws InterruptedException;
+
+  /** Starts a relay and returns true, if this tier gets the requested file from the tier above. */
+  default boolean relayDownload(
+      DownloadRequest request, ServerCallStreamObserver<DownloadChunk> response) {
+    return false;
+  }
 
   @Override
   void close();

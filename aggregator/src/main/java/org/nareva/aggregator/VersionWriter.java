@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
@@ -17,6 +18,7 @@ import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ServerStep;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
@@ -61,7 +63,12 @@ final class VersionWriter {
     Calibration calibration = replica.getSpec(round.getSpec()).getCalibration();
     int siteCount = Rounds.countAcceptedSites(round);
     int[] aggregate = outcome.result().aggregate();
-    ServerStep step = new ServerStep(replica.getRoster(), calibration, aggregate, siteCount);
+    Roster roster = replica.getRoster();
+    BlobRef rosterFile = Rosters.getActive(state).getFile();
+    if (!Hashes.compute(roster.toBytes()).equals(rosterFile.getHash())) {
+      throw new IOException("roster " + roster.getVersion() + " is not the round's committed one");
+    }
+    ServerStep step = new ServerStep(roster, calibration, aggregate, siteCount);
     Path previousState =
         replica
             .getPayloads()
@@ -72,6 +79,7 @@ final class VersionWriter {
             .setRound(round.getNumber())
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
             .setSiteCount(siteCount)
+            .setRoster(rosterFile)
             .setAggregate(putFile(output -> Safetensors.writeInts(output, "aggregate", aggregate)))
             .setKeySum(
                 putFile(

@@ -52,6 +52,15 @@ final class ClientOptions {
     return config;
   }
 
+  /** Returns the operator's configuration, with the highest roster of the national replicas. */
+  NodeConfig loadRefreshedOperatorConfig() throws InterruptedException {
+    NodeConfig config = loadOperatorConfig();
+    try (GroupClient client = openClient(config)) {
+      client.refreshRoster(getTimeout().dividedBy(3));
+    }
+    return config;
+  }
+
   /** A site calls its region, and any other node the national group. */
   static GroupClient openClient(NodeConfig config) {
     boolean isSite = config.getSelf().role() == Role.SITE;

@@ -25,7 +25,7 @@ abstract class ControlCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    NodeConfig config = options.loadOperatorConfig();
+    NodeConfig config = options.loadRefreshedOperatorConfig();
     ControlRequest request = createRequest(config.getRoster());
     try (GroupClient client = ClientOptions.openClient(config)) {
       client.control(request, options.getTimeout());

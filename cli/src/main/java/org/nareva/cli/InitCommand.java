@@ -30,17 +30,7 @@ final class InitCommand implements Runnable {
     out.printf(
         "Created %s in %s: %d sites in %d regions.%n",
         roster.getFederation(), directory, roster.getSites().size(), roster.getRegionIds().size());
-    for (String regionId : roster.getRegionIds()) {
-      int siteCount = roster.getSites(regionId).size();
-      if (siteCount < Roster.MIN_REGION_SITES) {
-        out.printf(
-            "Region %s has %d sites, fewer than %d, so no round will include it.%n",
-            regionId, siteCount, Roster.MIN_REGION_SITES);
-      }
-    }
-    if (roster.getSettings().minSites() > roster.getSites().size()) {
-      out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
-    }
+    RosterCommand.printWarnings(out, roster);
     out.printf("Move %s offline; no node needs it.%n", federation.getRootKeyFile());
     out.printf("Start every node on this machine with: nareva up %s%n", directory);
   }

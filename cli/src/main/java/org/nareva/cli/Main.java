@@ -25,6 +25,9 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       InitCommand.class,
+      EnrolCommand.class,
+      RosterCommand.class,
+      DoctorCommand.class,
       UpCommand.class,
       SiteCommand.class,
       AggregatorCommand.class,

@@ -19,7 +19,6 @@ import org.nareva.model.RecordSchema;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
@@ -67,10 +66,6 @@ final class ModelCommand {
     Version saveWeights(NodeConfig config, Path target) throws IOException, InterruptedException {
       if (versionNumber != null && versionNumber < 0) {
         throw new IllegalArgumentException("--version must be 0 or more, not " + versionNumber);
-      }
-      if (config.getSelf().role() == Role.SITE) {
-        throw new ConfigException(
-            "a region serves a site only the model that it trains from; give the operator's directory, or get the weights from the HTTP read API and pass them as --model");
       }
       OptionalLong number =
           versionNumber == null ? OptionalLong.empty() : OptionalLong.of(versionNumber);

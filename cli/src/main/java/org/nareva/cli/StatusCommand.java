@@ -49,7 +49,8 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    FederationStatus status = queryNodes(options.loadOperatorConfig(), options.getTimeout());
+    FederationStatus status =
+        queryNodes(options.loadRefreshedOperatorConfig(), options.getTimeout());
     if (json) {
       Output.printJson(spec.commandLine().getOut(), status);
     } else {

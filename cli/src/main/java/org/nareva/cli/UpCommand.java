@@ -2,6 +2,7 @@ package org.nareva.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,7 @@ final class UpCommand implements Callable<Integer> {
     List<NodeConfig> nodes =
         roster.getMembers().stream()
             .filter(member -> member.role() != Role.OPERATOR)
+            .filter(member -> Files.exists(federation.getNodeFile(member.id())))
             .map(member -> federation.loadNode(member.id()))
             .toList();
     nodes.forEach(UpCommand::requireFreePorts);
@@ -64,8 +66,10 @@ final class UpCommand implements Callable<Integer> {
           processes.startProcess(member.id(), List.of(member));
         }
       }
-      if (!siteProcesses && !roster.getSites().isEmpty()) {
-        processes.startProcess("sites", roster.getSites());
+      List<Member> sites =
+          nodes.stream().map(NodeConfig::getSelf).filter(self -> self.role() == Role.SITE).toList();
+      if (!siteProcesses && !sites.isEmpty()) {
+        processes.startProcess("sites", sites);
       }
       out.printf(
           "Started %d nodes in %d processes, with logs in %s. Ctrl-C stops them.%n",

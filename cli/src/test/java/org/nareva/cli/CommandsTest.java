@@ -135,7 +135,6 @@ class CommandsTest {
           site /federation/nodes/national-0                       | nareva aggregator
           status /federation/nodes/north-site-0                   | operator
           readmit /federation national-0                          | has no site
-          model get /federation/nodes/north-site-0                | HTTP read API
           model get /federation -o /absent/model                  | absent: no such file
           model evaluate /federation /absent.csv --model /model   | absent.csv
           model evaluate /federation /invalid.csv --model /model  | invalid.csv

@@ -51,17 +51,23 @@ public final class GroupClient implements Upstream {
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
   private static final int MAX_UPLOADS_AFTER_HASH_MISMATCH = 2;
 
+  /** Polls ask every replica this often, so that one leader cannot withhold a new roster. */
+  private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(1);
+
+  private final NodeConfig config;
+  private final RosterFetcher rosters;
   private final String groupId;
   private final String selfId;
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final LeaderTracker tracker;
 
-  /** Also the longest delay between attempts, so that an outage never looks like silence. */
-  private final Duration pollWait;
+  private volatile long lastProbeNanos = System.nanoTime();
 
   private volatile boolean closed;
 
   public GroupClient(NodeConfig config, String groupId, List<ClientInterceptor> interceptors) {
+    this.config = config;
+    this.rosters = new RosterFetcher(config);
     this.groupId = groupId;
     this.selfId = config.getSelf().id();
     List<Replica> replicas = new ArrayList<>();
@@ -73,20 +79,46 @@ public final class GroupClient implements Upstream {
     if (replicas.isEmpty()) {
       throw new IllegalArgumentException("the roster has no replica in group " + groupId);
     }
-    tracker = new LeaderTracker(replicas);
-    Duration interval = config.getRoster().getSettings().schedule().siteTimeout().dividedBy(3);
-    pollWait = interval.compareTo(MAX_POLL_WAIT) < 0 ? interval : MAX_POLL_WAIT;
+    tracker = new LeaderTracker(replicas, rosters::observeStatus);
   }
 
+  /** Returns a view only once the node has the roster that it names, or a higher one. */
   @Override
   public RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException {
+    if (System.nanoTime() - lastProbeNanos > ROSTER_PROBE_INTERVAL.toNanos()) {
+      lastProbeNanos = System.nanoTime();
+      tracker.probeAll();
+    }
+    Duration pollWait = getPollWait();
     PollRequest request =
         PollRequest.newBuilder()
             .setKnownRound(knownRound)
             .setKnownPhase(knownPhase)
             .setWaitMillis((int) pollWait.toMillis())
             .build();
-    return callLeader(AggregatorGrpc.getPollMethod(), request, pollWait, Operation.NO_TIMEOUT);
+    RoundView view =
+        callLeader(AggregatorGrpc.getPollMethod(), request, pollWait, Operation.NO_TIMEOUT);
+    if (view.getRosterVersion() > rosters.getVersion()
+        && tracker.getLeader() instanceof LeaderTracker.Leader leader) {
+      rosters.fetchRoster(leader.replica(), UNARY_TIMEOUT);
+    }
+    if (view.getRosterVersion() > rosters.getVersion()) {
+      tracker.probeAll();
+      throw new UnavailableException(
+          "group %s has not sent roster %d".formatted(groupId, view.getRosterVersion()), null);
+    }
+    return view;
+  }
+
+  /** Asks all replicas at once, and adopts the highest roster received within {@code timeout}. */
+  public void refreshRoster(Duration timeout) throws InterruptedException {
+    List<Thread> fetches =
+        tracker.getReplicas().stream()
+            .map(replica -> Thread.startVirtualThread(() -> rosters.fetchRoster(replica, timeout)))
+            .toList();
+    for (Thread fetch : fetches) {
+      fetch.join();
+    }
   }
 
   @Override
@@ -269,6 +301,12 @@ public final class GroupClient implements Upstream {
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;
-    return new Operation(name, tracker, () -> closed, pollWait, timeout);
+    return new Operation(name, tracker, () -> closed, getPollWait(), timeout);
+  }
+
+  /** Also the longest delay between attempts, so that an outage never looks like silence. */
+  private Duration getPollWait() {
+    Duration interval = config.getRoster().getSettings().schedule().siteTimeout().dividedBy(3);
+    return interval.compareTo(MAX_POLL_WAIT) < 0 ? interval : MAX_POLL_WAIT;
   }
 }

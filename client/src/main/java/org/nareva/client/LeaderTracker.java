@@ -7,8 +7,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.ReplicaStatus;
 
 /**
  * Tracks the leader of a group: the replica that claims leadership with the highest term.
@@ -24,6 +26,7 @@ final class LeaderTracker {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
   private final List<Replica> replicas;
+  private final BiConsumer<Replica, ReplicaStatus> statusListener;
   private final AtomicReference<@Nullable Leader> leader = new AtomicReference<>();
   private final Set<Replica> probesInFlight = ConcurrentHashMap.newKeySet();
   private final Set<Thread> waitingThreads = ConcurrentHashMap.newKeySet();
@@ -33,7 +36,8 @@ final class LeaderTracker {
 
   private volatile @Nullable Throwable lastProbeFailure;
 
-  LeaderTracker(List<Replica> replicas) {
+  LeaderTracker(List<Replica> replicas, BiConsumer<Replica, ReplicaStatus> statusListener) {
+    this.statusListener = statusListener;
     this.replicas = List.copyOf(replicas);
   }
 
@@ -63,10 +67,14 @@ final class LeaderTracker {
   /** Returns the known leader, or probes and waits up to {@code timeout} for one. */
   @Nullable Leader discoverLeader(Duration timeout) throws InterruptedException {
     if (leader.get() == null) {
-      replicas.forEach(this::startProbe);
+      probeAll();
       waitUntil(() -> leader.get() != null, timeout);
     }
     return leader.get();
+  }
+
+  void probeAll() {
+    replicas.forEach(this::startProbe);
   }
 
   /** Makes the next call discover the leader again. Calls in flight continue. */
@@ -126,8 +134,11 @@ final class LeaderTracker {
               (status, failure) -> {
                 if (failure != null) {
                   lastProbeFailure = failure;
-                } else if (status.getLeader()) {
-                  acceptClaim(new Leader(replica, status.getTerm()));
+                } else {
+                  statusListener.accept(replica, status);
+                  if (status.getLeader()) {
+                    acceptClaim(new Leader(replica, status.getTerm()));
+                  }
                 }
                 probesInFlight.remove(replica);
               });

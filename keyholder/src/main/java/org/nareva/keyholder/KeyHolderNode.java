@@ -9,7 +9,7 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.transport.RpcServer;
 
-/** A running key holder. It writes nothing to disk; closing it loses the round in progress. */
+/** A running key holder. It stores only the roster; closing it loses the round in progress. */
 public final class KeyHolderNode implements AutoCloseable {
   private final RpcServer server;
 
@@ -27,9 +27,10 @@ public final class KeyHolderNode implements AutoCloseable {
               .formatted(config.getSelf().id(), config.getSelf().role()));
     }
     var state =
-        new KeyHolderState(config.getIdentity(), config.getRoster(), Keystream.createSecret());
+        new KeyHolderState(config.getIdentity(), config::getRoster, Keystream.createSecret());
     return new KeyHolderNode(
-        RpcServer.start(config, List.of(new KeyHolderService(state, listener)), interceptors));
+        RpcServer.start(
+            config, List.of(new KeyHolderService(config, state, listener)), interceptors));
   }
 
   @Override

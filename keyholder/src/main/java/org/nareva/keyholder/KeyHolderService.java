@@ -1,23 +1,28 @@
 package org.nareva.keyholder;
 
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.ApproveRequest;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RoundKeyRequest;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
 import org.nareva.protocol.v1.ShareSum;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.UnmaskRequest;
+import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Callers;
 
 /** Authorizes each call, passes it to the state machine and reports the outcome. */
@@ -25,10 +30,12 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   private static final Set<Role> ROUND_CALLERS = EnumSet.of(Role.NATIONAL);
   private static final Set<Role> STATUS_CALLERS = EnumSet.of(Role.NATIONAL, Role.OPERATOR);
 
+  private final NodeConfig config;
   private final KeyHolderState state;
   private final Consumer<KeyHolderEvent> listener;
 
-  KeyHolderService(KeyHolderState state, Consumer<KeyHolderEvent> listener) {
+  KeyHolderService(NodeConfig config, KeyHolderState state, Consumer<KeyHolderEvent> listener) {
+    this.config = config;
     this.state = state;
     this.listener = listener;
   }
@@ -40,6 +47,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         ROUND_CALLERS,
         response,
         () -> {
+          requireRosterVersion(request.getRosterVersion());
           Signed key = state.getRoundKey(request.getRound());
           listener.accept(new KeyHolderEvent.RoundKeyIssued(request.getRound()));
           return key;
@@ -91,6 +99,34 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   @Override
   public void getStatus(KeyHolderStatusRequest request, StreamObserver<KeyHolderStatus> response) {
     handleCall("GetStatus", STATUS_CALLERS, response, state::getStatus);
+  }
+
+  @Override
+  public void setRoster(RosterFile request, StreamObserver<KeyHolderStatus> response) {
+    handleCall(
+        "SetRoster",
+        ROUND_CALLERS,
+        response,
+        () -> {
+          try {
+            config.adoptRoster(request.getContent(), DurableFiles::write);
+          } catch (IllegalArgumentException e) {
+            throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
+          } catch (IOException e) {
+            throw new RefusedException(Reason.STORAGE_FAILURE, "cannot store the roster: " + e);
+          }
+          return state.getStatus();
+        });
+  }
+
+  /** A key under another roster would enter the spec, and then refuse its shares. */
+  private void requireRosterVersion(long requested) {
+    long version = config.getRoster().getVersion();
+    if (requested != 0 && requested != version) {
+      throw new RefusedException(
+          requested > version ? Reason.ROUND_NOT_READY : Reason.INVALID_SPEC,
+          "the round names roster %d, and this holder has %d".formatted(requested, version));
+    }
   }
 
   private <T> void handleCall(

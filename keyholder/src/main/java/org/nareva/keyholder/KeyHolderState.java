@@ -1,6 +1,7 @@
 package org.nareva.keyholder;
 
 import com.google.protobuf.ByteString;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
@@ -25,7 +26,7 @@ import org.nareva.protocol.v1.Signed;
  */
 public final class KeyHolderState {
   private final Identity identity;
-  private final Roster roster;
+  private final Supplier<Roster> roster;
   private final RandomGenerator random;
   private @Nullable HolderRound current;
 
@@ -35,6 +36,11 @@ public final class KeyHolderState {
    * @param random a cryptographically secure generator whose output no other instance repeats
    */
   public KeyHolderState(Identity identity, Roster roster, RandomGenerator random) {
+    this(identity, () -> roster, random);
+  }
+
+  /** Each key judges its round by the roster that was current when the key was generated. */
+  KeyHolderState(Identity identity, Supplier<Roster> roster, RandomGenerator random) {
     this.identity = identity;
     this.roster = roster;
     this.random = random;
@@ -53,7 +59,7 @@ public final class KeyHolderState {
       if (current != null) {
         current.eraseKeyAndShares();
       }
-      current = new HolderRound(identity, roster, round, random);
+      current = new HolderRound(identity, roster.get(), round, random);
     }
     return current.getKeyDocument();
   }
@@ -74,7 +80,10 @@ public final class KeyHolderState {
   }
 
   public synchronized KeyHolderStatus getStatus() {
-    KeyHolderStatus.Builder status = KeyHolderStatus.newBuilder().setNodeId(identity.getId());
+    KeyHolderStatus.Builder status =
+        KeyHolderStatus.newBuilder()
+            .setNodeId(identity.getId())
+            .setRosterVersion(roster.get().getVersion());
     if (current != null) {
       status
           .setRound(current.getRound())

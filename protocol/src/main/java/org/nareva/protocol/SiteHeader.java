@@ -43,6 +43,18 @@ public final class SiteHeader {
     return header;
   }
 
+  /** Like {@link #verifySignature}, for a header that may precede a renewal of its site's keys. */
+  public static Header verifyEarlierSignature(Signed signed, Roster roster) {
+    Header header = parse(signed);
+    require(
+        getSite(header, roster).verifyWithAnyKey(DOMAIN, signed),
+        Reason.INVALID_SIGNATURE,
+        "no key of %s signed this header",
+        header.getSiteId());
+    checkFederationAndSpend(header, roster);
+    return header;
+  }
+
   /** Verifies the signature, and that the header is for exactly this spec at its exact cost. */
   public static Header verify(Signed signed, RoundSpec spec, Roster roster) {
     Header header = verifySignature(signed, roster);

@@ -13,7 +13,7 @@ import javax.net.ssl.X509ExtendedTrustManager;
  *
  * @param peerIds every replica of the group, {@code selfId} included
  * @param dialAddress the address at which this replica reaches a peer; never stored or shared
- * @param trustManager must admit this group's replicas only
+ * @param trustManager must admit this group's replicas only; open connections consult it too
  * @param overrideFence starts with answers from a majority instead of all peers; committed entries
  *     are lost if this replica's disk is old and their other copies are unreachable
  */

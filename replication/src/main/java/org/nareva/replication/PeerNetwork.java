@@ -210,7 +210,7 @@ final class PeerNetwork implements AutoCloseable {
         .connect(address);
   }
 
-  private static void configureChannel(Channel channel, SslHandler tls, FrameHandler frames) {
+  private void configureChannel(Channel channel, SslHandler tls, FrameHandler frames) {
     channel
         .config()
         .setAllocator(Frame.ALLOCATOR)
@@ -219,7 +219,7 @@ final class PeerNetwork implements AutoCloseable {
         .setOption(ChannelOption.TCP_NODELAY, true);
     channel
         .pipeline()
-        .addLast(tls, new IdleStateHandler(SILENCE_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, 0), frames);
+        .addLast(tls, new TrustHandler(tls, config.trustManager()), new IdleStateHandler(SILENCE_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, 0), frames);
   }
 
   private SslContext buildTls(SslContextBuilder builder) throws IOException {

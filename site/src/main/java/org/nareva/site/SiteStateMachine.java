@@ -128,7 +128,7 @@ public final class SiteStateMachine {
   }
 
   private Header verifyOwnHeader(Signed signedHeader) {
-    Header header = SiteHeader.verifySignature(signedHeader, roster);
+    Header header = SiteHeader.verifyEarlierSignature(signedHeader, roster);
     if (!header.getSiteId().equals(siteId)) {
       throw new RefusedException(
           Reason.INVALID_HEADER,

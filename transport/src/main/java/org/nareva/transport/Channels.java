@@ -29,6 +29,10 @@ public final class Channels {
   }
 
   static ManagedChannel open(NodeConfig config, Member target, ProxyDetector proxy) {
+    return new MemberChannel(config, target, member -> dialMember(config, member, proxy));
+  }
+
+  private static ManagedChannel dialMember(NodeConfig config, Member target, ProxyDetector proxy) {
     Address address = config.getApiDialAddress(target);
     Reconnector reconnector = new Reconnector();
     ManagedChannel channel =

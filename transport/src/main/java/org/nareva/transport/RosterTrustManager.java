@@ -29,6 +29,7 @@ final class RosterTrustManager extends X509ExtendedTrustManager {
             .get()
             .findCertificateOwner(chain[0])
             .orElseThrow(() -> new CertificateException("peer certificate is not in the roster"));
+    chain[0].checkValidity();
     if (!admitted.test(peer)) {
       throw new CertificateException("peer " + peer.id() + " is not expected on this connection");
     }

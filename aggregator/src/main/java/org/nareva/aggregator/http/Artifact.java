@@ -13,7 +13,8 @@ enum Artifact {
   AGGREGATE,
   KEY_SUM,
   MANIFEST,
-  APPROVALS;
+  APPROVALS,
+  ROSTER;
 
   static Optional<Artifact> findByName(String name) {
     return Arrays.stream(values()).filter(artifact -> artifact.getName().equals(name)).findAny();
@@ -33,6 +34,7 @@ enum Artifact {
           case KEY_SUM -> version.getKeySum();
           case MANIFEST -> version.getManifest();
           case APPROVALS -> version.getApprovals();
+          case ROSTER -> version.getRoster();
         };
     return file.getHash().isEmpty() ? Optional.empty() : Optional.of(file);
   }

@@ -64,6 +64,7 @@ public final class GroupTransitions {
       case BAR_SITE -> barSite(state, command.getBarSite());
       case CONTROL -> control(state, command.getControl());
       case PUBLISH_MODEL -> publishModel(state, command.getPublishModel());
+      case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());
       case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
     };
   }
@@ -102,6 +103,7 @@ public final class GroupTransitions {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "round " + number + " does not start from the latest version");
     }
+    Rosters.requireLast(state, open.getRosterVersion());
     GroupState base = inProgress ? supersede(state, number) : state;
     Round.Builder round =
         Round.newBuilder()
@@ -251,7 +253,7 @@ public final class GroupTransitions {
       case SKIP_THROUGH_ROUND -> {
         return skipRounds(state, request.getSkipThroughRound());
       }
-      case ACTION_NOT_SET ->
+      case PUBLISH_ROSTER, ACTION_NOT_SET ->
           throw new RefusedException(Reason.MALFORMED, "control request has no action");
     }
     return next.build();

@@ -61,6 +61,26 @@ final class FederationReader {
     return new FederationFile(name, settings, nodes, model.initial(), trainer);
   }
 
+  /** What a roster takes from a federation file besides its members. */
+  record Terms(String name, Settings settings, @Nullable InitialModel initialModel) {}
+
+  /** Reads a federation file whose members come from signing requests, and ignores its nodes. */
+  static Terms readTerms(TomlTable root, int siteCount) {
+    List.of(
+            "base_port",
+            "synthetic_seed",
+            "record_count",
+            "national",
+            "key_holders",
+            "regions",
+            "trainer")
+        .forEach(root::find);
+    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
+    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy.budget()));
+    return new Terms(
+        root.get("name").asString(), readSettings(root, privacy, model), model.initial());
+  }
+
   private record Privacy(Budget budget, int minSites, double floorFraction) {}
 
   private record Model(

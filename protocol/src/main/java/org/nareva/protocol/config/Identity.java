@@ -12,6 +12,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -51,8 +52,12 @@ public final class Identity {
     this.signingKey = signingKey;
   }
 
-  /** Generates new keys and a self-signed certificate. */
+  /** Generates new keys and a self-signed certificate that does not expire. */
   public static Identity generate(String id) {
+    return generate(id, NO_EXPIRY);
+  }
+
+  public static Identity generate(String id, Instant expiry) {
     X500Name name = new X500Name("CN=" + Member.requireId(id));
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
@@ -63,7 +68,7 @@ public final class Identity {
                   name,
                   BigInteger.ONE,
                   Date.from(Instant.EPOCH),
-                  Date.from(NO_EXPIRY),
+                  Date.from(expiry),
                   name,
                   pair.getPublic())
               .build(new JcaContentSignerBuilder("SHA256withECDSA").build(pair.getPrivate()))
@@ -110,12 +115,25 @@ public final class Identity {
     return Signatures.getPublicKey(signingKey);
   }
 
+  /** Returns whether the TLS key is the one that the certificate certifies. */
+  public boolean hasMatchingTlsKey() {
+    try {
+      Signature signature = Signature.getInstance("SHA256withECDSA");
+      signature.initSign(tlsKey);
+      byte[] proof = signature.sign();
+      signature.initVerify(certificate);
+      return signature.verify(proof);
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
+  }
+
   /** Signs the serialized {@code body}. The result is deterministic. */
   public Signed sign(String domain, MessageLite body) {
     return Signatures.sign(signingKey, domain, body.toByteString());
   }
 
-  private static X509Certificate parseCertificate(byte[] der) throws GeneralSecurityException {
+  static X509Certificate parseCertificate(byte[] der) throws GeneralSecurityException {
     return (X509Certificate)
         CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
   }

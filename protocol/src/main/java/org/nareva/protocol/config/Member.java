@@ -3,6 +3,7 @@ package org.nareva.protocol.config;
 import com.google.protobuf.ByteString;
 import java.security.cert.CertificateEncodingException;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.nareva.protocol.v1.Signed;
  * @param weight in (0, 1] for a site, otherwise 0
  * @param apiAddress present for aggregators and key holders
  * @param raftAddress present for aggregators
+ * @param formerSigningKeys the keys that a site had in earlier rosters
  */
 public record Member(
     String id,
@@ -27,11 +29,13 @@ public record Member(
     @Nullable Address apiAddress,
     @Nullable Address raftAddress,
     ByteString certificateHash,
-    ByteString signingKey) {
+    ByteString signingKey,
+    List<ByteString> formerSigningKeys) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
   public Member {
     requireId(id);
+    formerSigningKeys = List.copyOf(formerSigningKeys);
     if (role == Role.SITE || role == Role.REGION) {
       requireId(group);
       ConfigException.require(
@@ -56,6 +60,26 @@ public record Member(
   /** Returns whether this member signed {@code signed} under {@code domain}. */
   public boolean verify(String domain, Signed signed) {
     return Signatures.verify(signingKey, domain, signed);
+  }
+
+  /** Like {@link #verify}, but also accepts a key that an earlier roster listed for this site. */
+  public boolean verifyWithAnyKey(String domain, Signed signed) {
+    return verify(domain, signed)
+        || formerSigningKeys.stream().anyMatch(key -> Signatures.verify(key, domain, signed));
+  }
+
+  /** Returns whether the roster lists exactly the keys of {@code identity} for this member. */
+  boolean hasKeysOf(Identity identity) {
+    return computeCertificateHash(identity.getCertificate()).equals(certificateHash)
+        && identity.getPublicSigningKey().equals(signingKey);
+  }
+
+  Member withKeysOf(Identity identity) {
+    return fromMessage(
+        toMessage().toBuilder()
+            .setCertificateHash(computeCertificateHash(identity.getCertificate()))
+            .setSigningKey(identity.getPublicSigningKey())
+            .build());
   }
 
   /** Returns the hash by which a roster pins {@code certificate}. */
@@ -83,7 +107,8 @@ public record Member(
         message.getApiAddress().isEmpty() ? null : Address.parse(message.getApiAddress()),
         message.getRaftAddress().isEmpty() ? null : Address.parse(message.getRaftAddress()),
         message.getCertificateHash(),
-        message.getSigningKey());
+        message.getSigningKey(),
+        message.getFormerSigningKeysList());
   }
 
   RosterMember toMessage() {
@@ -96,6 +121,7 @@ public record Member(
         .setRaftAddress(Objects.toString(raftAddress, ""))
         .setCertificateHash(certificateHash)
         .setSigningKey(signingKey)
+        .addAllFormerSigningKeys(formerSigningKeys)
         .build();
   }
 }

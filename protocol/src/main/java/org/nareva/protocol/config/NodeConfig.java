@@ -1,12 +1,13 @@
 package org.nareva.protocol.config;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.FloatTensors;
 
@@ -20,10 +21,8 @@ public final class NodeConfig {
   static final String POLICY_FILE_NAME = "policy.toml";
 
   private final Path file;
-  private final Roster roster;
-  private final Member self;
+  private final NodeDirectory directory;
   private final Identity identity;
-  private final Path dataDirectory;
   private final @Nullable Address apiListenAddress;
   private final @Nullable Address raftListenAddress;
   private final @Nullable HttpConfig http;
@@ -34,34 +33,32 @@ public final class NodeConfig {
   private final @Nullable ValidationConfig validation;
   private final Path initialModelFile;
 
+  private volatile Membership membership;
+
+  /** {@code self} is from the last roster that listed this node. */
+  private record Membership(Roster roster, Member self) {}
+
   private record DialOverrides(Map<String, Address> api, Map<String, Address> raft) {
-    static DialOverrides read(TomlTable table, Roster roster) {
+    static DialOverrides read(TomlTable table, Predicate<String> isKnown) {
       return new DialOverrides(
-          table.readTable("api", api -> readOverrides(api, roster)),
-          table.readTable("raft", raft -> readOverrides(raft, roster)));
+          table.readTable("api", api -> readOverrides(api, isKnown)),
+          table.readTable("raft", raft -> readOverrides(raft, isKnown)));
     }
   }
 
   private NodeConfig(Path file, TomlTable table) {
     this.file = file.toAbsolutePath().normalize();
-    ByteString rootPublicKey =
-        table
-            .get("root_public_key")
-            .convert(hex -> ByteString.copyFrom(HexFormat.of().parseHex(hex)));
-    roster = RosterFiles.load(table.get("roster").asPath(), rootPublicKey);
-    self = table.get("id").convert(id -> requireMember(roster, id));
-    identity = Identity.load(self.id(), this.file.resolveSibling(""));
-    ConfigException.require(
-        Member.computeCertificateHash(identity.getCertificate()).equals(self.certificateHash())
-            && identity.getPublicSigningKey().equals(self.signingKey()),
-        "the keys in this directory are not those that the roster lists for %s",
-        self.id());
-    dataDirectory =
-        table.get("data_directory", TomlValue::asPath, this.file.resolveSibling("data"));
+    directory = new NodeDirectory(this.file, table);
+    Roster roster = directory.loadRoster();
+    Member self = table.get("id").convert(id -> requireMember(roster, id));
+    identity = directory.loadIdentity(self);
+    membership = new Membership(roster, self);
     apiListenAddress = readListenAddress(table, "api_listen", self.apiAddress());
     raftListenAddress = readListenAddress(table, "raft_listen", self.raftAddress());
     http = self.role().isAggregator() ? table.readTable("http", NodeConfig::readHttp) : null;
-    dial = table.readTable("dial", overrides -> DialOverrides.read(overrides, roster));
+    // An override for a member that a later roster removed must not stop this node.
+    Predicate<String> isKnown = id -> roster.getVersion() > 1 || roster.findMember(id).isPresent();
+    dial = table.readTable("dial", overrides -> DialOverrides.read(overrides, isKnown));
     boolean isSite = self.role() == Role.SITE;
     policy = isSite ? SitePolicy.load(this.file.resolveSibling(POLICY_FILE_NAME)) : null;
     records = isSite ? table.readTable("records", NodeConfig::readRecords) : null;
@@ -95,28 +92,56 @@ public final class NodeConfig {
 
   /** Returns the current roster. Call it for each decision, and do not keep the result. */
   public Roster getRoster() {
-    return roster;
+    return membership.roster();
+  }
+
+  /**
+   * Verifies a roster file, and if its version is higher, stores it and then uses it.
+   *
+   * @return whether the roster changed
+   * @throws ConfigException if the root did not sign it, or a running node cannot switch to it
+   */
+  public synchronized boolean adoptRoster(ByteString content, NodeDirectory.FileWriter writer)
+      throws IOException {
+    Roster next = verifyRoster(content);
+    if (next.getVersion() <= getRoster().getVersion()) {
+      return false;
+    }
+    RosterRules.requireCompatible(getRoster(), next);
+    directory.storeRoster(next, writer);
+    membership = new Membership(next, next.findMember(identity.getId()).orElse(getSelf()));
+    return true;
+  }
+
+  /** Reads a roster file, which this node's pinned root must have signed. */
+  public Roster readRoster(Path rosterFile) {
+    return RosterFiles.load(rosterFile, directory.getRootPublicKey());
+  }
+
+  /** Parses a roster file, which this node's pinned root must have signed. */
+  public Roster verifyRoster(ByteString content) {
+    return RosterFiles.verifyOnce(content, directory.getRootPublicKey());
   }
 
   public Member getSelf() {
-    return self;
+    return membership.self();
   }
 
   /** Returns the directory of all state that this node writes. It may not exist yet. */
   public Path getDataDirectory() {
-    return dataDirectory;
+    return directory.getDataDirectory();
   }
 
   public Address getApiListenAddress() {
-    return requirePresent(apiListenAddress, self, "API port");
+    return requirePresent(apiListenAddress, getSelf(), "API port");
   }
 
   public Address getRaftListenAddress() {
-    return requirePresent(raftListenAddress, self, "Raft port");
+    return requirePresent(raftListenAddress, getSelf(), "Raft port");
   }
 
   public HttpConfig getHttp() {
-    return requirePresent(http, self, "HTTP port");
+    return requirePresent(http, getSelf(), "HTTP port");
   }
 
   public Address getApiDialAddress(Member target) {
@@ -130,11 +155,11 @@ public final class NodeConfig {
   }
 
   public SitePolicy getPolicy() {
-    return requirePresent(policy, self, "policy");
+    return requirePresent(policy, getSelf(), "policy");
   }
 
   public RecordsConfig getRecords() {
-    return requirePresent(records, self, "records");
+    return requirePresent(records, getSelf(), "records");
   }
 
   /** Returns the public records on which a national replica scores saved versions. */
@@ -183,10 +208,11 @@ public final class NodeConfig {
         table.find("token").map(TomlValue::asString).orElse(null));
   }
 
-  private static Map<String, Address> readOverrides(TomlTable table, Roster roster) {
+  private static Map<String, Address> readOverrides(TomlTable table, Predicate<String> isKnown) {
     Map<String, Address> addresses = new HashMap<>();
     for (String id : table.getKeys()) {
-      addresses.put(requireMember(roster, id).id(), table.get(id).asAddress());
+      ConfigException.require(isKnown.test(id), "\"%s\" is not in the roster", id);
+      addresses.put(id, table.get(id).asAddress());
     }
     return addresses;
   }

@@ -73,7 +73,7 @@ final class PemFiles {
     }
   }
 
-  private static void write(Path file, PemObject object) throws IOException {
+  static void write(Path file, PemObject object) throws IOException {
     StringWriter text = new StringWriter();
     try (PemWriter writer = new PemWriter(text)) {
       writer.writeObject(object);

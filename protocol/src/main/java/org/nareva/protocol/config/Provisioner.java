@@ -72,7 +72,7 @@ public final class Provisioner {
     }
   }
 
-  private static void requireEmpty(Path directory) throws IOException {
+  static void requireEmpty(Path directory) throws IOException {
     if (Files.exists(directory)) {
       ConfigException.require(Files.isDirectory(directory), "%s is not a directory", directory);
       try (Stream<Path> entries = Files.list(directory)) {
@@ -82,7 +82,7 @@ public final class Provisioner {
     }
   }
 
-  private static Member createMember(NodePlan node, Identity identity) {
+  static Member createMember(NodePlan node, Identity identity) {
     return new Member(
         node.id(),
         node.role(),
@@ -91,7 +91,8 @@ public final class Provisioner {
         node.api() == null ? null : node.api().rosterAddress(),
         node.raft() == null ? null : node.raft().rosterAddress(),
         Member.computeCertificateHash(identity.getCertificate()),
-        identity.getPublicSigningKey());
+        identity.getPublicSigningKey(),
+        List.of());
   }
 
   private static void writeNode(
@@ -129,7 +130,7 @@ public final class Provisioner {
     }
   }
 
-  private static void addLocalKeys(ObjectNode table, NodePlan node) {
+  static void addLocalKeys(ObjectNode table, NodePlan node) {
     addListenAddress(table, "api_listen", node.api());
     addListenAddress(table, "raft_listen", node.raft());
     HttpConfig http = node.http();

@@ -22,7 +22,7 @@ public final class RosterFiles {
     }
   }
 
-  private static synchronized Roster verifyOnce(ByteString content, ByteString rootPublicKey) {
+  static synchronized Roster verifyOnce(ByteString content, ByteString rootPublicKey) {
     if (latest == null
         || !latest.rootPublicKey().equals(rootPublicKey)
         || !latest.content().equals(content)) {

@@ -1,0 +1,183 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.config.SitePolicy;
+import org.nareva.site.SiteNode;
+import org.nareva.storage.DurableFiles;
+
+/** The doctor's checks of one machine. They are safe beside a running node, and cost no budget. */
+final class LocalChecks {
+  private static final Duration RENEWAL_NOTICE = Duration.ofDays(30);
+  private static final Duration SLOW_FSYNC = Duration.ofMillis(500);
+  private static final int PROBE_SIZE = 1 << 20;
+  private static final long MIB = 1 << 20;
+
+  private LocalChecks() {}
+
+  static void runChecks(NodeConfig config, Instant now, Consumer<Diagnosis> report) {
+    Member self = config.getSelf();
+    Roster roster = config.getRoster();
+    report.accept(
+        Diagnosis.pass(
+            "configuration",
+            "%s is a %s in roster %d of %s"
+                .formatted(self.id(), self.role(), roster.getVersion(), roster.getFederation())));
+    report.accept(checkKeys(config));
+    report.accept(checkCertificate(config, now));
+    report.accept(checkDisk(config));
+    if (self.role() == Role.SITE) {
+      report.accept(checkPolicy(config));
+      report.accept(checkTrainer(config));
+    } else if (self.role() == Role.NATIONAL) {
+      report.accept(checkInitialModel(config));
+    }
+  }
+
+  private static Diagnosis checkKeys(NodeConfig config) {
+    try (Stream<Path> files = Files.walk(config.getFile().resolveSibling(""), 2)) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".key")).toList()) {
+        if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+          return Diagnosis.fail(
+              "keys", "every user can read a private key; run: chmod 600 " + file);
+        }
+      }
+    } catch (IOException | UncheckedIOException e) {
+      return Diagnosis.warn(
+          "keys", "cannot read the permissions (" + e + "); run as the node's user");
+    }
+    Identity identity = config.getIdentity();
+    return identity.hasMatchingTlsKey()
+        ? Diagnosis.pass("keys", "match the roster, and are private")
+        : Diagnosis.fail("keys", "tls.key is not the key of tls.crt; restore it from a backup");
+  }
+
+  static Diagnosis checkCertificate(NodeConfig config, Instant now) {
+    Instant expiry = config.getIdentity().getCertificate().getNotAfter().toInstant();
+    String advice = "; run 'nareva enrol renew' and send the request to the consortium";
+    if (expiry.isBefore(now)) {
+      return Diagnosis.fail("certificate", "expired at " + expiry + advice);
+    }
+    return expiry.isBefore(now.plus(RENEWAL_NOTICE))
+        ? Diagnosis.warn("certificate", "expires at " + expiry + advice)
+        : Diagnosis.pass("certificate", "valid until " + expiry);
+  }
+
+  private static Diagnosis checkDisk(NodeConfig config) {
+    Path directory = config.getDataDirectory();
+    // Nothing is created that the node's own user might be unable to write later.
+    while (!Files.exists(directory) && directory.getParent() instanceof Path parent) {
+      directory = parent;
+    }
+    try {
+      FileStore store = Files.getFileStore(directory);
+      long requiredSize = computeRequiredSize(config);
+      if (store.getUsableSpace() < requiredSize) {
+        return Diagnosis.fail(
+            "disk",
+            "%s has %d MiB free, and a round needs %d MiB; free space or set data_directory"
+                .formatted(directory, store.getUsableSpace() / MIB, requiredSize / MIB));
+      }
+      long startNanos = System.nanoTime();
+      Files.delete(
+          DurableFiles.writeTemporary(directory, output -> output.write(new byte[PROBE_SIZE])));
+      DurableFiles.syncDirectory(directory);
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      String facts =
+          "%s has %d MiB free; writing 1 MiB with fsync took %d ms"
+              .formatted(directory, store.getUsableSpace() / MIB, elapsed.toMillis());
+      if (Set.of("tmpfs", "ramfs").contains(store.type())) {
+        return Diagnosis.warn(
+            "disk", facts + ", but it is in memory; set data_directory to a disk");
+      }
+      return elapsed.compareTo(SLOW_FSYNC) > 0
+          ? Diagnosis.warn("disk", facts + ", which delays rounds; use a faster or less busy disk")
+          : Diagnosis.pass("disk", facts);
+    } catch (IOException e) {
+      return Diagnosis.fail(
+          "disk",
+          "cannot write and fsync in %s (%s); give the node's user that directory or set data_directory"
+              .formatted(directory, e));
+    }
+  }
+
+  /** An estimate from the vectors that one round stores, at 4 bytes a value. */
+  private static long computeRequiredSize(NodeConfig config) {
+    Roster roster = config.getRoster();
+    Member self = config.getSelf();
+    long vectorCount =
+        switch (self.role()) {
+          case SITE -> 4;
+          case REGION -> roster.getSites(self.group()).size() + 3L;
+          case NATIONAL -> roster.getRegionIds().size() + 4L;
+          case KEY_HOLDER, OPERATOR -> 0;
+        };
+    return 64 * MIB + vectorCount * Float.BYTES * roster.getSettings().dimension();
+  }
+
+  private static Diagnosis checkPolicy(NodeConfig config) {
+    SitePolicy policy = config.getPolicy();
+    Settings settings = config.getRoster().getSettings();
+    if (policy.budget().getAllowance() < settings.budget().getAllowance()) {
+      return Diagnosis.warn(
+          "policy",
+          ("policy.toml allows less for a round than the roster's epsilon %s over %d rounds, so the"
+                  + " site may decline every round; agree on the terms with the consortium")
+              .formatted(settings.budget().epsilon(), settings.budget().plannedRounds()));
+    }
+    if (policy.minSites() > Math.max(Roster.MIN_REGION_SITES, settings.minSites())) {
+      return Diagnosis.warn(
+          "policy",
+          "min_sites is %d in policy.toml and %d in the roster, so the site declines small rounds"
+              .formatted(policy.minSites(), settings.minSites()));
+    }
+    return Diagnosis.pass("policy", "accepts the roster's terms");
+  }
+
+  private static Diagnosis checkTrainer(NodeConfig config) {
+    boolean hasCommand = config.getTrainer().isPresent();
+    String subject = hasCommand ? "trainer" : "records";
+    try {
+      SiteNode.createTrainer(config);
+    } catch (NoSuchFileException e) {
+      return Diagnosis.fail(
+          subject, e.getFile() + " does not exist; correct the path in node.toml");
+    } catch (IOException | RuntimeException e) {
+      return Diagnosis.fail(subject, String.valueOf(e.getMessage()));
+    }
+    if (hasCommand) {
+      return Diagnosis.pass(subject, "the command passed its trial");
+    }
+    return config.getRecords() instanceof RecordsConfig.Csv csv
+        ? Diagnosis.pass(subject, "every row of " + csv.path() + " is valid")
+        : Diagnosis.warn(subject, "synthetic; set records.csv in node.toml to train on real ones");
+  }
+
+  private static Diagnosis checkInitialModel(NodeConfig config) {
+    try {
+      return Diagnosis.pass(
+          "initial model",
+          config.readInitialModel().isPresent() ? "matches the roster" : "built in");
+    } catch (ConfigException e) {
+      return Diagnosis.fail("initial model", e.getMessage() + "; get it from the consortium");
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.EnrolmentRequest;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterDraft;
+import org.nareva.protocol.config.RosterRules;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.DurableFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "roster",
+    description = "Sign the list of members with the offline root key, and publish it.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      RosterCommand.Keygen.class,
+      RosterCommand.Inspect.class,
+      RosterCommand.Sign.class,
+      RosterCommand.Publish.class
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RosterCommand {
+  private RosterCommand() {}
+
+  @Command(name = "keygen", description = "Create the root key, and print its public key.")
+  static final class Keygen implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = "A new file for the private key.")
+    Path file;
+
+    @Override
+    public Integer call() throws IOException {
+      RootKey root = RootKey.create(file);
+      DurableFiles.syncRecursively(file);
+      spec.commandLine().getOut().println(Hashes.toHex(root.getPublicKey()));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "inspect", description = "Verify signing requests, and show what they ask for.")
+  static final class Inspect implements Runnable {
+    @Spec CommandSpec spec;
+
+    @Parameters(paramLabel = "REQUEST", arity = "1..*", description = "Signing requests.")
+    List<Path> files;
+
+    @Override
+    public void run() {
+      printRequests(spec.commandLine().getOut(), readRequests(files));
+    }
+  }
+
+  @Command(name = "sign", description = "Sign the first roster, or the next version of one.")
+  static final class Sign implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Option(
+        names = "--root-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "The root key.")
+    Path rootKeyFile;
+
+    @Option(names = "--from", paramLabel = "ROSTER", description = "The last published roster.")
+    @Nullable Path previousFile;
+
+    @Option(
+        names = "--settings",
+        paramLabel = "FILE",
+        description =
+            "A federation file, whose nodes are ignored. Default: the settings of --from.")
+    @Nullable Path settingsFile;
+
+    @Option(names = "--add", arity = "1..*", paramLabel = "REQUEST", description = "New members.")
+    List<Path> additions = new ArrayList<>();
+
+    @Option(
+        names = "--replace",
+        arity = "1..*",
+        paramLabel = "REQUEST",
+        description = "New keys or addresses for existing members.")
+    List<Path> replacements = new ArrayList<>();
+
+    @Option(
+        names = "--revoke",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Members that lose their keys and keep their id, until --replace.")
+    List<String> revokedIds = new ArrayList<>();
+
+    @Option(
+        names = "--remove",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Members that leave.")
+    List<String> removedIds = new ArrayList<>();
+
+    @Option(
+        names = "--remove-region",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Regions that leave, with their replicas and sites.")
+    List<String> removedRegionIds = new ArrayList<>();
+
+    @Option(
+        names = {"-o", "--output"},
+        required = true,
+        paramLabel = "FILE",
+        description = "A new file.")
+    Path output;
+
+    @Override
+    public Integer call() throws IOException {
+      RosterDraft draft = new RosterDraft(RootKey.load(rootKeyFile), previousFile);
+      List<EnrolmentRequest> added = readRequests(additions);
+      List<EnrolmentRequest> replaced = readRequests(replacements);
+      removedIds.forEach(draft::removeMember);
+      removedRegionIds.forEach(draft::removeRegion);
+      added.forEach(draft::addMember);
+      replaced.forEach(draft::replaceMember);
+      revokedIds.forEach(draft::revokeMember);
+      if (settingsFile != null) {
+        draft.setSettingsFile(settingsFile);
+      }
+      Roster roster = draft.signRoster(output);
+      PrintWriter out = spec.commandLine().getOut();
+      if (!added.isEmpty() || !replaced.isEmpty()) {
+        printRequests(out, Stream.concat(added.stream(), replaced.stream()).toList());
+      }
+      Settings settings = roster.getSettings();
+      out.printf(
+          "Signed roster %d of %s as %s: %d sites in %d regions; epsilon %s over %d rounds, min_sites %d.%n",
+          roster.getVersion(),
+          roster.getFederation(),
+          output,
+          roster.getSites().size(),
+          roster.getRegionIds().size(),
+          settings.budget().epsilon(),
+          settings.budget().plannedRounds(),
+          settings.minSites());
+      printWarnings(out, roster);
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "publish", description = "Give a signed roster to the running national group.")
+  static final class Publish implements Callable<Integer> {
+    @Spec CommandSpec spec;
+    @Mixin ClientOptions options;
+
+    @Parameters(index = "1", paramLabel = "ROSTER", description = "The signed roster.")
+    Path file;
+
+    @Override
+    public Integer call() throws InterruptedException {
+      NodeConfig config = options.loadRefreshedOperatorConfig();
+      Roster roster = config.readRoster(file);
+      try (GroupClient client = ClientOptions.openClient(config)) {
+        client.control(
+            ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build(),
+            options.getTimeout());
+      } catch (RefusedException e) {
+        throw e.getReason() == Reason.MALFORMED
+            ? new ConfigException(file + ": " + e.getRefusal().getDetail(), e)
+            : e;
+      }
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Published roster %d. It takes effect as soon as no round is in progress.%n",
+              roster.getVersion());
+      return ExitCode.OK;
+    }
+  }
+
+  static void printWarnings(PrintWriter out, Roster roster) {
+    for (String regionId : roster.getRegionIds()) {
+      int siteCount = roster.getSites(regionId).size();
+      if (siteCount < Roster.MIN_REGION_SITES) {
+        out.printf(
+            "Region %s has %d sites, fewer than %d, so no round will include it.%n",
+            regionId, siteCount, Roster.MIN_REGION_SITES);
+      }
+    }
+    if (!RosterRules.canReachFloor(roster)) {
+      out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
+    }
+  }
+
+  private static List<EnrolmentRequest> readRequests(List<Path> files) {
+    return files.stream().map(EnrolmentRequest::read).toList();
+  }
+
+  private static void printRequests(PrintWriter out, List<EnrolmentRequest> requests) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ID", "ROLE", "GROUP", "WEIGHT", "ADDRESS", "EXPIRES", "FINGERPRINT"));
+    for (EnrolmentRequest request : requests) {
+      Member member = request.member();
+      rows.add(
+          List.of(
+              member.id(),
+              member.role().name(),
+              member.group(),
+              member.role() == Role.SITE ? Double.toString(member.weight()) : "",
+              Objects.toString(member.apiAddress(), ""),
+              LocalDate.ofInstant(request.expiry(), ZoneOffset.UTC).toString(),
+              request.fingerprint()));
+    }
+    Output.printTable(out, rows);
+  }
+}

@@ -1,0 +1,72 @@
+package org.nareva.client;
+
+import com.google.protobuf.ByteString;
+import io.grpc.stub.ClientCalls;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RosterRequest;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's roster up to date from the replicas of one group. Any replica will do, since the
+ * root's signature is checked: the leader may be one that only the new roster lists.
+ */
+final class RosterFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RosterFetcher.class);
+  private static final Duration BACKGROUND_TIMEOUT = Duration.ofSeconds(30);
+
+  private final NodeConfig config;
+  private final Set<Replica> fetchesInFlight = ConcurrentHashMap.newKeySet();
+
+  RosterFetcher(NodeConfig config) {
+    this.config = config;
+  }
+
+  long getVersion() {
+    return config.getRoster().getVersion();
+  }
+
+  /** Starts a fetch if {@code status} shows a higher version. Does not block. */
+  void observeStatus(Replica replica, ReplicaStatus status) {
+    if (status.getRosterVersion() > getVersion() && fetchesInFlight.add(replica)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              fetchRoster(replica, BACKGROUND_TIMEOUT);
+            } finally {
+              fetchesInFlight.remove(replica);
+            }
+          });
+    }
+  }
+
+  /** Adopts the replica's roster if it is higher. A failure leaves the current one. */
+  void fetchRoster(Replica replica, Duration timeout) {
+    String selfId = config.getSelf().id();
+    try {
+      ByteString content =
+          ClientCalls.futureUnaryCall(
+                  replica.createCall(AggregatorGrpc.getGetRosterMethod(), timeout),
+                  RosterRequest.newBuilder().setKnownVersion(getVersion()).build())
+              .get()
+              .getContent();
+      if (!content.isEmpty() && config.adoptRoster(content, DurableFiles::write)) {
+        LOGGER.info("{} now uses roster {}", selfId, getVersion());
+      }
+    } catch (ExecutionException e) {
+      LOGGER.debug("{} got no roster from {}", selfId, replica.id(), e);
+    } catch (IOException | IllegalArgumentException e) {
+      LOGGER.warn("{} cannot adopt the roster of {}: {}", selfId, replica.id(), e.toString());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

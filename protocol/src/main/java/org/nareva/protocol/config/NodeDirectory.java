@@ -1,0 +1,187 @@
+package org.nareva.protocol.config;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.nareva.protocol.Hashes;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The files that make a node a member: its keys, its pinned root and its rosters. Unlike {@link
+ * NodeConfig}, it can be opened before a roster lists the node.
+ *
+ * <p>The first keys are beside {@code node.toml}, and each renewal adds a directory {@code keys-N}.
+ * The roster selects which are in use, so no key file is ever overwritten.
+ */
+public final class NodeDirectory {
+  private static final String ROSTER_FILE_NAME = "roster";
+  private static final String KEY_DIRECTORY_PREFIX = "keys-";
+
+  /** Replaces a file atomically and durably, in an existing directory. */
+  @FunctionalInterface
+  public interface FileWriter {
+    void write(Path file, byte[] content) throws IOException;
+  }
+
+  private final Path path;
+  private final String id;
+  private final ByteString rootPublicKey;
+  private final Path rosterFile;
+  private final Path dataDirectory;
+
+  NodeDirectory(Path file, TomlTable table) {
+    path = file.resolveSibling("");
+    id = table.get("id").asString();
+    rootPublicKey = table.get("root_public_key").convert(RootKey::parsePublicKey);
+    rosterFile = table.get("roster").asPath();
+    dataDirectory = table.get("data_directory", TomlValue::asPath, path.resolve("data"));
+  }
+
+  /** Opens a node's directory or its {@code node.toml}. */
+  public static NodeDirectory open(Path path) {
+    Path file = Files.isDirectory(path) ? path.resolve(NodeConfig.FILE_NAME) : path;
+    return TomlTable.read(
+        file,
+        table -> {
+          // NodeConfig checks the other keys, which depend on the role.
+          table.getKeys().forEach(table::find);
+          return new NodeDirectory(file.toAbsolutePath().normalize(), table);
+        });
+  }
+
+  /** Writes new keys, {@code node.toml} and a signing request into a new or empty directory. */
+  public static Path create(Path path, NodePlan node, ByteString rootPublicKey, Instant expiry)
+      throws IOException {
+    Provisioner.requireEmpty(path);
+    Identity identity = Identity.generate(node.id(), expiry);
+    Member member = Provisioner.createMember(node, identity);
+    ObjectNode table =
+        Mappers.JSON
+            .createObjectNode()
+            .put("id", node.id())
+            .put("roster", ROSTER_FILE_NAME)
+            .put("root_public_key", Hashes.toHex(rootPublicKey));
+    Provisioner.addLocalKeys(table, node);
+    Path requestFile = saveKeys(path, identity, member, rootPublicKey);
+    ConfigFiles.createPrivate(
+        path.resolve(NodeConfig.FILE_NAME), Mappers.TOML.writeValueAsString(table));
+    return requestFile;
+  }
+
+  /** Writes further keys and returns their signing request. The current keys stay in use. */
+  public Path renewKeys(Instant expiry) throws IOException {
+    Member self =
+        loadRoster()
+            .findMember(id)
+            .orElseThrow(() -> new ConfigException("\"" + id + "\" is not in the roster"));
+    int number = 2;
+    while (Files.exists(path.resolve(KEY_DIRECTORY_PREFIX + number))) {
+      number++;
+    }
+    Identity identity = Identity.generate(id, expiry);
+    return saveKeys(
+        path.resolve(KEY_DIRECTORY_PREFIX + number),
+        identity,
+        self.withKeysOf(identity),
+        rootPublicKey);
+  }
+
+  /**
+   * Replaces the configured roster file with {@code source}, which must list this node's keys. A
+   * site without a policy file gets one with the roster's limits.
+   */
+  public Roster installRoster(Path source, FileWriter writer) throws IOException {
+    Roster roster = RosterFiles.load(source, rootPublicKey);
+    if (Files.exists(rosterFile)) {
+      Roster current = loadRoster();
+      if (!current.getHash().equals(roster.getHash())) {
+        RosterRules.requireCompatible(current, roster);
+      }
+    }
+    Member self =
+        roster
+            .findMember(id)
+            .orElseThrow(() -> new ConfigException(source + " does not list \"" + id + "\""));
+    loadIdentity(self);
+    Path policyFile = path.resolve(NodeConfig.POLICY_FILE_NAME);
+    // A policy file that was deleted later must not be replaced by limits that others chose.
+    if (self.role() == Role.SITE && Files.notExists(policyFile) && Files.notExists(dataDirectory)) {
+      Settings settings = roster.getSettings();
+      ConfigFiles.createPrivate(
+          policyFile, new SitePolicy(settings.budget(), settings.minSites()).toToml());
+    }
+    writer.write(rosterFile, roster.toBytes().toByteArray());
+    return roster;
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  public Path getRosterFile() {
+    return rosterFile;
+  }
+
+  ByteString getRootPublicKey() {
+    return rootPublicKey;
+  }
+
+  Path getDataDirectory() {
+    return dataDirectory;
+  }
+
+  /** Returns the higher of the configured roster and the one that the running node stored. */
+  Roster loadRoster() {
+    Roster configured = RosterFiles.load(rosterFile, rootPublicKey);
+    try {
+      Roster stored = RosterFiles.load(dataDirectory.resolve(ROSTER_FILE_NAME), rootPublicKey);
+      RosterRules.requireCompatible(configured, stored);
+      return stored;
+    } catch (ConfigException _) {
+      // Absent, older, damaged or from an earlier run. The node fetches a higher one again.
+      return configured;
+    }
+  }
+
+  void storeRoster(Roster roster, FileWriter writer) throws IOException {
+    Files.createDirectories(dataDirectory);
+    writer.write(dataDirectory.resolve(ROSTER_FILE_NAME), roster.toBytes().toByteArray());
+  }
+
+  /** Returns the keys that the roster lists for {@code self}. */
+  Identity loadIdentity(Member self) {
+    try (DirectoryStream<Path> renewals =
+        Files.newDirectoryStream(path, KEY_DIRECTORY_PREFIX + "*")) {
+      for (Path renewal : renewals) {
+        if (Files.exists(EnrolmentRequest.getFile(renewal, id))) {
+          Identity identity = Identity.load(id, renewal);
+          if (self.hasKeysOf(identity)) {
+            return identity;
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new ConfigException("cannot list " + path + ": " + e.getMessage(), e);
+    }
+    Identity identity = Identity.load(id, path);
+    ConfigException.require(
+        self.hasKeysOf(identity),
+        "the keys in this directory are not those that the roster lists for %s",
+        id);
+    return identity;
+  }
+
+  /** The request is written last, so keys without one are incomplete and were never listed. */
+  private static Path saveKeys(
+      Path directory, Identity identity, Member member, ByteString rootPublicKey)
+      throws IOException {
+    Files.createDirectories(directory);
+    identity.save(directory);
+    Path file = EnrolmentRequest.getFile(directory, member.id());
+    EnrolmentRequest.write(file, identity, member, rootPublicKey);
+    return file;
+  }
+}
