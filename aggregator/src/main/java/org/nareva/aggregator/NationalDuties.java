@@ -15,7 +15,6 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -40,7 +39,6 @@ final class NationalDuties implements TierDuties {
   private final Replica replica;
   private final RunningSum sum;
   private final KeyHolders keyHolders;
-  private final GroupClient peers;
   private final VersionWriter versionWriter;
   private final ModelPublisher publisher;
   private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
@@ -50,7 +48,6 @@ final class NationalDuties implements TierDuties {
     this.replica = replica;
     this.sum = sum;
     keyHolders = new KeyHolders(replica.config);
-    peers = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     versionWriter = new VersionWriter(replica);
   }
 
@@ -159,13 +156,11 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public void exchangeRosters(Duration timeout) throws InterruptedException {
-    peers.refreshRoster(timeout);
     keyHolders.updateRosters();
   }
 
   @Override
   public void close() {
-    peers.close();
     keyHolders.close();
   }
 

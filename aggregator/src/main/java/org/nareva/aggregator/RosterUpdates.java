@@ -13,6 +13,7 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterRules;
@@ -23,10 +24,10 @@ import org.nareva.storage.DurableFiles;
 /**
  * Keeps this replica's roster current, and commits an operator's next one.
  *
- * <p>A national replica adopts the active roster of its own state. Every replica also asks the
- * national replicas at intervals, and each national replica updates the key holders. Neither needs
- * a leader: a replica that waits at the fence, or has lost its disk, may need the new roster to
- * reach its peers at all.
+ * <p>A national replica adopts the active roster of its own state. Every replica also asks its
+ * peers and the national replicas at intervals, and each national replica updates the key holders.
+ * Neither needs a leader: a replica that waits at the fence, or has lost its disk, may need the new
+ * roster to reach its peers at all.
  */
 final class RosterUpdates implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -38,13 +39,16 @@ final class RosterUpdates implements AutoCloseable {
   }
 
   private final Replica replica;
+  private final GroupClient peers;
   private final List<Thread> threads = new ArrayList<>();
 
   RosterUpdates(Replica replica, TierDuties duties) {
     this.replica = replica;
+    peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
     startLoop(
         "ExchangeRosters",
         () -> {
+          peers.refreshRoster(INTERVAL);
           duties.exchangeRosters(INTERVAL);
           Thread.sleep(INTERVAL);
         });
@@ -78,6 +82,7 @@ final class RosterUpdates implements AutoCloseable {
 
   @Override
   public void close() {
+    peers.close();
     threads.forEach(Thread::interrupt);
     // No write to the data directory may follow the release of its lock.
     threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, INTERVAL));

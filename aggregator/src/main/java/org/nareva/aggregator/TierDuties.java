@@ -43,7 +43,7 @@ interface TierDuties extends VersionSource, AutoCloseable {
   /** Performs an action of this tier. */
   void perform(Action action) throws IOException, InterruptedException;
 
-  /** Fetches any higher roster from the national replicas. Runs on followers too. */
+  /** Fetches the national tier's roster, or updates the key holders. Runs on followers too. */
   void exchangeRosters(Duration timeout) throws InterruptedException;
 
   /** Starts a relay and returns true, if this tier gets the requested file from the tier above. */

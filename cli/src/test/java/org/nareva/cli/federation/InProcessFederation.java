@@ -64,16 +64,28 @@ final class InProcessFederation implements AutoCloseable {
       int roundCount,
       UnaryOperator<NodePlan> nodeMapper)
       throws IOException {
+    this(provision(path, regionSizes, replicaCount, roundCount, nodeMapper));
+  }
+
+  InProcessFederation(FederationDirectory directory) {
+    this.directory = directory;
+    roster = directory.loadOperator().getRoster();
+    operator = new GroupClient(directory.loadOperator(), Roster.NATIONAL_GROUP, List.of());
+  }
+
+  private static FederationDirectory provision(
+      Path path,
+      List<Integer> regionSizes,
+      int replicaCount,
+      int roundCount,
+      UnaryOperator<NodePlan> nodeMapper) {
     Schedule schedule =
         new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, roundCount, true);
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, roundCount), 8, schedule);
-    directory =
-        Provisioner.create(
-            FederationFile.createLocal(settings, regionSizes, replicaCount, replicaCount)
-                .mapNodes(nodeMapper),
-            path.resolve("federation"));
-    roster = directory.loadOperator().getRoster();
-    operator = new GroupClient(directory.loadOperator(), Roster.NATIONAL_GROUP, List.of());
+    return Provisioner.create(
+        FederationFile.createLocal(settings, regionSizes, replicaCount, replicaCount)
+            .mapNodes(nodeMapper),
+        path.resolve("federation"));
   }
 
   /** Starts every node except {@code excludedIds}, which the test plays itself. */

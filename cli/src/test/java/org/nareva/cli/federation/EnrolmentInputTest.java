@@ -1,0 +1,162 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.CommandResult;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
+import org.nareva.storage.DurableFiles;
+
+/** What the enrolment commands and the doctor say about bad input. No node runs. */
+class EnrolmentInputTest {
+  @TempDir static Path path;
+  private static Consortium consortium;
+
+  @BeforeAll
+  static void enrolNodes() throws IOException {
+    consortium = new Consortium(path);
+  }
+
+  private static void assertSignRefused(String message, Object... changes) {
+    Path output = consortium.createPath();
+    CommandResult result = consortium.trySign(output, changes);
+    assertThat(result.err()).contains(message);
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(output).doesNotExist();
+  }
+
+  private static Path requestElsewhere(String id, String rootPublicKey, String regionId) {
+    Path directory = consortium.createPath();
+    Consortium.runSuccessfully(
+        "enrol",
+        "request",
+        directory,
+        "--id",
+        id,
+        "--role=Site",
+        "--region",
+        regionId,
+        "--csv=records.csv",
+        "--root-public-key",
+        rootPublicKey);
+    return directory.resolve(id + ".request");
+  }
+
+  @Test
+  void refusesChangesThatARunningFederationCannotFollow() throws IOException {
+    assertSignRefused("must keep the replica ids", "--remove", "north-replica-0");
+    assertSignRefused("change at most 1", "--revoke", "national-0", "national-1");
+    assertSignRefused("expected 7 key holders", "--remove", "keyholder-0");
+    assertSignRefused("needs an operator", "--remove", "operator");
+    assertSignRefused("no round could reach", "--remove", "north-site-0", "north-site-1");
+    assertSignRefused("no member \"north\"", "--remove", "north");
+    assertSignRefused(
+        "model.dimension cannot change",
+        "--settings",
+        consortium.writeFile(Consortium.SETTINGS.replace("3000", "4000")));
+  }
+
+  @Test
+  void refusesRequestsThatDoNotFitTheRoster() {
+    String root = consortium.rootPublicKey;
+    assertSignRefused("already a member", "--add", requestElsewhere("North-Site-0", root, "north"));
+    assertSignRefused("cannot move", "--replace", requestElsewhere("north-site-0", root, "south"));
+    assertSignRefused(
+        "cannot change its role", "--replace", requestElsewhere("operator", root, "north"));
+    assertSignRefused("has sites but no replica", "--add", requestElsewhere("a", root, "south"));
+    assertSignRefused(
+        "another root public key", "--add", requestElsewhere("a", "0".repeat(64), "north"));
+  }
+
+  @Test
+  void acceptsARequestPastedIntoAMessageButNotAnEditedOne() throws IOException {
+    String text = Files.readString(requestElsewhere("a", consortium.rootPublicKey, "north"));
+    assertThat(text).doesNotContain("PRIVATE");
+    consortium.signRoster(
+        "--add", consortium.writeFile("Hello,\r\n\r\n" + text.replace("\n", "\r\n") + "Regards"));
+
+    List<String> lines = text.lines().toList();
+    byte[] content =
+        Base64.getDecoder().decode(String.join("", lines.subList(1, lines.size() - 1)));
+    byte[] edited =
+        new String(content, StandardCharsets.ISO_8859_1)
+            .replace("north", "south")
+            .getBytes(StandardCharsets.ISO_8859_1);
+    String forged =
+        String.join(
+            "\n", lines.getFirst(), Base64.getEncoder().encodeToString(edited), lines.getLast());
+    assertSignRefused("not an intact signing request", "--add", consortium.writeFile(forged));
+  }
+
+  @Test
+  void installRefusesAnOlderRosterAndOneWithOtherKeys() {
+    Path node = consortium.getNode("north-site-3");
+    assertThat(
+            runCommand("enrol", "install", node, consortium.signRoster("--revoke", "north-site-3"))
+                .err())
+        .contains("not those that the roster lists");
+    Consortium.runSuccessfully("enrol", "install", node, consortium.signRoster());
+    assertThat(runCommand("enrol", "install", node, consortium.rosterFile).err())
+        .contains("version 1 is not above version 2");
+  }
+
+  @Test
+  void aStoredRosterOutlivesARestartAndNeverGoesBack() throws IOException {
+    NodeConfig config = consortium.directory.loadNode("north-site-4");
+    ByteString first = config.getRoster().toBytes();
+    ByteString second = ByteString.copyFrom(Files.readAllBytes(consortium.signRoster()));
+
+    assertThat(config.adoptRoster(second, DurableFiles::write)).isTrue();
+    assertThat(config.adoptRoster(first, DurableFiles::write)).isFalse();
+    assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(2);
+    Files.writeString(config.getDataDirectory().resolve("roster"), "damaged");
+    assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void doctorNamesEachProblem() throws IOException {
+    Path node = consortium.getNode("north-site-5");
+    Files.setPosixFilePermissions(
+        node.resolve("tls.key"), PosixFilePermissions.fromString("rw-r--r--"));
+    Files.writeString(node.resolve("data"), "a file instead of a directory");
+    CommandResult result = runCommand("doctor", node);
+    assertThat(result.status()).isEqualTo(1);
+    assertThat(result.out())
+        .contains("chmod 600", "FAIL  disk", "WARN  records", "OK    policy")
+        .containsPattern("FAIL  north-replica-0 .*no connection");
+
+    Path other = consortium.getNode("north-site-6");
+    Files.write(other.resolve("tls.key"), Files.readAllBytes(node.resolve("tls.key")));
+    assertThat(runCommand("doctor", other).out()).contains("tls.key is not the key of tls.crt");
+    Path pending = requestElsewhere("a", consortium.rootPublicKey, "north").getParent();
+    assertThat(runCommand("doctor", pending).out())
+        .contains("FAIL  configuration", "enrol install");
+  }
+
+  @Test
+  void reportsAnExpiringCertificateAndRefusesAnExpiredOne() throws Exception {
+    Instant expiry = Instant.now().plusSeconds(3600);
+    Path node = consortium.getNode("north-site-7");
+    consortium.installRoster(
+        consortium.signRoster("--replace", NodeDirectory.open(node).renewKeys(expiry)),
+        List.of(Path.of("north-site-7.request")));
+    assertThat(runCommand("doctor", node).out()).contains("WARN  certificate");
+    assertSignRefused(
+        "expired at",
+        "--replace",
+        NodeDirectory.open(node).renewKeys(Instant.EPOCH.plusSeconds(1)));
+  }
+}
