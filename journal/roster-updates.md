@@ -30,8 +30,8 @@ replica skips the wait and refuses that round.
   final and would reject an honest child; `Replica.getSpec` answers `BUSY` instead.
 - **Renewed signing keys.** A region returns a site's highest header, signed with the old key, and the site would decline every round. The roster keeps
   a site's former keys for that one check. A stolen former key can only raise the site's total.
-- **Open connections.** Raft connections were checked only at the handshake. They are now checked for each call, and both stacks dial again when a
-  member's entry changes.
+- **Open connections.** Raft connections were checked only at the handshake. Both ends now check again before each read, and an API channel dials
+  again when its member's entry changes.
 - **Moving a site** needs its highest header handed over. The national tier sees only the headers of delivered summaries, not every reserved one, so
   it cannot do that from its own state. A move is refused, against every earlier roster, since removing and adding the site would be the same move.
 
