@@ -45,7 +45,7 @@ final class StateAdapter extends BaseStateMachine {
   private final BlobStore store;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Runnable changeListener;
-  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final SimpleStateMachineStorage snapshots = new SnapshotStorage();
 
   /** Guards {@link #state} together with the applied index. */
   private final Object stateLock = new Object();
