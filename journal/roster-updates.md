@@ -43,3 +43,6 @@ end the same way. Replicas now ask their own peers too.
 
 The first run of the replacement test waited for ever on a healthy group: the test's operator still had roster 1 and dialled the replaced replica's old
 address. A one-shot client has no poll from which to learn a roster, which is why the operator's commands fetch it first.
+
+The test runs rounds without a break, so its regional log passed the snapshot threshold, and one follower stopped at index 2048 with a
+`NullPointerException` inside Ratis. It had nothing to do with rosters: `SnapshotStorage` describes the race and avoids it.

@@ -219,7 +219,11 @@ final class PeerNetwork implements AutoCloseable {
         .setOption(ChannelOption.TCP_NODELAY, true);
     channel
         .pipeline()
-        .addLast(tls, new TrustHandler(tls, config.trustManager()), new IdleStateHandler(SILENCE_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, 0), frames);
+        .addLast(
+            tls,
+            new TrustHandler(tls, config.trustManager()),
+            new IdleStateHandler(SILENCE_TIMEOUT_SECONDS, KEEPALIVE_SECONDS, 0),
+            frames);
   }
 
   private SslContext buildTls(SslContextBuilder builder) throws IOException {
