@@ -203,9 +203,12 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     };
   }
 
-  /** Admits every caller that the server does: the roster is public among members. */
   @Override
   public void getRoster(RosterRequest request, StreamObserver<RosterFile> response) {
+    Member caller = Callers.getCaller();
+    if (!caller.role().isAggregator() || !caller.group().equals(replica.config.getSelf().group())) {
+      requireReader();
+    }
     Roster roster = replica.getRoster();
     respond(
         response,

@@ -31,8 +31,17 @@ import org.nareva.transport.Refusals;
 
 class AuthorizationTest {
   private static final Set<String> CHILD_METHODS =
-      Set.of("GetStatus", "GetVersion", "Download", "Poll", "CheckIn", "Reserve", "Upload");
-  private static final Set<String> READ_METHODS = Set.of("GetStatus", "GetVersion", "Download");
+      Set.of(
+          "GetStatus",
+          "GetVersion",
+          "GetRoster",
+          "Download",
+          "Poll",
+          "CheckIn",
+          "Reserve",
+          "Upload");
+  private static final Set<String> READ_METHODS =
+      Set.of("GetStatus", "GetVersion", "GetRoster", "Download");
   private static final String REGION_ID = "region-0-replica-0";
 
   @TempDir Path directory;
@@ -44,6 +53,8 @@ class AuthorizationTest {
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
+            List.of(REGION_ID, REGION_ID), Set.of("GetRoster"),
+            List.of("national-0", "national-0"), Set.of("GetRoster"),
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID), Set.of("GetStatus"),
             List.of("national-0", "national-0"), Set.of("GetStatus"),

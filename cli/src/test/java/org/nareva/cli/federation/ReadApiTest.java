@@ -54,7 +54,7 @@ class ReadApiTest {
         JsonNode json = JsonMapper.shared().readTree(latest.body());
         assertThat(json.get("version").asInt()).isEqualTo(1);
         assertThat(json.get("contributions")).hasSize(8);
-        assertThat(json.get("artifacts").propertyNames()).hasSize(6);
+        assertThat(json.get("artifacts").propertyNames()).hasSize(7);
         for (String name : json.get("artifacts").propertyNames()) {
           assertThat(computeHash(get(client, base, "1/" + name, null)))
               .isEqualTo(json.get("artifacts").get(name).get("sha256").asString());
