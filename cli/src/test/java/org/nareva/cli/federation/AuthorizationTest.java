@@ -54,10 +54,9 @@ class AuthorizationTest {
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
             List.of(REGION_ID, REGION_ID), Set.of("GetRoster"),
-            List.of("national-0", "national-0"), Set.of("GetRoster"),
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID), Set.of("GetStatus"),
-            List.of("national-0", "national-0"), Set.of("GetStatus"),
+            List.of("national-0", "national-0"), Set.of("GetStatus", "GetRoster"),
             List.of(REGION_ID, "national-0"), CHILD_METHODS,
             List.of("region-1-replica-0", "national-0"), CHILD_METHODS,
             List.of("operator", "national-0"), operatorMethods);
