@@ -18,12 +18,27 @@ final class MaskSum {
   /** The buffers of one block stay in the L1 cache while all masks are added to it. */
   private static final int BLOCK_LENGTH = 1024;
 
+  private static final int WARM_UP_COUNT = 4000;
   private static final int WORDS_PER_COUNTER = 4;
   private static final byte[] ZEROS = new byte[BLOCK_LENGTH * Integer.BYTES];
 
   private record Term(SecretKeySpec key, boolean isAdded) {}
 
   private final List<Term> terms = new ArrayList<>();
+
+  /**
+   * Expands masks on one thread until the JIT has had time to compile its AES-CTR intrinsic.
+   * Otherwise all threads of the first round would run the far slower fallback.
+   */
+  static void warmUp() {
+    MaskSum masks = new MaskSum();
+    masks.addTerm(new SecretKeySpec(new byte[32], "AES"), true);
+    masks.addTerm(new SecretKeySpec(new byte[32], "AES"), false);
+    int[] values = new int[16 * BLOCK_LENGTH];
+    for (int count = 0; count < WARM_UP_COUNT; count++) {
+      masks.applyTo(values, 0, values.length);
+    }
+  }
 
   void addTerm(SecretKeySpec key, boolean isAdded) {
     terms.add(new Term(key, isAdded));

@@ -52,6 +52,7 @@ final class NodeProcess {
 
   /** Arguments: role, federation directory, neighbor count, fingerprint seed and workload file. */
   static void main(String[] arguments) throws IOException, InterruptedException {
+    MaskSum.warmUp();
     var process =
         new NodeProcess(
             Path.of(arguments[1]), Integer.parseInt(arguments[2]), Long.parseLong(arguments[3]));

@@ -4,10 +4,11 @@ import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.nareva.experiments.pairwise.v1.Chunk;
@@ -34,13 +35,12 @@ final class PairwiseService extends PairwiseGrpc.PairwiseImplBase {
   private record OpenRound(ServerRound round, ByteString model, Opening opening) {}
 
   private final List<Member> sites;
-  private final int maxChunkCount;
+  private final Queue<byte[]> idleBuffers = new ConcurrentLinkedQueue<>();
   private final Map<Integer, Long> lastContactNanos = new ConcurrentHashMap<>();
   private volatile @Nullable OpenRound open;
 
   PairwiseService(Roster roster) {
     sites = roster.getSites();
-    maxChunkCount = Math.ceilDiv(roster.getSettings().dimension(), VectorCodec.CHUNK_LENGTH);
   }
 
   synchronized void openRound(ServerRound round, ByteString model) {
@@ -117,32 +117,8 @@ final class PairwiseService extends PairwiseGrpc.PairwiseImplBase {
   @Override
   public StreamObserver<Chunk> uploadVector(StreamObserver<Empty> response) {
     int site = recordContact();
-    return new StreamObserver<>() {
-      private final List<ByteString> chunks = new ArrayList<>();
-      private long round;
-
-      @Override
-      public void onNext(Chunk chunk) {
-        if (chunks.size() == maxChunkCount) {
-          throw new RefusedException(Reason.MALFORMED, "more than " + maxChunkCount + " chunks");
-        }
-        recordContact();
-        round = chunk.getRound();
-        chunks.add(chunk.getData());
-      }
-
-      @Override
-      public void onError(Throwable error) {
-        chunks.clear();
-      }
-
-      @Override
-      public void onCompleted() {
-        getRound(round).addVector(site, chunks);
-        chunks.clear();
-        sendReply(response, Empty.getDefaultInstance());
-      }
-    };
+    return new UploadReceiver(
+        site, this::getRound, idleBuffers, () -> renewLiveness(site), response);
   }
 
   @Override
@@ -167,8 +143,12 @@ final class PairwiseService extends PairwiseGrpc.PairwiseImplBase {
   /** Returns the calling site's index. */
   private int recordContact() {
     int site = sites.indexOf(Callers.require(member -> member.role() == Role.SITE));
-    lastContactNanos.put(site, System.nanoTime());
+    renewLiveness(site);
     return site;
+  }
+
+  private void renewLiveness(int site) {
+    lastContactNanos.put(site, System.nanoTime());
   }
 
   private ServerRound getRound(long number) {

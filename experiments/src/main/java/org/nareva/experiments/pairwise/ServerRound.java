@@ -153,24 +153,23 @@ final class ServerRound {
     return bySender;
   }
 
-  /** Adds a whole vector to the sum. A partial one could not be removed again. */
-  void addVector(int site, List<ByteString> chunks) {
+  /** Returns the size in bytes of the vector that {@code site} may upload. */
+  int admitUpload(int site) {
     requireListed(awaitReply(ciphertexts).containsKey(site), site);
-    VectorCodec codec = VectorCodec.create(awaitReply(cohortKeys).cohort().getCalibration());
-    List<Integer> expectedSizes =
-        IntStream.iterate(sum.length, count -> count > 0, count -> count - VectorCodec.CHUNK_LENGTH)
-            .mapToObj(count -> codec.getPackedSize(Math.min(count, VectorCodec.CHUNK_LENGTH)))
-            .toList();
-    if (!chunks.stream().map(ByteString::size).toList().equals(expectedSizes)) {
-      throw new RefusedException(Reason.MALFORMED, "expected " + sum.length + " packed values");
-    }
+    return getCodec().getPackedSize(sum.length);
+  }
+
+  /** Adds the whole vector of an admitted site. A partial one could not be removed again. */
+  void addVector(int site, byte[] packed) {
     // The lock spans the submission, so unmasking waits for every listed vector.
     synchronized (sum) {
       vectorExchange.submitMessage(site, true);
-      for (int index = 0; index < chunks.size(); index++) {
-        codec.addPacked(chunks.get(index), sum, index * VectorCodec.CHUNK_LENGTH);
-      }
+      getCodec().addPacked(packed, sum);
     }
+  }
+
+  private VectorCodec getCodec() {
+    return VectorCodec.create(awaitReply(cohortKeys).cohort().getCalibration());
   }
 
   SurvivorList awaitSurvivors() {

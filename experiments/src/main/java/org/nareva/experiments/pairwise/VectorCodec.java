@@ -44,14 +44,22 @@ record VectorCodec(int bitWidth) {
     return UnsafeByteOperations.unsafeWrap(bytes);
   }
 
-  /** Adds the packed values to {@code sum}, whose bits from {@code bitWidth} up are unspecified. */
-  void addPacked(ByteString packed, int[] sum, int offset) {
-    byte[] bytes = new byte[packed.size() + Long.BYTES];
-    packed.copyTo(bytes, 0);
-    int count = packed.size() * Byte.SIZE / bitWidth;
+  /**
+   * Adds the packed values to {@code sum}, whose bits from {@code bitWidth} up are unspecified. The
+   * array extends at least 8 bytes beyond the last value.
+   */
+  void addPacked(byte[] packed, int[] sum) {
+    for (int start = 0; start < sum.length; start += CHUNK_LENGTH) {
+      addChunk(packed, sum, start, Math.min(CHUNK_LENGTH, sum.length - start));
+    }
+  }
+
+  private void addChunk(byte[] packed, int[] sum, int start, int count) {
+    int offset = getPackedSize(start);
     for (int i = 0; i < count; i++) {
       int bitIndex = i * bitWidth;
-      sum[offset + i] += (int) ((long) LONGS.get(bytes, bitIndex >>> 3) >>> (bitIndex & 7));
+      long bits = (long) LONGS.get(packed, offset + (bitIndex >>> 3));
+      sum[start + i] += (int) (bits >>> (bitIndex & 7));
     }
   }
 

@@ -74,7 +74,7 @@ class PrimitivesTest {
 
     ByteString packed = codec.packValues(values, 0, values.length);
     int[] unpacked = new int[values.length];
-    codec.addPacked(packed, unpacked, 0);
+    codec.addPacked(Arrays.copyOf(packed.toByteArray(), packed.size() + Long.BYTES), unpacked);
     codec.centerValues(unpacked);
     codec.centerValues(values);
 
