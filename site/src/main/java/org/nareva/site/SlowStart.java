@@ -10,9 +10,9 @@ import java.util.concurrent.locks.ReentrantLock;
  * slower when several cores run it at once. That affects only a process that hosts many sites:
  * journal/site-cost.md.
  */
-final class SlowStart {
+public final class SlowStart {
   @FunctionalInterface
-  interface Computation<T> {
+  public interface Computation<T> {
     T compute() throws IOException;
   }
 
@@ -21,12 +21,12 @@ final class SlowStart {
   /** Guarded by {@code lock}. */
   private int remainingSerialCount;
 
-  SlowStart(int serialCount) {
+  public SlowStart(int serialCount) {
     remainingSerialCount = serialCount;
   }
 
   /** {@code computation} must not wait for another site. */
-  <T> T call(Computation<T> computation) throws IOException {
+  public <T> T call(Computation<T> computation) throws IOException {
     lock.lock();
     try {
       if (remainingSerialCount > 0) {

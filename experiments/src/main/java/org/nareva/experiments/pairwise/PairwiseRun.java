@@ -188,6 +188,12 @@ final class PairwiseRun implements AutoCloseable {
     long vectorCount = (role == Role.SITE ? 6L : 2L) * siteCount + 8;
     long heapSize = (256L << 20) + vectorCount * Integer.BYTES * workload.dimension();
     command.add(command.indexOf("-cp"), "-Xmx" + (heapSize >> 20) + "m");
+    // A regional JVM runs C2 on listed packages only, which must include this one.
+    command.addAll(
+        command.indexOf("-cp"),
+        List.of(
+            "-XX:CompileCommand=quiet",
+            "-XX:CompileCommand=MaxNodeLimit,org/nareva/experiments/*.*,80000"));
     Process child =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     children.add(child);

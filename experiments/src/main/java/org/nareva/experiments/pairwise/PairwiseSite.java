@@ -28,6 +28,7 @@ import org.nareva.experiments.pairwise.v1.SiteValues;
 import org.nareva.masking.Keystream;
 import org.nareva.model.Trainer;
 import org.nareva.model.TrainingCopy;
+import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -35,6 +36,7 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.site.SlowStart;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 import org.slf4j.Logger;
@@ -43,6 +45,7 @@ import org.slf4j.LoggerFactory;
 /** A site's threads and calls. It exchanges keys while the model downloads, and never retries. */
 final class PairwiseSite implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PairwiseSite.class);
+  private static final SlowStart DRAWING = new SlowStart(4);
   private static final int HEARTBEATS_PER_TIMEOUT = 4;
 
   /**
@@ -131,13 +134,8 @@ final class PairwiseSite implements AutoCloseable {
     var sent = createRequest(round, state.shareKeys(keyList, options.neighborCount()));
     MaskSum masks = state.acceptShares(stub.shareKeys(sent).getValuesMap());
 
-    int[] values =
-        Release.create(
-            options.trainer().computeUpdate(readModel(download.get()), round),
-            roster.getSettings().clipNorm(),
-            config.getSelf().weight(),
-            state.getCalibration(),
-            Keystream.createSecret());
+    float[] update = options.trainer().computeUpdate(readModel(download.get()), round);
+    int[] values = DRAWING.call(() -> drawRelease(update, state.getCalibration()));
     options.releaseListener().accept(values, round);
     masks.applyTo(values, 0, values.length);
     if (dropout != Phase.AFTER_MASKING) {
@@ -153,6 +151,12 @@ final class PairwiseSite implements AutoCloseable {
     var signatures = stub.confirmSurvivors(createRequest(round, state.confirmSurvivors(survivors)));
     stub.revealShares(createRequest(round, state.revealShares(signatures.getValuesMap())));
     return true;
+  }
+
+  private int[] drawRelease(float[] update, Calibration calibration) {
+    double clipNorm = roster.getSettings().clipNorm();
+    return Release.create(
+        update, clipNorm, config.getSelf().weight(), calibration, Keystream.createSecret());
   }
 
   private float[] readModel(Path file) throws IOException {

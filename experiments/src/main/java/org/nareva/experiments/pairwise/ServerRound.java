@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.experiments.pairwise.v1.KeyList;
@@ -27,8 +28,8 @@ import org.nareva.protocol.v1.Signed;
 final class ServerRound {
   static final String VECTORS_STEP = "vectors";
 
-  /** Values that one task unmasks: long enough to amortize the AES key schedules. */
-  private static final int SEGMENT_LENGTH = 128 * 1024;
+  /** Threads that unmask. Each one initializes a cipher for every mask. */
+  private static final int SEGMENT_COUNT = 4;
 
   @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
   record Aggregate(int[] values, Set<Integer> sites, Calibration calibration, int maskCount) {}
@@ -116,11 +117,14 @@ final class ServerRound {
 
   private void removeMasks(MaskSum masks, Calibration calibration, int siteCount) {
     synchronized (sum) {
-      IntStream.range(0, Math.ceilDiv(sum.length, SEGMENT_LENGTH))
+      int blockCount = sum.length / Ring.DEGREE;
+      IntUnaryOperator getStart = segment -> blockCount * segment / SEGMENT_COUNT * Ring.DEGREE;
+      IntStream.range(0, SEGMENT_COUNT)
           .parallel()
-          .map(segment -> segment * SEGMENT_LENGTH)
           .forEach(
-              start -> masks.applyTo(sum, start, Math.min(start + SEGMENT_LENGTH, sum.length)));
+              segment ->
+                  masks.applyTo(
+                      sum, getStart.applyAsInt(segment), getStart.applyAsInt(segment + 1)));
       VectorCodec.create(calibration).centerValues(sum);
     }
     if (!calibration.isWithinNormBound(sum, siteCount)) {
