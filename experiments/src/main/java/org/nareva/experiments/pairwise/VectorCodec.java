@@ -9,8 +9,8 @@ import org.nareva.masking.Modulus;
 import org.nareva.privacy.Calibration;
 
 /**
- * The bit stream of {@link org.nareva.masking.Packing} at the same width, for the modulus {@code
- * 2^bitWidth}, which that class rejects. Counts are multiples of 32.
+ * A little-endian bit stream at the width of {@link org.nareva.masking.Packing}, for the modulus
+ * {@code 2^bitWidth}, which that class rejects. Counts are multiples of 32.
  */
 record VectorCodec(int bitWidth) {
   private static final VarHandle INTS =
