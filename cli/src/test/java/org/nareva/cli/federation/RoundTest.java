@@ -2,15 +2,23 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.ModelReader;
+import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.model.Safetensors;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.Spec;
 import tools.jackson.databind.JsonNode;
 
 class RoundTest {
@@ -30,6 +38,38 @@ class RoundTest {
       assertAggregateIsExact(federation, "national-1", 1);
       assertAggregateIsExact(federation, "region-2-replica-0", 2);
     }
+  }
+
+  @Test
+  void specWaitsForKeyHoldersThatMissTheirFirstDeadline() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1);
+        var _ = startSlowKeyHolder(federation, "keyholder-0");
+        var _ = startSlowKeyHolder(federation, "keyholder-4")) {
+      federation.startNodes("keyholder-0", "keyholder-4");
+      federation.resumeTraining();
+
+      Spec spec = Spec.parseFrom(federation.awaitRoundEnd(1).getView().getSpec());
+      assertThat(spec.getRoundKeysList()).hasSize(7);
+    }
+  }
+
+  /** The holder never answers its first request for a key. */
+  private static KeyHolderNode startSlowKeyHolder(InProcessFederation federation, String id)
+      throws IOException {
+    var hasIgnoredRequest = new AtomicBoolean();
+    ServerInterceptor interceptor =
+        new ServerInterceptor() {
+          @Override
+          public <Q, R> ServerCall.Listener<Q> interceptCall(
+              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+            boolean isKeyRequest =
+                "GetRoundKey".equals(call.getMethodDescriptor().getBareMethodName());
+            return isKeyRequest && !hasIgnoredRequest.getAndSet(true)
+                ? new ServerCall.Listener<>() {}
+                : next.startCall(call, headers);
+          }
+        };
+    return KeyHolderNode.start(federation.directory.loadNode(id), List.of(interceptor), _ -> {});
   }
 
   @Test
