@@ -226,6 +226,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       status.setConnectedChildren(presence.countConnected(replica.getSchedule().siteTimeout()));
     }
     return status
+        .setReady(status.getReady() && replica.hasAllPayloads())
         .setView(Rounds.createView(round))
         .setCheckedInSites(Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())

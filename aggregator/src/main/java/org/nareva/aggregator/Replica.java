@@ -79,6 +79,14 @@ final class Replica implements AutoCloseable {
     return group.getPayloads();
   }
 
+  /**
+   * Returns whether every payload in use is on this disk. A snapshot carries none, so a replica can
+   * have the whole log long before it is a copy that the group can rely on.
+   */
+  boolean hasAllPayloads() {
+    return applied.getPayloadsInUse().stream().allMatch(getPayloads()::contains);
+  }
+
   /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */
   Path getPayloadFile(Child child, boolean rehash) throws IOException {
     BlobId id = Blobs.toId(child.getOffer().getPayload());

@@ -61,6 +61,21 @@ class RestoreTest {
     }
   }
 
+  /** Operators replace the next disk once this one is ready, so it must be a whole copy. */
+  @Test
+  void replicaWithoutEveryVersionFileIsNotReady() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startNodes();
+      federation.resumeTraining();
+      assertThat(federation.awaitRoundEnd(1).getReady()).isTrue();
+
+      Path data = federation.directory.loadNode(NATIONAL_ID).getDataDirectory();
+      DurableFiles.deleteRecursively(data.resolve("payloads"));
+
+      assertThat(federation.awaitRoundEnd(1).getReady()).isFalse();
+    }
+  }
+
   private static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
