@@ -126,6 +126,18 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** A keystream's AES key yields all its earlier output, and so every erased round key. */
+  @Test
+  void keyHolderUsesNoKeystream() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.nareva.keyholder..")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("org.nareva.masking.Keystream")
+        .check(CLASSES);
+  }
+
   @Test
   void maskingAndPrivacyUseNoIoThreadsOrClock() {
     createPurityRule("org.nareva.masking..", "org.nareva.privacy..").check(CLASSES);

@@ -2,9 +2,9 @@ package org.nareva.keyholder;
 
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.function.Consumer;
-import org.nareva.masking.Keystream;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.transport.RpcServer;
@@ -27,7 +27,7 @@ public final class KeyHolderNode implements AutoCloseable {
               .formatted(config.getSelf().id(), config.getSelf().role()));
     }
     var state =
-        new KeyHolderState(config.getIdentity(), config::getRoster, Keystream.createSecret());
+        new KeyHolderState(config.getIdentity(), config::getRoster, new SecureRandom());
     return new KeyHolderNode(
         RpcServer.start(
             config, List.of(new KeyHolderService(config, state, listener)), interceptors));

@@ -33,7 +33,8 @@ public final class KeyHolderState {
   /**
    * Creates a holder without a key.
    *
-   * @param random a cryptographically secure generator whose output no other instance repeats
+   * @param random a cryptographically secure generator whose output no other instance repeats, and
+   *     whose state does not reveal its earlier output
    */
   public KeyHolderState(Identity identity, Roster roster, RandomGenerator random) {
     this(identity, () -> roster, random);
