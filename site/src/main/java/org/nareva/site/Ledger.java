@@ -73,6 +73,7 @@ public final class Ledger implements AutoCloseable {
     var ledger = new Ledger(dataDirectory, config);
     try {
       ledger.initializeSchema(siteId);
+      ledger.checkpointLog();
       ledger.getState();
       return ledger;
     } catch (IOException | RuntimeException failure) {
@@ -184,6 +185,16 @@ public final class Ledger implements AutoCloseable {
     String ownerId = selectValue("SELECT site_id FROM site");
     if (!ownerId.equals(siteId)) {
       throw new IOException("%s belongs to site %s, not to %s".formatted(file, ownerId, siteId));
+    }
+  }
+
+  /**
+   * SQLite recovers a commit that a killed process wrote but never fsynced, and does not fsync it.
+   * The site would send that release. A checkpoint writes it again, and fsyncs it.
+   */
+  private void checkpointLog() throws IOException {
+    if (!selectValue("PRAGMA wal_checkpoint(FULL)").equals("0")) {
+      throw new IOException("cannot checkpoint " + file + ": another process holds a transaction");
     }
   }
 
