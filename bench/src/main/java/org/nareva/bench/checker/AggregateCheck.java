@@ -30,6 +30,11 @@ record AggregateCheck(HistoryIndex history, Findings findings) {
             header.site());
       } else if (release == null && history.mayLackEntries(header.site(), header.round())) {
         complete = false;
+        findings.add(
+            Rule.INCOMPLETE_HISTORY,
+            "version %d cannot be verified: the release of %s may have been lost with its machine",
+            version.version(),
+            header.site());
       } else if (release == null) {
         complete = false;
         findings.add(

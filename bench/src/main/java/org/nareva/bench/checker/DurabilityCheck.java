@@ -1,10 +1,13 @@
 package org.nareva.bench.checker;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.nareva.bench.history.HistoryEvent.DisksScanned;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
 import org.nareva.bench.history.HistoryEvent.VersionAudited;
@@ -16,16 +19,9 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
 
   void run() {
     checkChain();
-    // A disk that could not be scanned is no evidence of a loss.
-    Map<Scan, Set<String>> holdersByScan = new HashMap<>();
-    for (DisksScanned scan : history.getEvents(DisksScanned.class)) {
-      Set<String> holders =
-          holdersByScan.computeIfAbsent(
-              new Scan(scan.version(), scan.round(), scan.atEnd()), _ -> new TreeSet<>());
-      holders.addAll(scan.holders());
-      holders.addAll(scan.unscanned());
-    }
-    holdersByScan.forEach(this::checkHolders);
+    history.getEvents(DisksScanned.class).stream()
+        .collect(groupingBy(scan -> new Scan(scan.version(), scan.round(), scan.atEnd())))
+        .forEach(this::checkHolders);
     if (!history.getFaults().hasLostQuorum(getNationalReplicas(), Faults.END)) {
       for (VersionUnreadable event : history.getEvents(VersionUnreadable.class)) {
         findings.add(
@@ -69,13 +65,29 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
     }
   }
 
-  private void checkHolders(Scan scan, Set<String> holders) {
+  private void checkHolders(Scan scan, List<DisksScanned> reports) {
+    Set<String> holders = new TreeSet<>();
+    Set<String> unscanned = new TreeSet<>();
+    for (DisksScanned report : reports) {
+      holders.addAll(report.holders());
+      unscanned.addAll(report.unscanned());
+    }
     List<String> replicas = getNationalReplicas();
-    long copyCount =
-        replicas.stream().filter(id -> holders.contains(id) || mayHaveLostCopy(id, scan)).count();
-    if (scan.atEnd() && holders.isEmpty()) {
+    Predicate<String> hasCopy = id -> holders.contains(id) || mayHaveLostCopy(id, scan);
+    if (hasMajority(hasCopy.or(id -> unscanned.contains(id) && hasOutageDuring(id, scan)))
+        && (!scan.atEnd() || !holders.isEmpty())) {
+      return;
+    }
+    if (!unscanned.isEmpty() && hasMajority(hasCopy.or(unscanned::contains))) {
+      findings.add(
+          Rule.INCOMPLETE_HISTORY,
+          "version %d is on %s, and the disks of %s were not scanned",
+          scan.version(),
+          holders,
+          unscanned);
+    } else if (scan.atEnd() && holders.isEmpty()) {
       findings.add(Rule.VERSION_LOST, "no disk holds version %d at the end", scan.version());
-    } else if (2 * copyCount <= replicas.size()) {
+    } else {
       findings.add(
           Rule.MINORITY_OF_DISKS,
           "%s, version %d is on %s only, of %s",
@@ -84,6 +96,20 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
           holders,
           replicas);
     }
+  }
+
+  private boolean hasMajority(Predicate<String> condition) {
+    List<String> replicas = getNationalReplicas();
+    return 2 * replicas.stream().filter(condition).count() > replicas.size();
+  }
+
+  /** The final scan follows the newest version. */
+  private boolean hasOutageDuring(String replica, Scan scan) {
+    long newestRound =
+        history.getVersions().stream().mapToLong(VersionAudited::round).max().orElse(0);
+    return history
+        .getFaults()
+        .hasOutage(replica, scan.atEnd() ? newestRound : scan.round(), Faults.END);
   }
 
   /** A scan can be arbitrarily late, so any later disk fault may have preceded it. */

@@ -113,7 +113,11 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
     List<String> replicas = history.getReplicas(history.getRegion(contribution.getSite()));
     long lostCount =
         replicas.stream()
-            .filter(id -> faults.hasLostDisk(id, round, round) || history.mayLackEntries(id, round))
+            .filter(
+                id ->
+                    faults.hasLostDisk(id, round, round)
+                        || (history.mayLackEntries(id, round)
+                            && faults.hasOutage(id, round, round)))
             .count();
     return (lostCount > 0 && 2 * lostCount >= replicas.size())
         || replicas.stream().anyMatch(id -> faults.hasCorruptFile(id, round, round));

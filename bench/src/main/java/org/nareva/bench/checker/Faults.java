@@ -50,13 +50,14 @@ final class Faults {
 
   /** Returns true if at least half of {@code replicas} were down or cut off in {@code round}. */
   boolean hasLostQuorum(List<String> replicas, long round) {
-    long affectedCount = replicas.stream().filter(node -> hasOutage(node, round)).count();
+    long affectedCount = replicas.stream().filter(node -> hasOutage(node, round, round)).count();
     return affectedCount > 0 && 2 * affectedCount >= replicas.size();
   }
 
-  private boolean hasOutage(String node, long round) {
+  /** Returns true if the node was down or cut off within these rounds. */
+  boolean hasOutage(String node, long fromRound, long toRound) {
     return getFaults(node).stream()
-        .anyMatch(fault -> !fault.action().equals(CORRUPT) && fault.overlaps(round, round));
+        .anyMatch(fault -> !fault.action().equals(CORRUPT) && fault.overlaps(fromRound, toRound));
   }
 
   private List<Fault> getFaults(String node) {

@@ -72,12 +72,6 @@ final class HistoryIndex {
                     && loss.nodes().contains(node));
   }
 
-  /** Returns whether that is so for any site. */
-  boolean mayLackSiteEntries(long round) {
-    return !losses.isEmpty()
-        && sites.keySet().stream().anyMatch(site -> mayLackEntries(site, round));
-  }
-
   Faults getFaults() {
     return faults;
   }

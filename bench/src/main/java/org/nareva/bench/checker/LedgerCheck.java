@@ -94,9 +94,7 @@ record LedgerCheck(HistoryIndex history, Findings findings) {
   private void checkCost(Contribution contribution, HeaderInfo header) {
     SpecInfo spec = history.findSpec(header.specHash());
     if (spec == null) {
-      if (!history.mayLackSiteEntries(header.round())) {
-        findings.add(Rule.INCOMPLETE_HISTORY, "no site received the spec %s", header.specHash());
-      }
+      findings.add(Rule.INCOMPLETE_HISTORY, "no site received the spec %s", header.specHash());
       return;
     }
     double cost = PrivacyFormulas.computeCost(spec);

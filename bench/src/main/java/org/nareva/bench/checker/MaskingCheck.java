@@ -26,10 +26,8 @@ record MaskingCheck(HistoryIndex history, Findings findings) {
     for (PayloadSampled sample : history.getEvents(PayloadSampled.class)) {
       SpecInfo spec = history.findSpec(sample.round());
       if (spec == null) {
-        if (!history.mayLackSiteEntries(sample.round())) {
-          findings.add(
-              Rule.INCOMPLETE_HISTORY, "no site received a spec for round %d", sample.round());
-        }
+        findings.add(
+            Rule.INCOMPLETE_HISTORY, "no site received a spec for round %d", sample.round());
         continue;
       }
       long[] values = unpackValues(sample, spec);

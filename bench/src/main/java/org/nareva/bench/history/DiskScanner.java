@@ -15,6 +15,9 @@ import tools.jackson.databind.JsonNode;
 /** Records what the nodes' disks hold. Thread-safe. */
 final class DiskScanner {
 
+  /** Together the attempts outlast the time in which the runner records a host's outage. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private record SavedVersion(long number, long round, List<Artifact> artifacts) {}
 
   private final Recorder recorder;
@@ -56,6 +59,19 @@ final class DiskScanner {
     disks.findMarkedFiles().forEach(file -> recorder.append(new MarkerFound("the file " + file)));
   }
 
+  private boolean scanReplica(Replica replica, SavedVersion version, boolean atEnd)
+      throws IOException, InterruptedException {
+    for (int attemptCount = 1; ; attemptCount++) {
+      try {
+        return disks.holdsArtifacts(replica.id(), version.artifacts(), atEnd);
+      } catch (IOException e) {
+        if (attemptCount == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private void scanVersion(SavedVersion version, boolean atEnd)
       throws IOException, InterruptedException {
     Set<String> holders = new ConcurrentSkipListSet<>();
@@ -64,8 +80,7 @@ final class DiskScanner {
         nationalReplicas,
         replica -> {
           try {
-            return disks.holdsArtifacts(replica.id(), version.artifacts(), atEnd)
-                && holders.add(replica.id());
+            return scanReplica(replica, version, atEnd) && holders.add(replica.id());
           } catch (IOException _) {
             return unscanned.add(replica.id());
           }

@@ -39,7 +39,7 @@ class PlantedBugTest {
   }
 
   @Test
-  void excusesMissingEntriesOnlyForTheRoundsOfALostMachine() throws Exception {
+  void reportsUnverifiableVersionAfterLostMachine() throws Exception {
     String site = "region-0-site-0";
     List<HistoryEntry> history = new ArrayList<>(runScenario(Scenario.NO_FAULT));
     history.removeIf(
@@ -56,7 +56,59 @@ class PlantedBugTest {
 
     history.add(
         new HistoryEntry("runner", 2, 0, new HistoryEvent.HistoryLost(2, 2, List.of(site))));
-    assertThat(HistoryChecker.check(history)).isEmpty();
+    assertThat(findRules(history)).containsExactly("incomplete_history");
+  }
+
+  @Test
+  void countsUnscannedDiskOnlyDuringOutage() throws Exception {
+    List<HistoryEntry> history = new ArrayList<>(runScenario(Scenario.NO_FAULT));
+    replaceScans(history, List.of("national-0"), List.of("national-1"));
+    assertThat(findRules(history)).containsExactly("incomplete_history");
+
+    appendEvent(history, new HistoryEvent.FaultStarted(1, "isolate", List.of("national-1")));
+    assertThat(findRules(history)).isEmpty();
+
+    replaceScans(history, List.of(), List.of("national-1"));
+    assertThat(findRules(history)).containsExactlyInAnyOrder("minority_of_disks", "version_lost");
+
+    List<String> majority = List.of("national-0", "national-1");
+    appendEvent(history, new HistoryEvent.FaultStarted(1, "isolate", majority));
+    replaceScans(history, List.of(), majority);
+    assertThat(findRules(history)).containsExactly("incomplete_history");
+  }
+
+  @Test
+  void liftsResendLimitOnlyAfterPowerLossOfHalfTheReplicas() throws Exception {
+    List<HistoryEntry> history = new ArrayList<>(runScenario(Scenario.UPLOAD_RESTARTED));
+    List<String> replicas = List.of("region-0-replica-0", "region-0-replica-1");
+    appendEvent(history, new HistoryEvent.HistoryLost(1, 2, replicas));
+    appendEvent(history, new HistoryEvent.FaultStarted(1, "kill", replicas.subList(0, 1)));
+    assertThat(findRules(history)).containsExactly("upload_restarted");
+
+    appendEvent(history, new HistoryEvent.FaultStarted(1, "kill", replicas.subList(1, 2)));
+    assertThat(findRules(history)).isEmpty();
+  }
+
+  private static List<String> findRules(List<HistoryEntry> history) {
+    return HistoryChecker.check(history).stream().map(Violation::rule).distinct().toList();
+  }
+
+  private static void appendEvent(List<HistoryEntry> history, HistoryEvent event) {
+    history.add(new HistoryEntry("runner", history.size(), 0, event));
+  }
+
+  private static void replaceScans(
+      List<HistoryEntry> history, List<String> holders, List<String> unscanned) {
+    history.replaceAll(
+        entry ->
+            entry.event() instanceof HistoryEvent.DisksScanned scan
+                ? new HistoryEntry(
+                    entry.process(),
+                    entry.sequence(),
+                    entry.timeMillis(),
+                    new HistoryEvent.DisksScanned(
+                        scan.version(), scan.round(), scan.atEnd(), holders, unscanned))
+                : entry);
   }
 
   private List<HistoryEntry> runScenario(Scenario scenario) throws Exception {
