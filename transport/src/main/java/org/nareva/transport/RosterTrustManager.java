@@ -1,5 +1,6 @@
 package org.nareva.transport;
 
+import io.grpc.netty.shaded.io.netty.handler.ssl.ResumableX509ExtendedTrustManager;
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
@@ -10,8 +11,12 @@ import javax.net.ssl.X509ExtendedTrustManager;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 
-/** Checks the leaf certificate, whose key the handshake proves, against the roster's hashes. */
-final class RosterTrustManager extends X509ExtendedTrustManager {
+/**
+ * Checks the leaf certificate, whose key the handshake proves, against the roster's hashes. A
+ * resumed session skips the check methods, so Netty calls the resume methods instead.
+ */
+final class RosterTrustManager extends X509ExtendedTrustManager
+    implements ResumableX509ExtendedTrustManager {
   private final Supplier<Roster> roster;
   private final Predicate<Member> admitted;
 
@@ -72,6 +77,18 @@ final class RosterTrustManager extends X509ExtendedTrustManager {
 
   @Override
   public void checkServerTrusted(X509Certificate[] chain, String authType, SSLEngine engine)
+      throws CertificateException {
+    checkChain(chain);
+  }
+
+  @Override
+  public void resumeClientTrusted(X509Certificate[] chain, SSLEngine engine)
+      throws CertificateException {
+    checkChain(chain);
+  }
+
+  @Override
+  public void resumeServerTrusted(X509Certificate[] chain, SSLEngine engine)
       throws CertificateException {
     checkChain(chain);
   }

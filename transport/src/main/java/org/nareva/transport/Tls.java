@@ -3,6 +3,7 @@ package org.nareva.transport;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
+import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
@@ -45,14 +46,19 @@ public final class Tls {
                 createTrustManager(config::getRoster, member -> member.id().equals(serverId))));
   }
 
-  private static SslContext buildContext(SslContextBuilder builder) {
+  static SslContext buildContext(SslContextBuilder builder) {
     if (!OpenSsl.isAvailable()) {
       throw new IllegalStateException(
           "cannot load BoringSSL; java.io.tmpdir must be writable and not mounted noexec",
           OpenSsl.unavailabilityCause());
     }
     try {
-      return GrpcSslContexts.configure(builder, SslProvider.OPENSSL).protocols("TLSv1.3").build();
+      var context =
+          (OpenSslContext)
+              GrpcSslContexts.configure(builder, SslProvider.OPENSSL).protocols("TLSv1.3").build();
+      // Under gRPC a resumed session never reaches the trust manager, so a client resumes none.
+      context.sessionContext().setSessionCacheEnabled(false);
+      return context;
     } catch (SSLException e) {
       throw new IllegalStateException("cannot create a TLS context", e);
     }
