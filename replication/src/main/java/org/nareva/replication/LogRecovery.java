@@ -80,7 +80,7 @@ final class LogRecovery {
     return CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
   }
 
-  private static List<Path> listFiles(Path directory, String glob) throws IOException {
+  static List<Path> listFiles(Path directory, String glob) throws IOException {
     List<Path> paths = new ArrayList<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
       files.forEach(paths::add);

@@ -96,6 +96,7 @@ final class RaftReplica implements ReplicaGroup {
     resources.push(payloads::close);
     state = new StateAdapter(application, store, this::handleFatalError, changeSignals::release);
     RaftGroup group = RaftSettings.createGroup(config);
+    MetadataRecovery.repairEmptyFiles(raftDirectory, config.selfId());
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.selfId()))

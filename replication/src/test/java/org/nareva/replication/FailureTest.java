@@ -75,6 +75,30 @@ class FailureTest {
   }
 
   @Test
+  void groupRestartsAfterFullDisksEmptiedEveryReplicasMetadata() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.commit("saved");
+      for (Node node : cluster.nodes) {
+        node.awaitCommand("saved");
+      }
+      for (Node node : cluster.nodes) {
+        node.stop();
+        Path segment = TestLogs.findOpenSegment(node.getDirectory());
+        Files.write(segment.resolveSibling("raft-meta"), new byte[0]);
+        Files.write(segment.resolveSibling("raft-meta.conf"), new byte[0]);
+      }
+      for (Node node : cluster.nodes) {
+        node.start();
+      }
+      cluster.commit("later");
+      for (Node node : cluster.nodes) {
+        node.awaitCommand("later");
+        assertThat(node.state.getCommands()).contains("saved");
+      }
+    }
+  }
+
+  @Test
   void exceptionInApplyTerminatesReplica() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1)) {
       Node node = cluster.awaitLeader();
