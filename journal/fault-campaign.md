@@ -1,0 +1,86 @@
+# The fault campaign
+
+The aim was at least 200 random workloads with over 1,000 faults and no violation. Local figures are from a 32-core AMD EPYC
+virtual machine that other builds were loading (load average 70 to 130). [docs/promises.md](../docs/promises.md) has the current
+results.
+
+## Generating workloads that a correct system passes
+
+A fault that never fires fails a run, and a trigger such as "12 accepted" exists only if the round gets that far. Two options:
+draw anything and excuse failures afterwards, or draw only what must succeed. Excuses would also hide a lost round, so the
+generator computes from the dropouts how many sites certainly deliver, and draws faults until `FaultModel` accepts one. Each
+workload can then demand an exact number of saved versions, and that is what exposed bug 4.
+
+The last round has to include every eligible site, yet a round can take 1 s while a killed site needs 10. A barrier before it would
+have been a fault of its own. Instead a site's outage is bounded by the rounds that remain, each of which waits `site_timeout` for it.
+
+## Bugs
+
+The first 207 seeds (1,755 faults, on 26 machines) failed 4 times. Three of the five bugs in the system came from asking
+what the generator and the benchmark could *not* produce.
+
+### 1. A failover took 11 s if a follower was fetching from the silent leader
+
+One earlier run had recovered 5.4 s after a 5 s pause, just when the old leader resumed. The first guess was Ratis's election,
+where a pre-vote that one peer rejects waits out a whole timeout for the silent one. But the new leader had won term 2, so no
+vote had split. The cause was in our receiver: a follower that lacks an entry's payload fetches it while it holds the log lock,
+and a chunk has a deadline of 10 s. The new leader needs that follower for a majority. A killed leader resets the connection,
+so only pauses and partitions showed it.
+
+| Leader cut off during a follower's fetch | First commit by its successor |
+| --- | --- |
+| Before, 60 MB payload | 11.1 s, 11.4 s |
+| After, 60 MB, most of which remains to be fetched | 4.4 s, 4.9 s |
+| After, 12 MB, 6 runs | 2.7 to 3.0 s |
+
+A late chunk is now awaited only while its source answers status requests. A shorter chunk deadline would have broken slow
+links. Releasing the log lock at a term change would have left the payload's own fetch lock held.
+
+### 2. Corruption was detected only because the benchmark changed the file's time
+
+The store trusted a file whose size and modification time were unchanged since it was hashed, and `corrupt` wrote through the
+file system, which changed the time. A failing disk does not. With the time restored, `workloads/silent-corruption.json` saved
+1 of 5 rounds: a region's sum failed its fingerprint on every retry, and then the national leader served one bad model to
+every region, round after round. By reading, a corrupt optimizer state would have produced a wrong version, and a wiped replica
+could not have got past an entry whose payload was corrupt at the leader. Only the scrub, every 10 minutes, ended any of these.
+
+Hashing on every read costs a second pass over each contribution and one for each site's download. Letting a verification
+expire after some seconds would have put that cost between the seal and the summary. So `getVerified` now always hashes, and
+the hot paths use `getFile` and check what they read: the sum by its fingerprint, shares by their signed hashes, a download by
+its client, whose repeated request makes the server hash. A region that relays a file withholds the last chunk of a bad one.
+
+### 3. A client sent its own corrupt file twice (seed 11)
+
+A group answers the first hash mismatch with a retryable error, in case its own prefix was bad, and refuses the child after the
+second. The client retried without looking at its file. For a site that resent 2.2 MiB. For a region whose summary was damaged
+while the national tier was down, it would have voided every receipt. The client now hashes its file before that retry.
+
+### 4. Slow key holders used up a round's fault tolerance (seed 110)
+
+Two cold holders missed the 3 s deadline of their first call, by under half a second. The spec was committed with 5 keys, one
+holder was then restarted, and the round was refused after 34 sites had paid. An incomplete set of keys is now used only from
+the second request on. That delays each spec by 0.5 s while a holder is down, and by 3.5 s more while one is silent.
+
+### 5. Replacing each national disk in turn lost saved versions
+
+No generated workload is long enough for a Raft snapshot, so a 160-round one was written by hand: `workloads/rolling-wipes.json`.
+It wipes the three national replicas one after another, each once the previous one is ready. Over 100 versions were lost. A replica that
+replays the log fetches each entry's files, but a snapshot names them without their content, and the replica was ready while it
+still fetched them in the background. The manual said to compare directory sizes first.
+
+Keeping such a replica out of service would let one file whose only copy is on a dead peer stop the whole group, and it answers
+correctly anyway, by fetching on demand. So only the status that operators see changed: it is ready once every file in use is on its disk.
+
+### In the generator (seeds 29 and 93)
+
+Both corrupted a site in a region of 7, which refuses each round before the site stores anything, so the fault could not fire.
+Counting such a fault as fired would have weakened the benchmark. The generator now draws another in its place, which changed
+seeds 15, 29 and 93 of the first 208.
+
+## Not bugs
+
+- A node exited with status 129 in the middle of a pause. The shell that had started `bench` in the background had exited, which
+  sends SIGHUP to a stopped process of an orphaned group. Use `nohup`.
+- `recovery_s` exceeded 5 s for a tenth of all leader faults. In the cases examined, another fault had removed the group's
+  majority, or the group had nothing to commit. The summary therefore also lists single faults during uploads.
+- Whole groups cut off, paused or killed for 45 to 70 s, past a 20 s deadline, cost those regions the round and broke no promise.
