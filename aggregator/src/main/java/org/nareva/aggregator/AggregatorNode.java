@@ -79,7 +79,12 @@ public final class AggregatorNode implements AutoCloseable {
     closers.push(rosters::close);
     AggregatorService service =
         new AggregatorService(replica, duties, presence, intake, uploads, rosters, publisher);
-    closers.push(RpcServer.start(replica.config, List.of(service), options.interceptors())::close);
+    closers.push(
+        RpcServer.start(
+                replica.config,
+                List.of(UploadChunkMarshaller.install(service)),
+                options.interceptors())
+            ::close);
     status = service::createStatus;
     Dashboard dashboard =
         replica.tier == Tier.NATIONAL

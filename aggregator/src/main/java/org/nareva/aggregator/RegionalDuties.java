@@ -240,12 +240,15 @@ final class RegionalDuties implements TierDuties {
   private BlobId writeSummary(Round round) throws IOException, InterruptedException {
     RoundSpec spec = replica.getSpec(round.getSpec());
     int[] total = sum.getTotal(round);
-    ShareBundle.Builder shares = ShareBundle.newBuilder();
-    for (Child site : Rounds.getAcceptedChildren(round)) {
-      shares.mergeFrom(replica.readShares(site, spec));
-    }
     return replica
         .getPayloads()
-        .put(output -> PayloadFormat.write(output, spec, total, shares.build()));
+        .put(
+            output -> {
+              PayloadFormat.write(output, spec, total, ShareBundle.getDefaultInstance());
+              // Concatenated bundles are one bundle, so only one site's shares are in memory.
+              for (Child site : Rounds.getAcceptedChildren(round)) {
+                replica.readShares(site, spec).writeTo(output);
+              }
+            });
   }
 }

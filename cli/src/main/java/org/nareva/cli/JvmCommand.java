@@ -1,54 +1,136 @@
 package org.nareva.cli;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.transport.EventLoops;
 
 /**
- * Builds the command line of a child JVM that has this JVM's runtime and class path.
+ * The JVM options of every node, whether {@code up}, {@code bench} or {@code bin/nareva} starts it.
  *
  * <p>Over a hundred such processes may share a machine, so each starts with a small heap and few
- * threads. The heap limit is an upper bound, not a reservation.
+ * threads. The heap limit is an upper bound, not a reservation. journal/regional-cost.md has the
+ * gain of each option.
  */
 public final class JvmCommand {
   private static final long MIB = 1 << 20;
+  private static final int MAX_REGIONAL_CARRIER_COUNT = 2;
+  private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
+
+  /** The classes that loop over a payload's bytes or verify signatures. */
+  private static final List<String> REGIONAL_C2_CLASSES =
+      List.of(
+          "org/nareva/masking/*",
+          "jdk/incubator/vector/*",
+          "jdk/internal/vm/vector/*",
+          "sun/security/provider/*",
+          "sun/security/util/math/*",
+          "com/sun/crypto/provider/*",
+          "java/lang/StringLatin1");
 
   private JvmCommand() {}
 
+  /** Prints the options for {@code bin/nareva}, one on each line. */
+  public static void main(String[] arguments) {
+    findOptions(arguments).forEach(System.out::println);
+  }
+
   /**
-   * Returns a mutable command line. Further JVM options can be inserted at index 1.
+   * Returns the options for a node command with {@code arguments}, or none if they name no valid
+   * node, which that command then reports.
+   */
+  static List<String> findOptions(String... arguments) {
+    List<Path> paths = Stream.of(arguments).skip(1).map(Path::of).filter(Files::exists).toList();
+    if (paths.isEmpty()) {
+      return List.of();
+    }
+    try {
+      NodeConfig config = NodeConfig.load(paths.getFirst());
+      int dimension = config.getRoster().getSettings().dimension();
+      return createOptions(config.getSelf().role(), dimension, paths.size());
+    } catch (ConfigException _) {
+      return List.of();
+    }
+  }
+
+  /**
+   * Returns the mutable command line of a child JVM that has this JVM's runtime and class path.
+   * Further JVM options can be inserted at index 1.
    *
    * @param nodeCount the nodes of {@code role} that the process hosts
    */
   public static List<String> create(
       Role role, int dimension, int nodeCount, Class<?> mainClass, List<String> arguments) {
-    int busyNodeCount = Math.min(nodeCount, Runtime.getRuntime().availableProcessors());
-    int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, busyNodeCount / 2);
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.add("--add-modules=jdk.incubator.vector");
-    command.add("--enable-native-access=ALL-UNNAMED");
-    command.add("--sun-misc-unsafe-memory-access=allow");
-    command.add("-XX:+ExitOnOutOfMemoryError");
-    // A serial collection would stop every node of a shared process while one core does the work.
-    command.addAll(
-        nodeCount == 1
-            ? List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2")
-            : List.of("-XX:+UseG1GC"));
-    command.add("-Xms48m");
-    command.add("-Xmx" + computeHeapSize(role, dimension, nodeCount, busyNodeCount) / MIB + "m");
-    command.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
-    command.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
-    // Netty's default is two arenas for each core, and short-lived threads end up using them all.
-    for (String prefix : List.of("io.grpc.netty.shaded", "org.apache.ratis.thirdparty")) {
-      command.add("-D" + prefix + ".io.netty.allocator.numDirectArenas=" + eventLoopCount);
-      command.add("-D" + prefix + ".io.netty.allocator.numHeapArenas=1");
-    }
+    command.addAll(createOptions(role, dimension, nodeCount));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
     command.addAll(arguments);
     return command;
+  }
+
+  static List<String> createOptions(Role role, int dimension, int nodeCount) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int busyNodeCount = Math.min(nodeCount, coreCount);
+    int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, busyNodeCount / 2);
+    List<String> options = new ArrayList<>();
+    options.add("--add-modules=jdk.incubator.vector");
+    options.add("--enable-native-access=ALL-UNNAMED");
+    options.add("--sun-misc-unsafe-memory-access=allow");
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    // A serial collection would stop every node of a shared process while one core does the work.
+    options.addAll(
+        nodeCount == 1
+            ? List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2")
+            : List.of("-XX:+UseG1GC"));
+    options.add("-Xms48m");
+    options.add("-Xmx" + computeHeapSize(role, dimension, nodeCount, busyNodeCount) / MIB + "m");
+    options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
+    options.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
+    // Netty's default is two arenas for each core, and short-lived threads end up using them all.
+    options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + eventLoopCount);
+    options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numHeapArenas=1");
+    // Leak detection records a stack trace for one buffer in 128.
+    options.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
+    if (role == Role.REGION) {
+      // The serial collector otherwise gives a third of the heap limit to short-lived objects.
+      options.add("-Xmn24m");
+      // An idle carrier thread scans every queue before it parks, after each chunk of an upload.
+      options.add(
+          "-Djdk.virtualThreadScheduler.parallelism="
+              + Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
+      if (System.getProperty("os.name").equals("Linux")) {
+        options.add("-XX:+UseTransparentHugePages");
+        // glibc otherwise keeps a round's freed buffers resident until the next round.
+        options.add("-XX:TrimNativeHeapInterval=60000");
+      }
+      // Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second.
+      options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
+      options.addAll(restrictC2(REGIONAL_C2_CLASSES));
+    }
+    return options;
+  }
+
+  /**
+   * Leaves every other class to the quick compiler, C1. A method over its node limit is never
+   * offered to C2 again; unlike a compiler directive, that limit needs no file.
+   */
+  private static List<String> restrictC2(List<String> classPatterns) {
+    List<String> commands = new ArrayList<>(List.of("quiet", "MaxNodeLimit,*.*,1"));
+    classPatterns.forEach(
+        pattern -> commands.add("MaxNodeLimit," + pattern + ".*," + DEFAULT_C2_NODE_LIMIT));
+    List<String> options = new ArrayList<>(List.of("-XX:+UnlockDiagnosticVMOptions"));
+    commands.forEach(command -> options.add("-XX:CompileCommand=" + command));
+    // Only C2 reads these profiles, and it compiles plain loops well without them.
+    Stream.of("Calls", "VirtualCalls", "InlinedCalls", "Branches", "Checkcasts")
+        .forEach(profile -> options.add("-XX:-C1Profile" + profile));
+    options.add("-XX:TypeProfileLevel=0");
+    return options;
   }
 
   /** A site holds vectors only while it computes, which at most one site for each core does. */
@@ -56,7 +138,7 @@ public final class JvmCommand {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
       case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 12L * vectorSize;
-      case REGION -> nodeCount * (256 * MIB + 6 * vectorSize);
+      case REGION -> nodeCount * (128 * MIB + 2 * vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;
     };

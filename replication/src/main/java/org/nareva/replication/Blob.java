@@ -54,6 +54,9 @@ final class Blob {
   private volatile boolean complete;
   private volatile long lastAppendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
 
+  /** The least length that a thread waits for. A shorter append wakes nobody. */
+  private long awaitedLength = Long.MAX_VALUE;
+
   /** Set after a hash mismatch: the peers' prefixes came from the same bytes. */
   private volatile boolean peerPrefixSuspect;
 
@@ -135,7 +138,10 @@ final class Blob {
     }
     length = end;
     lastAppendNanos = System.nanoTime();
-    notifyAll();
+    if (end >= awaitedLength) {
+      awaitedLength = Long.MAX_VALUE;
+      notifyAll();
+    }
     return end;
   }
 
@@ -257,7 +263,15 @@ final class Blob {
 
   /** Returns once the prefix has {@code minimum} bytes, or after {@code timeout}. */
   synchronized void awaitLength(long minimum, Duration timeout) throws InterruptedException {
-    Monitors.waitUntil(this, () -> length >= minimum, timeout);
+    Monitors.waitUntil(
+        this,
+        () -> {
+          if (length < minimum) {
+            awaitedLength = Math.min(awaitedLength, minimum);
+          }
+          return length >= minimum;
+        },
+        timeout);
   }
 
   /** Returns whether a byte has arrived within the last {@code interval}. */

@@ -21,9 +21,10 @@ record Frame(long callId, byte code, ByteBuf body) {
   static final int HEADER_SIZE = Integer.BYTES + Long.BYTES + 1;
   static final int MAX_BODY_SIZE = 2 * RaftSettings.MAX_ENTRY_SIZE;
 
-  // One arena of 4 MiB chunks. The default is two arenas for each core, which keep a chunk each.
+  // One arena of 16 MiB chunks, which hold a leader's pushes in flight. A smaller chunk would be
+  // freed and zeroed again many times a second.
   static final ByteBufAllocator ALLOCATOR =
-      new PooledByteBufAllocator(true, 1, 1, 8192, 9, 64, 16, false);
+      new PooledByteBufAllocator(true, 1, 1, 8192, 11, 64, 16, false);
 
   /** Queues this frame and hands over its body. Must run on {@code channel}'s event loop. */
   void writeTo(Channel channel) {

@@ -10,7 +10,9 @@ import org.nareva.storage.BlobId;
 
 /** Both ends of the three payload calls. Each request is a payload id, an offset and any data. */
 final class PayloadService {
-  static final int CHUNK_SIZE = 256 * 1024;
+  /** Whole pages that, with the header, fit a pooled buffer of 512 KiB. */
+  static final int CHUNK_SIZE = 508 * 1024;
+
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
   private static final int HEADER_SIZE = EntryFormat.BLOB_ID_SIZE + Long.BYTES;

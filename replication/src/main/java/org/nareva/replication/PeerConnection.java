@@ -131,21 +131,25 @@ final class PeerConnection {
     ChannelFuture connection = dialer.connect(eventLoop, target, handler);
     Channel dialed = connection.channel();
     channel = dialed;
-    connection.addListener(
-        _ -> {
-          if (!dialed.equals(channel)) {
-            return;
-          }
-          if (!connection.isSuccess()) {
-            disconnect(connection.cause().toString());
-            return;
-          }
-          dialing = false;
-          List<Frame> requests = List.copyOf(unsentRequests.values());
-          unsentRequests.clear();
-          requests.forEach(request -> request.writeTo(dialed));
-          dialed.closeFuture().addListener(_ -> handleClose(dialed, handler.getCloseCause()));
-        });
+    var _ =
+        connection.addListener(
+            _ -> {
+              if (!dialed.equals(channel)) {
+                return;
+              }
+              if (!connection.isSuccess()) {
+                disconnect(connection.cause().toString());
+                return;
+              }
+              dialing = false;
+              List<Frame> requests = List.copyOf(unsentRequests.values());
+              unsentRequests.clear();
+              requests.forEach(request -> request.writeTo(dialed));
+              var _ =
+                  dialed
+                      .closeFuture()
+                      .addListener(_ -> handleClose(dialed, handler.getCloseCause()));
+            });
   }
 
   private void handleClose(Channel closedChannel, @Nullable Throwable cause) {

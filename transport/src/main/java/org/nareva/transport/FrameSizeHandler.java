@@ -3,6 +3,7 @@ package org.nareva.transport;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
 
@@ -31,6 +32,11 @@ final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
     ChannelHandlerContext http2 = context.pipeline().context(Http2ConnectionHandler.class);
     if (http2 != null && !context.isRemoved()) {
       context.pipeline().remove(this);
+      // HTTP/2 fills a frame only up to the high water mark, which is 64 KiB by default.
+      context
+          .channel()
+          .config()
+          .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_FRAME_SIZE / 2, MAX_FRAME_SIZE));
       Http2Settings settings = new Http2Settings().maxFrameSize(MAX_FRAME_SIZE);
       // A failed write closes the connection, which gRPC reports.
       var _ =
