@@ -29,7 +29,7 @@ replica skips the wait and refuses that round.
 - **Lagging followers.** A new leader can apply an opening before its roster arrives. `RoundSpec.verify` would then give `INVALID_SPEC`, which is
   final and would reject an honest child; `Replica.getSpec` answers `BUSY` instead.
 - **Renewed signing keys.** A region returns a site's highest header, signed with the old key, and the site would decline every round. The roster keeps
-  a site's former keys for that one check. A stolen former key can only raise the site's total.
+  a site's former keys for that one check. A stolen former key can only make the site spend less.
 - **Open connections.** Raft connections were checked only at the handshake. Both ends now check again before each read, and an API channel dials
   again when its member's entry changes.
 - **Moving a site** needs its highest header handed over. The national tier sees only the headers of delivered summaries, not every reserved one, so

@@ -1,6 +1,7 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -16,9 +19,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
+import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterDraft;
 import org.nareva.storage.DurableFiles;
+import org.nareva.transport.Tls;
 
 /** What the enrolment commands and the doctor say about bad input. No node runs. */
 class EnrolmentInputTest {
@@ -124,6 +132,26 @@ class EnrolmentInputTest {
     assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(2);
     Files.writeString(config.getDataDirectory().resolve("roster"), "damaged");
     assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void tlsRefusesAListedCertificateThatHasExpired() throws IOException {
+    Path node = consortium.getNode("north-site-8");
+    EnrolmentRequest expired =
+        EnrolmentRequest.read(NodeDirectory.open(node).renewKeys(Instant.EPOCH.plusSeconds(1)));
+    var draft =
+        new RosterDraft(RootKey.load(consortium.directory.getRootKeyFile()), consortium.rosterFile);
+    draft.replaceMember(
+        new EnrolmentRequest(expired.member(), expired.rootPublicKey(), Instant.MAX, ""));
+    Path file = consortium.createPath();
+    Roster roster = draft.signRoster(file);
+    Consortium.runSuccessfully("enrol", "install", node, file);
+
+    X509Certificate[] chain = {NodeConfig.load(node).getIdentity().getCertificate()};
+    assertThatThrownBy(
+            () -> Tls.createTrustManager(() -> roster, _ -> true).checkClientTrusted(chain, "EC"))
+        .isInstanceOf(CertificateExpiredException.class);
+    assertThat(runCommand("doctor", node).out()).contains("FAIL  certificate: expired");
   }
 
   @Test

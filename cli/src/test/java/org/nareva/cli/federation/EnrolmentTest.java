@@ -219,6 +219,28 @@ class EnrolmentTest {
     awaitReady(groupId);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"north", "national"})
+  void aWipedReplicaPassesTheFenceWithAPeerThatItsConfiguredRosterLacks(String groupId)
+      throws Exception {
+    List<Member> replicas = consortium.readRoster().getReplicas(groupId);
+    String wipedId = replicas.get(0).id();
+    String renewedId = replicas.get(1).id();
+    runSuccessfully("enrol", "install", consortium.getNode(wipedId), consortium.rosterFile);
+    Instant expiry = Instant.now().plus(Duration.ofDays(100));
+    Path request = NodeDirectory.open(consortium.getNode(renewedId)).renewKeys(expiry);
+    consortium.installRoster(consortium.publishRoster("--replace", request), List.of(request));
+    federation.stopNode(renewedId);
+    federation.startNode(renewedId);
+    awaitReady(groupId);
+
+    federation.stopNode(wipedId);
+    DurableFiles.deleteRecursively(consortium.getNode(wipedId).resolve("data"));
+    federation.startNode(wipedId);
+    awaitReady(groupId);
+    awaitVersion(sites -> sites.size() >= 9);
+  }
+
   @Test
   void recoversANationalGroupWithoutALeaderFromAnInstalledRoster() throws Exception {
     awaitReady("national");

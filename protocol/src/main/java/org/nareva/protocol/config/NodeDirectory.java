@@ -108,7 +108,8 @@ public final class NodeDirectory {
     loadIdentity(self);
     Path policyFile = path.resolve(NodeConfig.POLICY_FILE_NAME);
     // A policy file that was deleted later must not be replaced by limits that others chose.
-    if (self.role() == Role.SITE && Files.notExists(policyFile) && Files.notExists(dataDirectory)) {
+    boolean hasRun = Files.exists(rosterFile) && Files.exists(dataDirectory);
+    if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
       Settings settings = roster.getSettings();
       ConfigFiles.createPrivate(
           policyFile, new SitePolicy(settings.budget(), settings.minSites()).toToml());
