@@ -84,8 +84,8 @@ final class LocalChecks {
   private static Diagnosis checkDisk(NodeConfig config) {
     Path directory = config.getDataDirectory();
     // Nothing is created that the node's own user might be unable to write later.
-    while (!Files.exists(directory) && directory.getParent() instanceof Path parent) {
-      directory = parent;
+    while (!Files.exists(directory) && directory.getNameCount() > 0) {
+      directory = directory.resolve("..").normalize();
     }
     try {
       FileStore store = Files.getFileStore(directory);

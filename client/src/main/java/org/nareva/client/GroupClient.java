@@ -98,8 +98,8 @@ public final class GroupClient implements Upstream {
             .build();
     RoundView view =
         callLeader(AggregatorGrpc.getPollMethod(), request, pollWait, Operation.NO_TIMEOUT);
-    if (view.getRosterVersion() > rosters.getVersion()
-        && tracker.getLeader() instanceof LeaderTracker.Leader leader) {
+    LeaderTracker.Leader leader = tracker.getLeader();
+    if (view.getRosterVersion() > rosters.getVersion() && leader != null) {
       rosters.fetchRoster(leader.replica(), UNARY_TIMEOUT);
     }
     if (view.getRosterVersion() > rosters.getVersion()) {

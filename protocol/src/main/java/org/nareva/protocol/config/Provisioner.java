@@ -62,7 +62,8 @@ public final class Provisioner {
                       rootPublicKey,
                       policy,
                       federation));
-      if (federation.initialModel() instanceof InitialModel model) {
+      InitialModel model = federation.initialModel();
+      if (model != null) {
         model.write(InitialModel.getFile(layout.getRosterFile()));
       }
       Files.write(layout.getRosterFile(), roster.toBytes().toByteArray());

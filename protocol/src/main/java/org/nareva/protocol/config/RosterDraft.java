@@ -83,8 +83,8 @@ public final class RosterDraft {
     RosterRules.requirePublishable(roster);
     if (previous != null) {
       RosterRules.requireSuccessor(previous, roster);
-    } else if (terms.initialModel() instanceof InitialModel model) {
-      model.write(InitialModel.getFile(output));
+    } else if (terms.initialModel() != null) {
+      terms.initialModel().write(InitialModel.getFile(output));
     }
     Files.write(output, roster.toBytes().toByteArray(), StandardOpenOption.CREATE_NEW);
     return roster;
