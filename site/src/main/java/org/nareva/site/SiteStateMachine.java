@@ -90,7 +90,9 @@ public final class SiteStateMachine {
     if (reply == null) {
       return new SiteAction.CheckIn();
     }
-    if (reply.hasHighestHeader() && ledger.isBehind(verifyOwnHeader(reply.getHighestHeader()))) {
+    // A header that the ledger covers is not verified: its key may have left the roster.
+    if (reply.hasHighestHeader() && ledger.isBehind(SiteHeader.parse(reply.getHighestHeader()))) {
+      verifyOwnHeader(reply.getHighestHeader());
       return new SiteAction.Adopt(reply.getHighestHeader());
     }
     BlobRef model = progress.model();
@@ -127,14 +129,13 @@ public final class SiteStateMachine {
     }
   }
 
-  private Header verifyOwnHeader(Signed signedHeader) {
+  private void verifyOwnHeader(Signed signedHeader) {
     Header header = SiteHeader.verifyEarlierSignature(signedHeader, roster);
     if (!header.getSiteId().equals(siteId)) {
       throw new RefusedException(
           Reason.INVALID_HEADER,
           "the highest header is from %s, not from %s".formatted(header.getSiteId(), siteId));
     }
-    return header;
   }
 
   private void checkModel(BlobRef model) {

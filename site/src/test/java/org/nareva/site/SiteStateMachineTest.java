@@ -157,6 +157,17 @@ class SiteStateMachineTest {
     assertDeclined(Reason.INVALID_SIGNATURE);
   }
 
+  /** A site that was removed and enrolled again has keys that did not sign its highest header. */
+  @Test
+  void ignoresUnverifiableHeaderThatLedgerCovers() {
+    ledger = createLedger(3, 1000);
+    Signed otherKey = createHeader("region-0-site-1", 3, 1000);
+    setHighestHeader(
+        otherKey.toBuilder().setBody(createHeader(SITE_ID, 3, 1000).getBody()).build());
+
+    assertThat(decideAction()).isInstanceOf(SiteAction.Draw.class);
+  }
+
   @Test
   void ledgerRefusesReleaseThatDoesNotContinueIt(@TempDir Path directory) throws IOException {
     try (Ledger stored = Ledger.open(directory, SITE_ID)) {
