@@ -27,9 +27,8 @@ public final class Keystream implements RandomGenerator {
 
   private final Cipher cipher;
   private final byte[] bytes = new byte[ZEROS.length];
-  private final IntBuffer byteView =
+  private final IntBuffer words =
       ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asIntBuffer();
-  private final int[] words = new int[WORD_COUNT];
   private int position = WORD_COUNT;
 
   private Keystream(Cipher cipher) {
@@ -62,7 +61,7 @@ public final class Keystream implements RandomGenerator {
   @Override
   public int nextInt() {
     ensureWordAvailable();
-    return words[position++];
+    return words.get(position++);
   }
 
   @Override
@@ -77,7 +76,7 @@ public final class Keystream implements RandomGenerator {
     for (int index = offset; index < end; ) {
       ensureWordAvailable();
       int length = Math.min(end - index, WORD_COUNT - position);
-      System.arraycopy(words, position, target, index, length);
+      words.get(position, target, index, length);
       position += length;
       index += length;
     }
@@ -92,7 +91,7 @@ public final class Keystream implements RandomGenerator {
       ensureWordAvailable();
       int limit = position + Math.min(end - index, WORD_COUNT - position);
       for (int i = position; i < limit; i++) {
-        long product = Integer.toUnsignedLong(words[i]) * q;
+        long product = Integer.toUnsignedLong(words.get(i)) * q;
         target[index] = (int) (product >>> Integer.SIZE);
         // Branch-free: the next word overwrites a rejected value.
         index += (int) ((rejectedCount - 1 - (product & 0xFFFFFFFFL)) >>> 63);
@@ -135,7 +134,6 @@ public final class Keystream implements RandomGenerator {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-CTR rejected an output buffer of the input size", e);
     }
-    byteView.get(0, words);
     position = 0;
   }
 }
