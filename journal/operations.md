@@ -29,3 +29,7 @@ numbers or `max_rounds`. So an operator runs `skip-rounds`, and one skip is boun
 
 Version numbers are not skipped. The lost versions cannot be linked into the hash chain, and hiding the gap would defeat the audit. Readers and
 auditors that saw them detect the fork, and the recovery guide says so.
+
+Followed from the archive on one machine, with 19 sites, 200,000 weights and a period of 6 s: a backup at version 16 was restored after version 29.
+`skip-rounds` chose round 31, which saved version 17 with all 19 sites. An audit with its old state failed with a rollback, and a new audit passed.
+A second run restored a backup from before a roster change, and the newly enrolled site was in the first saved round.
