@@ -29,6 +29,8 @@ These come from the source. None was reproduced on stock Ratis in this work.
    one receiver, heartbeats run beside appends, and the stored configuration needs no address. Ratis still owns the log, elections,
    commit rule and apply loop.
 
+The nine calls later moved from gRPC to plain frames over TLS: see [regional-cost.md](regional-cost.md).
+
 For payloads, a queue of buffers for each follower needs a policy for a follower that lags. Pushing from the file needs none:
 the page cache is the buffer, and resuming, lagging and repairing are all "append at this offset".
 
