@@ -8,8 +8,11 @@ import org.nareva.protocol.config.Role;
  * each server, so only the servers that sites cannot call accept large messages.
  */
 record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerConnection) {
-  /** Unread bytes that either end buffers for one call. */
-  static final int FLOW_CONTROL_WINDOW = 1 << 20;
+  /**
+   * Unread bytes that either end buffers for one call. gRPC renews the window when half of it is
+   * used, and half fills a link of 100 Mbit/s with a round trip of 30 ms.
+   */
+  static final int FLOW_CONTROL_WINDOW = 768 << 10;
 
   /** Over all of one site's connections, including lost ones that keepalive has yet to close. */
   static final int MAX_CALLS_PER_SITE = 32;
