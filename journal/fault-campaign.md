@@ -83,4 +83,6 @@ seeds 15, 29 and 93 of the first 208.
   sends SIGHUP to a stopped process of an orphaned group. Use `nohup`.
 - `recovery_s` exceeded 5 s for a tenth of all leader faults. In the cases examined, another fault had removed the group's
   majority, or the group had nothing to commit. The summary therefore also lists single faults during uploads.
+- Pinned to 2 cores of the loaded machine, `slow-and-late-sites` lost round 1: releases took 18 s to start, a live site of the
+  region of 8 was not heard for 5 s, and the region refused as designed. The test of that workload now needs 8 cores.
 - Whole groups cut off, paused or killed for 45 to 70 s, past a 20 s deadline, cost those regions the round and broke no promise.
