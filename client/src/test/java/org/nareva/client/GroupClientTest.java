@@ -103,10 +103,19 @@ class GroupClientTest {
   @Test
   void leavesPausedLeaderForHigherTerm() throws Exception {
     assertThat(pollTerm()).isEqualTo(1);
-    group.pauseReplica(0);
-    group.electLeader(2, 2);
+    // The election follows the poll's arrival, so that no earlier probe can see the new leader.
+    var testEnded = new CountDownLatch(1);
+    group.hook =
+        step -> {
+          if (step.name().equals("poll") && step.replicaIndex() == 0) {
+            group.pauseReplica(0);
+            group.electLeader(2, 2);
+            Uninterruptibles.awaitUninterruptibly(testEnded);
+          }
+        };
 
     assertThat(pollTerm()).isEqualTo(2);
+    testEnded.countDown();
     assertThat(group.getSteps("poll")).extracting(Step::replicaIndex).containsExactly(0, 0, 2);
   }
 
