@@ -24,8 +24,7 @@ import org.nareva.protocol.v1.UploadChunk;
 
 /** Single attempts at streaming a file to or from one replica, in bounded memory. */
 final class Transfers {
-  /** Whole pages that, with the message's other fields, fit a pooled buffer of 128 KiB. */
-  private static final int CHUNK_SIZE = 124 * 1024;
+  private static final int CHUNK_SIZE = 128 * 1024;
 
   /** A transfer that is still progressing at this deadline resumes in a new call. */
   private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(30);
