@@ -104,18 +104,14 @@ class GroupClientTest {
   void leavesPausedLeaderForHigherTerm() throws Exception {
     assertThat(pollTerm()).isEqualTo(1);
     // The election follows the poll's arrival, so that no earlier probe can see the new leader.
-    var testEnded = new CountDownLatch(1);
-    group.hook =
-        step -> {
-          if (step.name().equals("poll") && step.replicaIndex() == 0) {
-            group.pauseReplica(0);
-            group.electLeader(2, 2);
-            Uninterruptibles.awaitUninterruptibly(testEnded);
-          }
-        };
+    runOnce(
+        step -> step.name().equals("poll"),
+        () -> {
+          group.pauseReplica(0);
+          group.electLeader(2, 2);
+        });
 
     assertThat(pollTerm()).isEqualTo(2);
-    testEnded.countDown();
     assertThat(group.getSteps("poll")).extracting(Step::replicaIndex).containsExactly(0, 0, 2);
   }
 
