@@ -64,7 +64,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
           content.versions(), Maps.transformValues(content.sites(), Site::decodeEntry));
     } catch (JacksonException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "%s is not a state file of this audit (%s); name another file to start from version 0"
+          "%s is not a state file of this audit (%s); name another file with --state to start from version 0"
               .formatted(path, e instanceof JacksonException ? "unreadable JSON" : e.getMessage()),
           e);
     }

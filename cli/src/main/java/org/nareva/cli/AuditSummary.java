@@ -87,8 +87,11 @@ record AuditSummary(
       out.printf("%s is not included in any version.%n", site.id());
     } else if (site != null) {
       out.printf(
-          "%s is included in versions %s, and had then spent epsilon %s.%n",
-          site.id(), formatRanges(site.versions()), Output.formatEpsilon(site.epsilonSpent()));
+          "%s is included in %s %s, and had then spent epsilon %s.%n",
+          site.id(),
+          site.versions().size() == 1 ? "version" : "versions",
+          formatRanges(site.versions()),
+          Output.formatEpsilon(site.epsilonSpent()));
     }
   }
 

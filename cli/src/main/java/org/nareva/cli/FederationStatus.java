@@ -122,7 +122,7 @@ record FederationStatus(
   }
 
   /** Returns why no further version will be trained, or null if one may be. */
-  private static @Nullable String findFinishCause(Roster roster, ReplicaStatus national) {
+  static @Nullable String findFinishCause(Roster roster, ReplicaStatus national) {
     if (national.getRecentRoundsCount() == 0) {
       return null;
     }

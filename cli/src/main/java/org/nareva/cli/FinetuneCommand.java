@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.nareva.model.CachedRecords;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.FineTuning;
 import org.nareva.model.ModelFile;
@@ -36,11 +37,13 @@ final class FinetuneCommand extends ModelCommand.Scoring {
     if (Files.exists(output) && Files.isSameFile(output, csvFile)) {
       throw new IllegalArgumentException("--output " + output + " would replace the records");
     }
-    var records = new CsvRecords(csvFile, schema, weights.length);
+    var records =
+        new CachedRecords(
+            new CsvRecords(csvFile, schema, weights.length), Runtime.getRuntime().maxMemory() / 4);
     float[] adapted = FineTuning.fitWeights(weights, records, priorDeviation);
     DurableFiles.write(output, stream -> ModelFile.write(stream, adapted));
     out.printf(
         "Saved %s, adapted to %d records. It has no privacy guarantee: keep it at the site.%n",
-        output, records.countRecords());
+        output, records.getRecordCount());
   }
 }

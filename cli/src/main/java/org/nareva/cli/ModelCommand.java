@@ -122,7 +122,7 @@ final class ModelCommand {
       RecordSchema schema = config.getRoster().getSettings().records();
       if (schema == null) {
         throw new ConfigException(
-            "the federation has no [records] table that describes CSV columns");
+            "the federation has no [records] table that describes CSV columns; this command scores only the built-in model, and 'nareva model get' downloads any other");
       }
       float[] weights = readWeights(config);
       int dimension = config.getRoster().getSettings().dimension();

@@ -28,7 +28,7 @@ final class ReadApiOptions {
       paramLabel = "URL",
       required = true,
       description = "A replica's read API, such as http://127.0.0.1:7402. Repeat for fallbacks.")
-  List<URI> urls;
+  List<String> urls;
 
   @Option(names = "--token-file", paramLabel = "FILE", description = "Holds the bearer token.")
   @Nullable Path tokenFile;
@@ -40,16 +40,22 @@ final class ReadApiOptions {
   @Nullable Path certificateFile;
 
   ModelReader openReader() throws IOException {
-    for (URI url : urls) {
-      if (!String.valueOf(url.getScheme()).matches("(?i)https?") || url.getHost() == null) {
-        throw new IllegalArgumentException("--url must be http://HOST:PORT or https://HOST:PORT");
-      }
-    }
     return new ModelReader(
-        urls,
+        urls.stream().map(ReadApiOptions::parseBaseUrl).toList(),
         TIMEOUT,
         tokenFile == null ? null : readToken(tokenFile),
         certificateFile == null ? null : createTlsContext(certificateFile));
+  }
+
+  /** Also accepts the URL of a version, which {@code up} prints. */
+  private static URI parseBaseUrl(String text) {
+    if (text.matches("(?i)https?://.+")) {
+      URI url = URI.create(text.replaceFirst("/v1/models(/.*)?$", "/"));
+      if (url.getHost() != null) {
+        return url;
+      }
+    }
+    throw new IllegalArgumentException("--url must be http://HOST:PORT or https://HOST:PORT");
   }
 
   /** The HTTP client would quote an invalid token in its error message. */

@@ -43,6 +43,7 @@ final class UpCommand implements Callable<Integer> {
   private String reportedLeader = "";
   private long reportedRound;
   private boolean reportedPaused;
+  private boolean reportedFinished;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -77,11 +78,17 @@ final class UpCommand implements Callable<Integer> {
       while (processes.getProcessCount() > 0) {
         Thread.sleep(POLL_INTERVAL);
         reportEndedChildren(processes);
-        national.getStatuses(STATUS_TIMEOUT).values().stream()
-            .flatMap(Optional::stream)
-            .filter(ReplicaStatus::getLeader)
-            .findAny()
-            .ifPresent(leader -> reportProgress(federation, leader, out));
+        Optional<ReplicaStatus> leader =
+            national.getStatuses(STATUS_TIMEOUT).values().stream()
+                .flatMap(Optional::stream)
+                .filter(ReplicaStatus::getLeader)
+                .findAny();
+        if (leader.isPresent()) {
+          if (leader.get().getRosterVersion() > operator.getRoster().getVersion()) {
+            national.refreshRoster(STATUS_TIMEOUT);
+          }
+          reportProgress(federation, operator.getRoster(), leader.get(), out);
+        }
       }
     }
     return ExitCode.SOFTWARE;
@@ -120,7 +127,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private void reportProgress(
-      FederationDirectory federation, ReplicaStatus leader, PrintWriter out) {
+      FederationDirectory federation, Roster roster, ReplicaStatus leader, PrintWriter out) {
     if (!leader.getNodeId().equals(reportedLeader)) {
       reportedLeader = leader.getNodeId();
       String url = federation.loadNode(reportedLeader).getHttp().getUrl();
@@ -142,5 +149,10 @@ final class UpCommand implements Callable<Integer> {
           Output.toSingleLine(leader.getPauseCause()), directory);
     }
     reportedPaused = leader.getPaused();
+    String finishCause = FederationStatus.findFinishCause(roster, leader);
+    if (finishCause != null && !reportedFinished) {
+      out.printf("Training has finished: %s. Models are served until Ctrl-C.%n", finishCause);
+    }
+    reportedFinished = finishCause != null;
   }
 }

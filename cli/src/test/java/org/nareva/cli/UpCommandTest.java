@@ -63,6 +63,7 @@ class UpCommandTest {
       children = up.children().toList();
       assertThat(runCommand("resume", path).status()).isZero();
       assertThat(readUntil(up.inputReader(), "Round 1")).endsWith("saved version 1 with 8 sites");
+      assertThat(readUntil(up.inputReader(), "Training has finished")).contains("max_rounds");
       assertThat(runCommand("readmit", path, "region-0-site-0").status()).isZero();
       assertThat(runCommand("pause", path).status()).isZero();
 

@@ -74,14 +74,17 @@ public final class EncodedRecord {
 
   /** Adds a feature, given its {@link FeatureHash}. */
   void addFeature(long hash, float value) {
-    if (dimension == 1) {
-      return;
+    if (dimension > 1) {
+      addIndexedFeature(1 + (int) Math.unsignedMultiplyHigh(hash, dimension - 1), value);
     }
+  }
+
+  void addIndexedFeature(int index, float value) {
     if (featureCount == indices.length) {
       indices = Arrays.copyOf(indices, 2 * featureCount);
       values = Arrays.copyOf(values, 2 * featureCount);
     }
-    indices[featureCount] = 1 + (int) Math.unsignedMultiplyHigh(hash, dimension - 1);
+    indices[featureCount] = index;
     values[featureCount++] = value;
   }
 }

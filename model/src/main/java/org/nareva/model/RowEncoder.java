@@ -31,6 +31,7 @@ final class RowEncoder {
   /** By column. Most cells repeat an earlier one, and normalizing them costs more than parsing. */
   private final List<Map<String, List<Feature>>> featuresByCell = new ArrayList<>();
 
+  private final Map<String, Boolean> labelsByCell = new HashMap<>();
   private int cachedCellCount;
 
   /** The table's columns must be {@link #getFeatureColumns}, optionally followed by the label. */
@@ -64,14 +65,30 @@ final class RowEncoder {
       }
     }
     if (cells.length > columnHashes.length) {
-      String label = CellText.normalizeCategory(cells[columnHashes.length]);
-      record.setPositive(positiveValues.contains(label));
-      if (!record.isPositive() && !negativeValues.contains(label)) {
+      record.setPositive(parseLabel(cells[columnHashes.length], line));
+    }
+  }
+
+  private boolean parseLabel(String cell, long line) throws IOException {
+    Boolean positive = labelsByCell.get(cell);
+    if (positive == null) {
+      String label = CellText.normalizeCategory(cell);
+      positive = positiveValues.contains(label);
+      if (!positive && !negativeValues.contains(label)) {
         throw table.createError(
             line,
             columnHashes.length,
             "the label is in neither positive_values nor negative_values");
       }
+      cacheCell(labelsByCell, cell, positive);
+    }
+    return positive;
+  }
+
+  private <T> void cacheCell(Map<String, T> cache, String cell, T value) {
+    if (cachedCellCount < MAX_CACHED_CELL_COUNT && cell.length() <= MAX_CACHED_CELL_LENGTH) {
+      cache.put(cell, value);
+      cachedCellCount++;
     }
   }
 
@@ -85,10 +102,7 @@ final class RowEncoder {
       } else {
         features = encodeCodes(CellText.normalize(cell), line, column);
       }
-      if (cachedCellCount < MAX_CACHED_CELL_COUNT && cell.length() <= MAX_CACHED_CELL_LENGTH) {
-        featuresByCell.get(column).put(cell, features);
-        cachedCellCount++;
-      }
+      cacheCell(featuresByCell.get(column), cell, features);
     }
     return features;
   }

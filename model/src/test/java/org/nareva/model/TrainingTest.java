@@ -9,8 +9,10 @@ import java.io.InterruptedIOException;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -24,6 +26,33 @@ class TrainingTest {
     double heldOutAuc = Evaluation.computeAuc(weights, records.getHeldOut(50_000));
     assertThat(heldOutAuc).isBetween(0.71, 0.75);
     assertThat(Evaluation.computeAuc(weights, records)).isGreaterThan(heldOutAuc + 0.02);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, true", "10000, false", "0, false"})
+  void cacheGivesTheSameWeightsAndReadsItsSourceOnceIfItFits(long maxByteCount, boolean fits)
+      throws IOException {
+    var records = new SyntheticRecords(0, 0, 1_000, DIMENSION);
+    int[] passCount = {0};
+    var source =
+        new RecordSource() {
+          @Override
+          public int getDimension() {
+            return DIMENSION;
+          }
+
+          @Override
+          public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
+            passCount[0]++;
+            records.forEach(consumer);
+          }
+        };
+    var cache = new CachedRecords(source, maxByteCount);
+
+    assertThat(FineTuning.fitWeights(new float[DIMENSION], cache, 0.2))
+        .isEqualTo(FineTuning.fitWeights(new float[DIMENSION], records, 0.2));
+    assertThat(cache.getRecordCount()).isEqualTo(1_000);
+    assertThat(passCount[0] == 1).isEqualTo(fits);
   }
 
   /** Small dimensions also exercise features that collide inside one record. */

@@ -69,7 +69,8 @@ public final class NodeConfig {
         !(records instanceof RecordsConfig.Csv)
             || roster.getSettings().records() != null
             || trainer != null,
-        "records.csv is set, but the federation has no [records] table to describe its columns");
+        "records.csv is set, but the federation has no [records] table for the built-in trainer;"
+            + " add the federation's [trainer] table to this file");
   }
 
   /**

@@ -1,0 +1,83 @@
+package org.nareva.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+
+/** Runs {@code bin/nareva}, whose JVM has fewer modules for some commands than a test's JVM. */
+class LauncherTest {
+  @TempDir Path directory;
+
+  @Test
+  void doctorRunsTheTrainersTrial() throws IOException {
+    Duration timeout = Duration.ofMinutes(3);
+    Schedule schedule = new Schedule(Duration.ZERO, timeout, timeout, timeout, timeout, 1, true);
+    Settings settings = Settings.create(100, new Budget(8, 1e-6, 5), 8, schedule);
+    Path nodeFile =
+        Provisioner.create(
+                FederationFile.createLocal(settings, List.of(8), 1, 1),
+                directory.resolve("federation"))
+            .getNodeFile("region-0-site-0");
+    Files.writeString(
+        nodeFile,
+        """
+        [trainer]
+        command = ["/bin/sh", "-c", "cp $NAREVA_MODEL $NAREVA_OUTPUT"]
+        directory = "/usr"
+        sandbox = "none"
+        """,
+        StandardOpenOption.APPEND);
+
+    assertThat(runLauncher("doctor", nodeFile.toString(), "--timeout", "1"))
+        .contains("OK    trainer: the command passed its trial");
+  }
+
+  /** Lays out a release whose only jar refers to this test's class path, and returns its output. */
+  private String runLauncher(String... arguments) throws IOException {
+    Path scriptDirectory = Files.createDirectory(directory.resolve("bin"));
+    for (String name : List.of("nareva", "find-jdk")) {
+      Files.copy(
+          Path.of("../bin", name),
+          scriptDirectory.resolve(name),
+          StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    Manifest manifest = new Manifest();
+    manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+    manifest
+        .getMainAttributes()
+        .put(
+            Attributes.Name.CLASS_PATH,
+            Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" ")));
+    Path jar = Files.createDirectory(directory.resolve("lib")).resolve("nareva-cli.jar");
+    new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.addFirst(scriptDirectory.resolve("nareva").toString());
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return new String(builder.start().getInputStream().readAllBytes(), UTF_8);
+  }
+}
