@@ -1,0 +1,224 @@
+"""Checks P1 to P7 in bench histories, sharing no code with the Java checker.
+
+Usage: python3 check_history.py HISTORY.jsonl...
+
+No rule has an exemption for faults, so an injected fault may explain a finding.
+The exit status is 1 if there is any finding.
+"""
+
+import base64
+import json
+import math
+import struct
+import sys
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+Event = dict[str, Any]
+History = defaultdict[str, list[Event]]
+
+MAX_CLOCK_SKEW_MILLIS = 500
+MAX_RESENT_BYTES = 2 << 20
+
+
+def read_history(path: Path) -> History:
+    """Returns the events by type, each with its entry's process, sequence and time_millis."""
+    entries = [json.loads(line) for line in path.read_text().splitlines()]
+    history: History = defaultdict(list)
+    for entry in sorted(entries, key=lambda each: (each["process"], each["sequence"])):
+        event = entry.pop("event") | entry
+        history[event["type"]].append(event)
+        history["all"].append(event)
+    return history
+
+
+def list_headers(version: Event) -> list[Event]:
+    return [header for headers in version["headers_by_region"].values() for header in headers]
+
+
+def list_versions(history: History) -> list[Event]:
+    versions = {each["version"]: each for each in history["VersionAudited"] if each["version"] > 0}
+    return [versions[number] for number in sorted(versions)]
+
+
+def check_durability(history: History) -> Iterator[str]:
+    versions = list_versions(history)
+    highest = max((read["version"] for read in history["LatestRead"]), default=0)
+    if [each["version"] for each in versions] != list(range(1, max(highest, len(versions)) + 1)):
+        yield f"P1: {len(versions)} versions were audited, and the highest read is {highest}"
+    for previous, version in zip(versions, versions[1:], strict=False):
+        if version["previous_hash"] != previous["hash"] or version["round"] <= previous["round"]:
+            yield f"P1: version {version['version']} does not follow its predecessor"
+    hashes = {each["version"]: each["hash"] for each in versions}
+    for event in history["LatestRead"] + history["VersionAudited"]:
+        if hashes.setdefault(event["version"], event["hash"]) != event["hash"]:
+            yield f"P1: version {event['version']} has two hashes"
+    majority = len(history["Topology"][0]["replicas_by_group"]["national"]) // 2 + 1
+    final_scans = {each["version"]: each for each in history["DisksScanned"] if each["at_end"]}
+    for number in (each["version"] for each in versions):
+        if len(final_scans.get(number, {}).get("holders", [])) < majority:
+            yield f"P1: version {number} is on a minority of disks at the end"
+
+
+def check_aggregates(history: History) -> Iterator[str]:
+    newest_draws, fingerprints = {}, {}
+    for event in history["all"]:
+        if event["type"] == "ReleaseDrawn":
+            newest_draws[event["site"], event["round"]] = event["fingerprint"]
+        elif event["type"] in ("HeaderRecorded", "OfferSent"):
+            draw = newest_draws.get((event["site"], event["round"]), 0)
+            fingerprints.setdefault(event["header"]["hash"], draw)
+    for version in list_versions(history):
+        number, headers = version["version"], list_headers(version)
+        if not len({each["site"] for each in headers}) == len(headers) == version["site_count"]:
+            yield f"P2: version {number} repeats a site or has a wrong site_count"
+        total = sum(fingerprints.get(each["hash"], 0) for each in headers)
+        if (total - version["fingerprint"]) % 2**64:
+            yield f"P2: version {number} is not the sum of its listed releases"
+        if any(each["spec_hash"] != version["spec"]["hash"] for each in headers):
+            yield f"P7: version {number} lists a header of another spec"
+        if any(each["round"] != version["round"] for each in headers):
+            yield f"P7: version {number} lists a header of another round"
+
+
+def unpack_values(sample: bytes, width: int) -> list[int]:
+    """Decodes the first 64 values of a payload, as docs/masking.md defines the packing."""
+    words = struct.unpack("<96I", sample)
+    streams = [sum(word << 32 * i for i, word in enumerate(words[s::16])) for s in range(16)]
+    return [streams[n % 16] >> (n // 16 * width) & (1 << width) - 1 for n in range(64)]
+
+
+def check_secrecy(history: History) -> Iterator[str]:
+    for offer in history["SummaryOffered"]:
+        if len({each["site"] for each in offer["headers"]}) < 8:
+            yield f"P3: {offer['region']} offered under 8 sites in round {offer['round']}"
+    manifests = {each["round"]: each["manifest_hash"] for each in list_versions(history)}
+    for request in history["ApprovalRequested"]:
+        number, counts = request["round"], request["sites_by_region"].values()
+        if min(counts) < 8 or sum(counts) < request["floor"]:
+            yield f"P3: the manifest of round {number} is too short"
+        if manifests.setdefault(number, request["manifest_hash"]) != request["manifest_hash"]:
+            yield f"P3: round {number} has two manifests"
+    if any(each["approval_count"] < 5 for each in history["ShareSumSent"]):
+        yield "P3: a share sum was sent for under 5 approvals"
+    moduli = {each["spec"]["round"]: each["spec"]["modulus"] for each in history["SpecReceived"]}
+    releases = {(each["site"], each["round"]): each["prefix"] for each in history["ReleaseDrawn"]}
+    for sample in history["PayloadSampled"]:
+        release = releases.get((sample["child"], sample["round"]))
+        if release and sample["offset"] == 0:
+            modulus = moduli[sample["round"]]
+            values = unpack_values(base64.b64decode(sample["bytes"]), (modulus - 1).bit_length())
+            masks = {(value - plain) % modulus for value, plain in zip(values, release, strict=True)}
+            if max(values) >= modulus or len(masks) < 56:
+                yield f"P3: {sample['child']} sent no uniform mask in round {sample['round']}"
+
+
+def compute_epsilon(rho: float, delta: float) -> float:
+    """Applies the conversion of docs/privacy.md, minimizing over a grid of alpha."""
+    alphas = (1 + 1.005**step for step in range(-1500, 2500))
+    return min(a * rho + math.log(1 - 1 / a) - math.log(a * delta) / (a - 1) for a in alphas)
+
+
+def check_spend(history: History) -> Iterator[str]:
+    for event in history["OfferSent"] + history["UploadStarted"]:
+        if not event["in_ledger"]:
+            yield f"P4: {event['site']} sent before its ledger commit in round {event['round']}"
+    specs = {each["spec"]["hash"]: each["spec"] for each in history["SpecReceived"]}
+    headers = {each["header"]["hash"]: each["header"] for each in history["OfferSent"]}
+    reserved = {each["header_hash"] for each in history["OfferReserved"] + history["UploadStarted"]}
+    spends: dict[str, int] = defaultdict(int)
+    paid = set()
+    for header in sorted((headers[key] for key in reserved), key=lambda each: each["round"]):
+        site, number, spec = header["site"], header["round"], specs[header["spec_hash"]]
+        if (site, number) in paid:
+            yield f"P4: {site} reserved two releases in round {number}"
+        paid.add((site, number))
+        root = math.sqrt(spec["dimension"])
+        grid = max(4096, math.ceil(2 * root))
+        bound_squared = grid**2 + spec["dimension"] / 4 + grid + root / 2
+        honest_count = spec["floor"] - math.ceil(spec["floor"] / 10)
+        cost = 2e12 * bound_squared / (honest_count * spec["sigma"] ** 2)
+        spends[site] += header["cost"]
+        if header["cost"] < cost - 1 or header["total_spent"] < spends[site]:
+            yield f"P4: {site} understates its spend in round {number}"
+    for site, start in {each["site"]: each for each in history["SiteStarted"]}.items():
+        rho = spends[site] / 1e12
+        if rho and compute_epsilon(rho, start["delta"]) > start["epsilon"] * 1.0001:
+            yield f"P4: {site} released more than its cap"
+    sent = set()
+    for event in history["all"]:
+        if event["type"] == "OfferReserved":
+            sent.add((event["site"], event["round"]))
+        elif event["type"] == "ReleaseDrawn" and (event["site"], event["round"]) in sent:
+            yield f"P4: {event['site']} drew again after its reservation in round {event['round']}"
+
+
+def check_reads(history: History) -> Iterator[str]:
+    """Also compares each read with the specs that sites had seen, which needs their clocks."""
+    times = {(each["process"], each["sequence"]): each["time_millis"] for each in history["all"]}
+    first_reads: dict[int, int] = {}
+    for read in history["LatestRead"]:
+        first_reads.setdefault(read["version"], read["sequence"])
+    superseded_millis = {}
+    for version in list_versions(history):
+        later = (s for s in history["SpecReceived"] if s["spec"]["round"] > version["round"])
+        first_millis = min((each["time_millis"] for each in later), default=math.inf)
+        superseded_millis[version["version"] - 1] = first_millis + MAX_CLOCK_SKEW_MILLIS
+    for read in history["LatestRead"]:
+        number, start = read["version"], read["start_sequence"]
+        if any(seen > number and sequence <= start for seen, sequence in first_reads.items()):
+            yield f"P5: {read['node']} served version {number} after a later one was read"
+        if times.get((read["process"], start), 0) > superseded_millis.get(number, math.inf):
+            yield f"P5: {read['node']} served version {number} after a later one was in use"
+
+
+def check_receipts(history: History) -> Iterator[str]:
+    regions = {each["site"]: each["region"] for each in history["SiteStarted"]}
+    receipts = defaultdict(set)
+    for receipt in history["ReceiptReceived"]:
+        receipts[receipt["round"], regions[receipt["site"]]].add(receipt["payload_hash"])
+    versions = {each["round"]: each["headers_by_region"] for each in list_versions(history)}
+    for (number, region), hashes in receipts.items():
+        if number in versions:
+            listed = {each["payload_hash"] for each in versions[number].get(region, [])}
+            if hashes - listed and (listed or len(hashes) >= 8):
+                yield f"P6: round {number} omits {len(hashes - listed)} receipts of {region}"
+    end_offsets = {}
+    for event in history["all"]:
+        key = (event["process"], event.get("site"), event.get("round"))
+        if event["type"] == "UploadInterrupted":
+            end_offsets[key] = event["end_offset"]
+        elif event["type"] == "UploadStarted":
+            resent_bytes = end_offsets.pop(key, 0) - event["offset"]
+            if resent_bytes > MAX_RESENT_BYTES:
+                yield f"P6: {event['site']} resent {resent_bytes} bytes in round {event['round']}"
+
+
+def check_observers(history: History) -> Iterator[str]:
+    for name in ("MarkerFound", "ArtifactMismatched", "VersionUnreadable", "ObserverFailed"):
+        yield from (f"observer: {event}" for event in history[name])
+
+
+def list_findings(history: History) -> list[str]:
+    checks = (check_durability, check_aggregates, check_secrecy, check_spend, check_reads)
+    checks_and_observers = (*checks, check_receipts, check_observers)
+    return sorted({finding for check in checks_and_observers for finding in check(history)})
+
+
+def check_file(path: Path) -> bool:
+    history = read_history(path)
+    findings = list_findings(history)
+    print(
+        f"{path}: {len(list_versions(history))} versions, {len(history['ReceiptReceived'])} "
+        f"receipts, {len(history['LatestRead'])} reads, {len(findings)} findings"
+    )
+    for finding in findings:
+        print(f"  {finding}")
+    return not findings
+
+
+if __name__ == "__main__":
+    results = [check_file(Path(argument)) for argument in sys.argv[1:]]
+    sys.exit(0 if results and all(results) else 1)
