@@ -1,8 +1,8 @@
 # The fault campaign
 
 The aim was at least 200 random workloads with over 1,000 faults and no violation. Local figures are from a 32-core AMD EPYC
-virtual machine that other builds were loading (load average 70 to 130). [docs/promises.md](../docs/promises.md) has the current
-results.
+virtual machine that other builds were loading (load average 70 to 130). [docs/promises.md](../docs/promises.md) describes
+the command.
 
 ## Generating workloads that a correct system passes
 
@@ -16,8 +16,8 @@ have been a fault of its own. Instead a site's outage is bounded by the rounds t
 
 ## Bugs
 
-The first 207 seeds (1,755 faults, on 26 machines) failed 4 times. Three of the five bugs in the system came from asking
-what the generator and the benchmark could *not* produce.
+The first 207 seeds (1,755 faults, on 26 machines) failed 4 times, once with a violation. All four pass after the fixes. Two of
+the five bugs in the system, and the two worst, came from asking what the generator and the benchmark could *not* produce (2 and 5).
 
 ### 1. A failover took 11 s if a follower was fetching from the silent leader
 
@@ -70,6 +70,7 @@ still fetched them in the background. The manual said to compare directory sizes
 
 Keeping such a replica out of service would let one file whose only copy is on a dead peer stop the whole group, and it answers
 correctly anyway, by fetching on demand. So only the status that operators see changed: it is ready once every file in use is on its disk.
+The first run after the fix happened to spare one replica, so the workload got three more wipes; it then wiped each at least twice and lost nothing.
 
 ### In the generator (seeds 29 and 93)
 
@@ -82,7 +83,8 @@ seeds 15, 29 and 93 of the first 208.
 - A node exited with status 129 in the middle of a pause. The shell that had started `bench` in the background had exited, which
   sends SIGHUP to a stopped process of an orphaned group. Use `nohup`.
 - `recovery_s` exceeded 5 s for a tenth of all leader faults. In the cases examined, another fault had removed the group's
-  majority, or the group had nothing to commit. The summary therefore also lists single faults during uploads.
+  majority, or the group had nothing to commit. The summary therefore also lists single faults during uploads: 35 of
+  them took a median of 2.1 s and at most 4.4 s.
 - Pinned to 2 cores of the loaded machine, `slow-and-late-sites` lost round 1: releases took 18 s to start, a live site of the
   region of 8 was not heard for 5 s, and the region refused as designed. The test of that workload now needs 8 cores.
 - Whole groups cut off, paused or killed for 45 to 70 s, past a 20 s deadline, cost those regions the round and broke no promise.
