@@ -87,4 +87,6 @@ seeds 15, 29 and 93 of the first 208.
   them took a median of 2.1 s and at most 4.4 s.
 - Pinned to 2 cores of the loaded machine, `slow-and-late-sites` lost round 1: releases took 18 s to start, a live site of the
   region of 8 was not heard for 5 s, and the region refused as designed. The test of that workload now needs 8 cores.
+- On those 2 cores, seed 1 broke no promise, but a region of 5 replicas needed 75 s to restart and missed its deadline, so a later
+  trigger never occurred. The sample of seeds needs 8 cores too. The other three named workloads passed there.
 - Whole groups cut off, paused or killed for 45 to 70 s, past a 20 s deadline, cost those regions the round and broke no promise.

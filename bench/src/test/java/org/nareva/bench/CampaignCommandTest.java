@@ -1,6 +1,7 @@
 package org.nareva.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,18 +19,16 @@ class CampaignCommandTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  /** Runs seeds 1 to 8 on 32 cores, and seed 1 alone on fewer than 8. */
+  /** Runs two seeds for every 8 cores, up to seeds 1 to 8. */
   @Test
   void passesFixedSampleOfSeeds() {
     int parallelism = Math.min(4, Runtime.getRuntime().availableProcessors() / CORES_PER_RUN);
-    int seedCount = Math.max(1, 2 * parallelism);
+    assumeTrue(parallelism > 0, "on fewer than 8 cores, restarting a group can outlast deadline_s");
+    int seedCount = 2 * parallelism;
 
     String output =
         runCampaign(
-            0,
-            "--count=" + seedCount,
-            "--parallel=" + Math.max(1, parallelism),
-            "--output=" + directory);
+            0, "--count=" + seedCount, "--parallel=" + parallelism, "--output=" + directory);
 
     assertThat(output).contains("workloads: %d, passed: %d".formatted(seedCount, seedCount));
     assertThat(output).endsWith(runCampaign(0, "--summarize", directory.toString()));
