@@ -7,7 +7,9 @@ import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -54,6 +56,11 @@ final class CsvTable {
 
   /** Finds the header: the first row that names all {@code columns} under some separator. */
   static CsvTable open(Path file, List<String> columns) throws IOException {
+    // The file is opened several times, and a pipe would lose the rows of the earlier reads.
+    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+      throw new InvalidRecordsException(
+          file, "expected a regular file, not a directory or a pipe; save the records to a file");
+    }
     List<String> fewestMissing = columns;
     long closestLine = 0;
     for (char separator : SEPARATORS) {

@@ -1,6 +1,7 @@
 package org.nareva.model;
 
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** A file is not valid safetensors, or lacks a required tensor. Retrying does not help. */
 public final class InvalidTensorFileException extends IOException {
@@ -8,5 +9,9 @@ public final class InvalidTensorFileException extends IOException {
 
   InvalidTensorFileException(String detail) {
     super("invalid safetensors file: " + detail);
+  }
+
+  InvalidTensorFileException(Path file, InvalidTensorFileException cause) {
+    super(file + ": " + cause.getMessage(), cause);
   }
 }

@@ -25,7 +25,7 @@ public final class ModelFile {
       }
       return requireFinite(Safetensors.readFloats(file));
     } catch (InvalidTensorFileException e) {
-      throw new InvalidTensorFileException(file + ": " + e.getMessage());
+      throw new InvalidTensorFileException(file, e);
     }
   }
 

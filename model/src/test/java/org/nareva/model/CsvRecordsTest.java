@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,16 @@ class CsvRecordsTest {
     assertThat(records.get(0)).matches("true \\d+=1.0 \\d+=0.753\\d+( \\d+=1.0){3}");
     assertThat(records.get(2)).matches("false( \\d+=1.0){3}");
     assertThat(records.get(3)).contains("=-1.098");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void rejectsPipeBeforeReadingIt() throws Exception {
+    Path pipe = directory.resolve("pipe.csv");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    assertThatThrownBy(new CsvRecords(pipe, SCHEMA, DIMENSION)::countRecords)
+        .isInstanceOf(InvalidRecordsException.class)
+        .hasMessageContaining("expected a regular file");
   }
 
   @Test

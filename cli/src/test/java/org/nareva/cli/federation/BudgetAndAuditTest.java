@@ -82,6 +82,15 @@ class BudgetAndAuditTest {
   }
 
   @Test
+  void auditAcceptsTheUrlThatUpPrints() {
+    var url = federation.getHttpUri("national-0").resolve("/v1/models/latest");
+
+    assertThat(AuditRunner.runAudit(federation, url, "url.json", "--site=region-0-site-1").out())
+        .contains("included in version 1,");
+    assertThat(runAudit("url.json", "--url=127.0.0.1:7402").err()).contains("http://HOST:PORT");
+  }
+
+  @Test
   void violationHasItsOwnStatusAndNamesTheCause() {
     CommandResult result = runAudit("b.json", "--max-epsilon=5", "--json");
 

@@ -219,6 +219,10 @@ public final class NodeConfig {
   }
 
   private static RecordsConfig readRecords(TomlTable table) {
+    if (table.getKeys().isEmpty()) {
+      // Reports records.csv as the missing key, and not a key of the synthetic records.
+      return new RecordsConfig.Csv(table.get("csv").asPath());
+    }
     return table
         .find("csv")
         .<RecordsConfig>map(csv -> new RecordsConfig.Csv(csv.asPath()))
