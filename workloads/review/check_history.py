@@ -13,6 +13,7 @@ import struct
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -48,7 +49,7 @@ def check_durability(history: History) -> Iterator[str]:
     highest = max((read["version"] for read in history["LatestRead"]), default=0)
     if [each["version"] for each in versions] != list(range(1, max(highest, len(versions)) + 1)):
         yield f"P1: {len(versions)} versions were audited, and the highest read is {highest}"
-    for previous, version in zip(versions, versions[1:], strict=False):
+    for previous, version in pairwise(versions):
         if version["previous_hash"] != previous["hash"] or version["round"] <= previous["round"]:
             yield f"P1: version {version['version']} does not follow its predecessor"
     hashes = {each["version"]: each["hash"] for each in versions}
@@ -63,7 +64,8 @@ def check_durability(history: History) -> Iterator[str]:
 
 
 def check_aggregates(history: History) -> Iterator[str]:
-    newest_draws, fingerprints = {}, {}
+    newest_draws = {}
+    fingerprints: dict[str, int] = {}
     for event in history["all"]:
         if event["type"] == "ReleaseDrawn":
             newest_draws[event["site"], event["round"]] = event["fingerprint"]
@@ -110,7 +112,9 @@ def check_secrecy(history: History) -> Iterator[str]:
         if release and sample["offset"] == 0:
             modulus = moduli[sample["round"]]
             values = unpack_values(base64.b64decode(sample["bytes"]), (modulus - 1).bit_length())
-            masks = {(value - plain) % modulus for value, plain in zip(values, release, strict=True)}
+            masks = {
+                (value - plain) % modulus for value, plain in zip(values, release, strict=True)
+            }
             if max(values) >= modulus or len(masks) < 56:
                 yield f"P3: {sample['child']} sent no uniform mask in round {sample['round']}"
 
