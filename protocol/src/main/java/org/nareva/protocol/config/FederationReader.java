@@ -153,7 +153,10 @@ final class FederationReader {
     List<NodePlan> nodes = new ArrayList<>(readReplicas(table, id));
     nodes.addAll(
         readNodes(
-            table.get("sites"), 1, MAX_SITE_COUNT, (site, index) -> readSite(site, id, index)));
+            table.get("sites"),
+            1,
+            Roster.MAX_REGION_SITES,
+            (site, index) -> readSite(site, id, index)));
     return nodes;
   }
 

@@ -28,6 +28,15 @@ public final class Roster {
   public static final int KEY_THRESHOLD = 5;
   public static final int MIN_REGION_SITES = 8;
 
+  /**
+   * A region's headers must fit one 4 MiB log command, and its shares for one key holder one 64 MiB
+   * request. A site adds under 700 bytes to the first and under 10 KB to the second.
+   */
+  static final int MAX_REGION_SITES = 5_000;
+
+  /** Every header repeats the name. */
+  private static final int MAX_NAME_SIZE = 128;
+
   private static final int FORMAT_VERSION = 1;
   private static final String DOMAIN = "nareva.roster.v1";
 
@@ -73,6 +82,9 @@ public final class Roster {
   }
 
   private void validate() {
+    int nameSize = ByteString.copyFromUtf8(federation).size();
+    ConfigException.require(
+        nameSize <= MAX_NAME_SIZE, "name has %d bytes; the limit is %d", nameSize, MAX_NAME_SIZE);
     // Two sets of 5 in 7 share 3 holders, so 2 cheating holders cannot approve two manifests.
     ConfigException.require(
         keyHolders.size() == KEY_HOLDER_COUNT,
@@ -83,6 +95,13 @@ public final class Roster {
     for (String regionId : sitesByRegion.keySet()) {
       ConfigException.require(
           replicasByGroup.containsKey(regionId), "region %s has sites but no replica", regionId);
+      int siteCount = getSites(regionId).size();
+      ConfigException.require(
+          siteCount <= MAX_REGION_SITES,
+          "region %s has %d sites; the limit is %d, so split it",
+          regionId,
+          siteCount,
+          MAX_REGION_SITES);
     }
     settings.requireModulus(sites.size());
   }

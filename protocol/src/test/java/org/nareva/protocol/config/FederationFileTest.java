@@ -148,7 +148,7 @@ class FederationFileTest {
           {id = 'National', sites = 8}                  | is reserved
           {id = 'a', sites = 8}, {id = 'A', sites = 8}  | give each region its own id
           {id = 'a'}                                    | regions[0].sites: missing
-          {id = 'a', sites = 2000000000}                | regions[0].sites: expected 1 to 20000
+          {id = 'a', sites = 2000000000}                | regions[0].sites: expected 1 to 5000
           {id = 'a', sites = [{weight = 2}]}            | regions[0].sites[0]: weight must be in (0, 1]
           {id = 'a', sites = [{csv = 'a.csv'}]}         | add a [records] table
           """)

@@ -9,9 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.privacy.Budget;
@@ -51,6 +53,35 @@ class ProvisionerTest {
     assertThat(site.getRecords()).isEqualTo(new RecordsConfig.Synthetic(0, 10, 20_000));
     assertThat(site.getDataDirectory())
         .isEqualTo(directory.resolve("a/nodes/region-1-site-2/data"));
+  }
+
+  @Test
+  void refusesRegionWhoseSummaryCouldNotBeDelivered() {
+    List<Member> members = new ArrayList<>(provision("a").loadOperator().getRoster().getMembers());
+    for (int index = 0; index < Roster.MAX_REGION_SITES - 8; index++) {
+      members.add(createSite("added-" + index));
+    }
+    var rootKey = new Ed25519PrivateKeyParameters(new byte[32]);
+
+    assertThat(Roster.sign(rootKey, "test", 1, SETTINGS, members).getSites("region-0"))
+        .hasSize(5_000);
+    members.add(createSite("excess"));
+    assertThatThrownBy(() -> Roster.sign(rootKey, "test", 1, SETTINGS, members))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("region region-0 has 5001 sites; the limit is 5000");
+  }
+
+  @Test
+  void refusesNameThatWouldEnlargeEveryHeader() {
+    var file = new FederationFile("é".repeat(65), SETTINGS, planFederation().nodes());
+
+    assertThatThrownBy(() -> Provisioner.create(file, directory.resolve("a")))
+        .hasMessageContaining("name has 130 bytes; the limit is 128");
+  }
+
+  private static Member createSite(String id) {
+    ByteString key = ByteString.copyFromUtf8(id);
+    return new Member(id, Role.SITE, "region-0", 1, null, null, key, key, List.of());
   }
 
   @Test
