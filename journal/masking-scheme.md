@@ -18,6 +18,8 @@ These figures come from the design prototypes and were not repeated here.
 
 ## Decisions made without a measurement
 
+[site-cost.md](site-cost.md) later replaced the auto-vectorized loops and the layout that the figures below describe.
+
 - **Keys and `a` are drawn in the NTT domain.** Uniform there is uniform in the ring, so no forward transform exists.
 - **Doubles with FMA.** Two FMAs give an exact product for every `q` below 2^31, and sums need no reduction in 11 levels. The
   cost is a dependence on hardware FMA.
