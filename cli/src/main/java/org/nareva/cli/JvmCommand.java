@@ -20,6 +20,7 @@ import org.nareva.transport.EventLoops;
 public final class JvmCommand {
   private static final long MIB = 1 << 20;
   private static final int MAX_REGIONAL_CARRIER_COUNT = 2;
+  private static final int MAX_SITE_CARRIER_COUNT = 4;
   private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
 
   /** The classes that loop over a payload's bytes or verify signatures. */
@@ -32,6 +33,20 @@ public final class JvmCommand {
           "sun/security/util/math/*",
           "com/sun/crypto/provider/*",
           "java/lang/StringLatin1");
+
+  /** Code that runs once for a message: C2 takes longer to compile it than that saves. */
+  private static final List<String> SITE_C1_CLASSES =
+      List.of(
+          "io/grpc/*",
+          "com/google/*",
+          "java/lang/VirtualThread*",
+          "java/math/*",
+          "java/util/concurrent/*",
+          "org/bouncycastle/crypto/*",
+          "org/bouncycastle/pqc/*",
+          "org/nareva/client/*",
+          "org/nareva/protocol/*",
+          "sun/nio/*");
 
   private JvmCommand() {}
 
@@ -112,7 +127,25 @@ public final class JvmCommand {
       // Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second.
       options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
       options.addAll(restrictC2(REGIONAL_C2_CLASSES));
+    } else if (role == Role.SITE) {
+      options.addAll(createSiteOptions(coreCount));
     }
+    return options;
+  }
+
+  /** journal/site-cost.md has the gain. Profiles stay on: the masking code needs them. */
+  private static List<String> createSiteOptions(int coreCount) {
+    List<String> options = new ArrayList<>();
+    options.add(
+        "-Djdk.virtualThreadScheduler.parallelism=" + Math.min(coreCount, MAX_SITE_CARRIER_COUNT));
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    // A heap that shrinks between rounds takes page faults in each of them.
+    options.add("-XX:MaxHeapFreeRatio=100");
+    options.add("-XX:CompileCommand=quiet");
+    SITE_C1_CLASSES.forEach(
+        pattern -> options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ".*,1"));
     return options;
   }
 
