@@ -13,6 +13,7 @@ import struct
 import sys
 from collections import defaultdict
 from collections.abc import Iterator
+from decimal import Decimal
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -20,7 +21,6 @@ from typing import Any
 Event = dict[str, Any]
 History = defaultdict[str, list[Event]]
 
-MAX_CLOCK_SKEW_MILLIS = 500
 MAX_RESENT_BYTES = 2 << 20
 
 
@@ -139,13 +139,13 @@ def check_spend(history: History) -> Iterator[str]:
         if (site, number) in paid:
             yield f"P4: {site} reserved two releases in round {number}"
         paid.add((site, number))
-        root = math.sqrt(spec["dimension"])
+        root = Decimal(spec["dimension"]).sqrt()
         grid = max(4096, math.ceil(2 * root))
-        bound_squared = grid**2 + spec["dimension"] / 4 + grid + root / 2
+        bound_squared = grid**2 + Decimal(spec["dimension"]) / 4 + grid + root / 2
         honest_count = spec["floor"] - math.ceil(spec["floor"] / 10)
-        cost = 2e12 * bound_squared / (honest_count * spec["sigma"] ** 2)
+        cost = 2 * 10**12 * bound_squared / (honest_count * spec["sigma"] ** 2)
         spends[site] += header["cost"]
-        if header["cost"] < cost - 1 or header["total_spent"] < spends[site]:
+        if header["cost"] < cost or header["total_spent"] < spends[site]:
             yield f"P4: {site} understates its spend in round {number}"
     for site, start in {each["site"]: each for each in history["SiteStarted"]}.items():
         rho = spends[site] / 1e12
@@ -159,17 +159,36 @@ def check_spend(history: History) -> Iterator[str]:
             yield f"P4: {event['site']} drew again after its reservation in round {event['round']}"
 
 
+def list_spec_times(history: History) -> list[tuple[int, float]]:
+    """Returns (round, upper bound on the readers' clock) for each spec that a site received.
+
+    A site draws its release before any reader gets a version that lists it, which bounds the
+    offset of its clock. Each clock must have a constant offset during the run.
+    """
+    read_millis = {each["round"]: each["time_millis"] for each in reversed(history["LatestRead"])}
+    listed = {(h["site"], h["round"]) for v in list_versions(history) for h in list_headers(v)}
+    offsets: dict[str, float] = defaultdict(lambda: math.inf)
+    for draw in history["ReleaseDrawn"]:
+        if (draw["site"], draw["round"]) in listed:
+            offset = read_millis.get(draw["round"], math.inf) - draw["time_millis"]
+            offsets[draw["process"]] = min(offsets[draw["process"]], offset)
+    return [
+        (each["spec"]["round"], each["time_millis"] + offsets[each["process"]])
+        for each in history["SpecReceived"]
+    ]
+
+
 def check_reads(history: History) -> Iterator[str]:
-    """Also compares each read with the specs that sites had seen, which needs their clocks."""
+    """A read must also reflect each version that preceded a spec that some site had received."""
     times = {(each["process"], each["sequence"]): each["time_millis"] for each in history["all"]}
     first_reads: dict[int, int] = {}
     for read in history["LatestRead"]:
         first_reads.setdefault(read["version"], read["sequence"])
+    spec_times = list_spec_times(history)
     superseded_millis = {}
     for version in list_versions(history):
-        later = (s for s in history["SpecReceived"] if s["spec"]["round"] > version["round"])
-        first_millis = min((each["time_millis"] for each in later), default=math.inf)
-        superseded_millis[version["version"] - 1] = first_millis + MAX_CLOCK_SKEW_MILLIS
+        later = (millis for number, millis in spec_times if number > version["round"])
+        superseded_millis[version["version"] - 1] = min(later, default=math.inf)
     for read in history["LatestRead"]:
         number, start = read["version"], read["start_sequence"]
         if any(seen > number and sequence <= start for seen, sequence in first_reads.items()):
