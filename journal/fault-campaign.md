@@ -72,6 +72,19 @@ Keeping such a replica out of service would let one file whose only copy is on a
 correctly anyway, by fetching on demand. So only the status that operators see changed: it is ready once every file in use is on its disk.
 The first run after the fix happened to spare one replica, so the workload got three more wipes; it then wiped each at least twice and lost nothing.
 
+### 6. A full disk left replicas unable to start, even once it had room
+
+Found on separate machines, with a really full ext4 disk. The unit tests had only made a directory unusable. No promise was broken, but two
+regional replicas stayed in a crash loop. Ratis writes `raft-meta.conf` through a temporary file, and renames it over the old one even if
+the write failed. It then cannot parse the empty file. Its source showed the same for `raft-meta`, which holds the term and the vote.
+
+Wiping such a replica would have been simple and wrong: all disks of a group tend to fill together. `MetadataRecovery` keeps the log,
+deletes the empty configuration and returns to the last entry's term.
+
+The first fix was incomplete, and the same fault plan passed by luck. A run that filled each regional disk in turn showed a third file:
+without `raft-meta.conf`, a start writes `raft-meta.bootstrap`, which the still full disk emptied too. Listing every use of that stream class,
+which should have been the first step, gave only one more: a snapshot's checksum, which is written before its snapshot.
+
 ### In the generator (seeds 29 and 93)
 
 Both corrupted a site in a region of 7, which refuses each round before the site stores anything, so the fault could not fire.

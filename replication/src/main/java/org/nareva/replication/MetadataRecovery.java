@@ -17,7 +17,7 @@ import org.apache.ratis.util.SizeInBytes;
 import org.nareva.storage.DurableFiles;
 
 /**
- * Repairs the two files that Ratis empties on a full disk and then cannot start from. Its {@code
+ * Repairs the files that Ratis empties on a full disk and then cannot start from. Its {@code
  * AtomicFileOutputStream} renames the temporary file over the old one even if the write failed.
  */
 final class MetadataRecovery {
@@ -26,10 +26,15 @@ final class MetadataRecovery {
   /** Runs before Ratis opens {@code raftDirectory}. */
   static void repairEmptyFiles(Path raftDirectory, String selfId) throws IOException {
     for (Path group : LogRecovery.listFiles(raftDirectory, "*")) {
+      if (!Files.isDirectory(group.resolve("current"))) {
+        continue;
+      }
       // The members never change, and Ratis is given them at every start.
-      Path members = group.resolve("current/raft-meta.conf");
-      if (isEmptyFile(members)) {
-        Files.delete(members);
+      for (Path members :
+          LogRecovery.listFiles(group.resolve("current"), "raft-meta.{conf,bootstrap}")) {
+        if (isEmptyFile(members)) {
+          Files.delete(members);
+        }
       }
       Path termAndVote = group.resolve("current/raft-meta");
       if (isEmptyFile(termAndVote)) {

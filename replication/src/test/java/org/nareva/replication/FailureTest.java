@@ -84,8 +84,9 @@ class FailureTest {
       for (Node node : cluster.nodes) {
         node.stop();
         Path segment = TestLogs.findOpenSegment(node.getDirectory());
-        Files.write(segment.resolveSibling("raft-meta"), new byte[0]);
-        Files.write(segment.resolveSibling("raft-meta.conf"), new byte[0]);
+        for (String extension : new String[] {"", ".conf", ".bootstrap"}) {
+          Files.write(segment.resolveSibling("raft-meta" + extension), new byte[0]);
+        }
       }
       for (Node node : cluster.nodes) {
         node.start();
