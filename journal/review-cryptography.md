@@ -29,6 +29,12 @@ test passed. But gRPC builds its handler from a bare engine, which never calls t
 
 `PlantedBugTest` has a case for each. One gap remains: while a national host is cut off, its copy is assumed and not seen.
 
+## Open
+
+`enrol install` writes the roster's limits into a missing `policy.toml` whenever the directory has no roster yet, even beside
+a ledger. A hospital that moves `data` to a new machine and forgets its stricter policy file silently gets the
+consortium's cap. It should refuse, and ask for that file. This was found by reading, and is not fixed.
+
 ## Documented, not changed
 
 - A stolen signing key, even once revoked, can end a site's participation by signing a high spend. It cannot lower one.
