@@ -26,7 +26,7 @@ Both checkers read the same observers, so they share those blind spots: see `doc
 
 ## Runs
 
-Each workload ran once on one 32-core machine at a load average near 100 (commit 58348e1), and once on four 8-core machines, some with
+Each workload ran once on one heavily loaded 32-core machine (commit 58348e1), and once on four 8-core machines, some with
 clocks 3 hours apart (commit 47c7e8d). Both sets had the same outcomes. None was repeated after a failure, since none failed.
 
 | Workload | Faults | Saved rounds | Refusals, all expected |
@@ -55,7 +55,7 @@ Five further runs, on the single machine only, are not committed:
 | Groups of 2 and 4 replicas lose half of their disks at once | 5 of 5 saved |
 | A deadline of 4 s, training of up to 4.5 s, a site timeout of 0.3 s, epsilon 1e6 and dimension 1, with failovers at the deadline | 8 of 8 saved |
 | One replica's file is corrupted, and another's disk is lost before it is read | 6 of 6 saved |
-| A region, a national replica and two key holders never return; then a second region loses its quorum | 3 of 3 saved, without those regions |
+| A region, a national replica and two key holders never return; then a second region loses its quorum | 3 of 3 saved. The script reports the 8 void receipts of each lost region. |
 | Nodes started by `bin/nareva`. `model republish` and `roster publish` loop for 80 s, during 11 kills, 5 of them of the whole national group | 24 commands saved exactly 24 versions. 19 rosters took effect. All 66 rounds were saved. 1,614 reads never went back. `audit` verified versions 0 to 90. |
 
 ## Findings
