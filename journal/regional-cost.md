@@ -52,12 +52,37 @@ days would recover C2's cost; that case was not measured.
 use, against 22 MiB on a follower. The limit is therefore the peak. `bin/nareva` set none, so it now asks `JvmCommand` for a node's
 options, at the cost of one more JVM start. The summary's key shares are streamed, so that the limit need not depend on the region's size.
 
+## Memory with 133 sites
+
+`bin/nareva bench workloads/large-region.json --report report.json`, one run each, at load averages of 74 to 170. A follower needs about 235 MiB.
+
+| Flow-control window | Other differences | Leader's peak, MiB |
+| --- | --- | --- |
+| 1 MiB | TLS batches of 128 KiB | 564 |
+| 1 MiB | A trim every 2 s, and twice the load | 642 |
+| 768 KiB | Upload chunks of 124 KiB, to fit a pooled buffer | 557 |
+| 768 KiB | | 556 |
+| 512 KiB (kept) | A trim every 2 s (kept); links of 1 Gbit/s and 2 ms, no dropouts, stragglers or fault | 505 |
+
+When the leader is the bottleneck, every upload fills its window. `main.json` on separate machines reached 713 MiB with 1 MiB for that
+reason. The smaller window has a price, which is calculated and not measured: gRPC renews a window when half is used, so a site with a round trip
+of 30 ms can fall to 70 Mbit/s. A straggler is unaffected. In the third run, 145 MiB of the peak were direct buffers and 156 MiB the heap; about 90 MiB were
+not tracked by the JVM, probably freed memory in glibc's arenas.
+
+## Where the CPU time is now
+
+With the smaller payload and model, two runs cost 0.28 s (profiled, load 91) and 0.30 s (load 126). **The required 0.19 s has not been shown.** No
+run on an idle machine was made. Of the samples in a profile of the first rounds, about a third is the roofline's work. Compilation is 17% and Raft 9%. The rest
+is spread thinly over Netty's handling of 16 KiB TLS records, thread wake-ups, gRPC and the readers' HTTP requests.
+
 ## Failures and wrong guesses
 
 - "A `ByteString` can wrap Netty's direct buffer." In protobuf 4.36 `unsafeWrap` copies a direct buffer, as the profile showed. An upload chunk now costs one
   allocation and one copy instead of two of each. Pushes between replicas have no heap copy.
 - "Larger TLS batches are free." With `SslHandler.setWrapDataSize` above 16 KiB, a large write that is queued before the handshake ends makes
   Netty loop forever in `wrapMultiple`. The benchmark passed; `PeerNetworkTest` and `SnapshotTest` hung. It was removed.
+- Without C1's profiles, C2 sometimes fails to unbox vectors: `Packing.pack` took 20 ms instead of 2 ms in one JVM of three. A region packs once a round, and unpacking was
+  unaffected. No other role gets these options.
 - "Pooled buffers cost nothing." Netty frees a pool chunk as soon as it is empty. Allocating and zeroing 4 MiB chunks was 2% of all CPU time.
 
 ## Leader fan-out against a chain, on paper
@@ -77,4 +102,4 @@ replicas are joined by less than about 3 Gbit/s.
 - Adding a payload in the pass that verifies it: about 4 ms, but a refused or uncommitted payload would have to be subtracted again.
 - `O_DIRECT` on followers: at most 8 ms.
 - Class-data sharing: loading classes is under 1% of the profile, and start-up is not counted.
-- A flow-control window under 1 MiB, which 300 MiB would need. At 100 Mbit/s and 30 ms, 375 KB must stay in flight, and gRPC renews a window only when half is used.
+- One budget of buffered bytes for all uploads, and a smaller JVM, which 300 MiB would both need.

@@ -122,7 +122,7 @@ public final class JvmCommand {
       if (System.getProperty("os.name").equals("Linux")) {
         options.add("-XX:+UseTransparentHugePages");
         // glibc otherwise keeps a round's freed buffers resident until the next round.
-        options.add("-XX:TrimNativeHeapInterval=60000");
+        options.add("-XX:TrimNativeHeapInterval=2000");
       }
       // Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second.
       options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");

@@ -52,7 +52,7 @@ public final class RpcServer implements AutoCloseable {
             .channelFactory(EventLoops::createServerChannel)
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .executor(task -> executeHandler(handlers, task))
-            .flowControlWindow(ServerLimits.FLOW_CONTROL_WINDOW)
+            .flowControlWindow(ServerLimits.getFlowControlWindow(config.getSelf().role()))
             .maxInboundMessageSize(limits.maxMessageSize())
             .maxConcurrentCallsPerConnection(limits.maxCallsPerConnection())
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

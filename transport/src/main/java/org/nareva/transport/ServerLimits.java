@@ -8,14 +8,21 @@ import org.nareva.protocol.config.Role;
  * each server, so only the servers that sites cannot call accept large messages.
  */
 record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerConnection) {
+  /** Unread bytes that a client, a national replica or a key holder buffers for one call. */
+  static final int FLOW_CONTROL_WINDOW = 1 << 20;
+
   /**
-   * Unread bytes that either end buffers for one call. gRPC renews the window when half of it is
-   * used, and half fills a link of 100 Mbit/s with a round trip of 30 ms.
+   * A region buffers this for each of 128 uploads when its disk or network is the bottleneck. gRPC
+   * renews a window when half is used, so a site with a round trip of 30 ms gets 70 Mbit/s or more.
    */
-  static final int FLOW_CONTROL_WINDOW = 768 << 10;
+  private static final int REGIONAL_FLOW_CONTROL_WINDOW = 512 << 10;
 
   /** Over all of one site's connections, including lost ones that keepalive has yet to close. */
   static final int MAX_CALLS_PER_SITE = 32;
+
+  static int getFlowControlWindow(Role role) {
+    return role == Role.REGION ? REGIONAL_FLOW_CONTROL_WINDOW : FLOW_CONTROL_WINDOW;
+  }
 
   static ServerLimits getForRole(Role role) {
     return switch (role) {
