@@ -15,6 +15,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.replication.ReplicatedState;

@@ -9,6 +9,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;

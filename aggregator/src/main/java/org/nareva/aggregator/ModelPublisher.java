@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelFile;
@@ -14,6 +15,7 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.v1.PublishChunk;
 import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
@@ -29,7 +31,6 @@ import org.nareva.protocol.v1.Version;
  */
 final class ModelPublisher {
   private static final Duration LEASE = Duration.ofSeconds(5);
-  private static final int REQUEST_ID_SIZE = 16;
 
   private final Replica replica;
   private final VersionWriter versionWriter;
@@ -97,11 +98,11 @@ final class ModelPublisher {
   }
 
   private PublishRequest validateRequest(PublishRequest request) {
-    if (request.getRequestId().size() != REQUEST_ID_SIZE
+    if (request.getRequestId().size() != Versions.REQUEST_ID_SIZE
         || !(request.hasFile() || request.hasRepublishedVersion())) {
       throw new RefusedException(
           Reason.MALFORMED,
-          "the request needs a source and a request_id of " + REQUEST_ID_SIZE + " bytes");
+          "the request needs a source and a request_id of " + Versions.REQUEST_ID_SIZE + " bytes");
     }
     long size = request.getFile().getSize();
     long maxSize = Safetensors.computeMaxSize(getDimension(), Float.BYTES);

@@ -15,6 +15,7 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;

@@ -17,6 +17,7 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
 import org.nareva.protocol.PayloadFormat;

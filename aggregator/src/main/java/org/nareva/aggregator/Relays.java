@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.DownloadChunk;

@@ -17,6 +17,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.nareva.aggregator.http.DashboardSource;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
 
 /** Gives the dashboard read-only access to a national replica. */

@@ -13,6 +13,7 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;

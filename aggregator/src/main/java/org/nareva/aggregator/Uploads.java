@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;

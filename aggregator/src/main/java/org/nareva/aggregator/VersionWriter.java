@@ -1,7 +1,6 @@
 package org.nareva.aggregator;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.nareva.aggregator.state.Commands;
@@ -11,13 +10,16 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.ModelWriter;
 import org.nareva.protocol.ServerStep;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
@@ -26,12 +28,6 @@ import org.nareva.storage.DurableFiles;
 
 /** Writes a version's files, and commits the version once a majority holds them all. */
 final class VersionWriter {
-  private static final int FORMAT_VERSION = 1;
-
-  @FunctionalInterface
-  private interface ModelWriter {
-    void writeTo(OutputStream weights, OutputStream optimizerState) throws IOException;
-  }
 
   private final Replica replica;
 
@@ -108,7 +104,7 @@ final class VersionWriter {
 
   Version.Builder createVersion() {
     return Version.newBuilder()
-        .setFormatVersion(FORMAT_VERSION)
+        .setFormatVersion(Versions.FORMAT_VERSION)
         .setFederation(replica.getRoster().getFederation());
   }
 

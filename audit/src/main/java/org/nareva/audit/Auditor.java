@@ -18,8 +18,8 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
-import org.nareva.client.ModelReader.Artifact;
 import org.nareva.client.ModelReader.PublishedVersion;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Roster;
 

@@ -2,16 +2,19 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Set;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
-import org.nareva.client.ModelReader.Artifact;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.client.UnavailableException;
 import org.nareva.masking.Ring;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -23,6 +26,10 @@ import org.nareva.protocol.v1.Version;
  * violation; any other failure propagates. Thread-safe.
  */
 final class PublishedHistory {
+  /** A roster is fetched only if it is unknown, and {@link TrustedRosters} verifies it. */
+  static final Set<Artifact> DOWNLOADED_ARTIFACTS =
+      Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(Artifact.ROSTER)));
+
   private static final long MAX_DOCUMENT_SIZE = 64L << 20;
 
   @FunctionalInterface
@@ -43,7 +50,7 @@ final class PublishedHistory {
   /** Returns a version's record, once all its files are downloaded and have the record's hashes. */
   PublishedVersion downloadVersion(long number) throws IOException, InterruptedException {
     PublishedVersion published = getVersion(number);
-    for (Artifact artifact : Artifact.values()) {
+    for (Artifact artifact : DOWNLOADED_ARTIFACTS) {
       if (!artifact.getBlob(published.version()).equals(BlobRef.getDefaultInstance())) {
         downloadFile(published.version(), artifact);
       }
@@ -86,7 +93,7 @@ final class PublishedHistory {
   }
 
   void deleteFiles(long number) throws IOException {
-    for (Artifact artifact : Artifact.values()) {
+    for (Artifact artifact : DOWNLOADED_ARTIFACTS) {
       Files.deleteIfExists(getFile(number, artifact));
     }
   }

@@ -15,15 +15,16 @@ import java.util.Arrays;
 import java.util.List;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
-import org.nareva.client.ModelReader.Artifact;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingCopy;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
+import org.nareva.protocol.ModelWriter;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
@@ -44,16 +45,10 @@ import tools.jackson.databind.JsonNode;
  * may run in parallel; each holds at most two model-sized arrays.
  */
 final class VersionVerifier {
-  private static final int FORMAT_VERSION = 1;
 
   @FunctionalInterface
   private interface Check<T> {
     T run() throws IOException;
-  }
-
-  @FunctionalInterface
-  private interface ModelWriter {
-    void writeTo(OutputStream weights, OutputStream optimizerState) throws IOException;
   }
 
   private final PublishedHistory history;
@@ -150,10 +145,10 @@ final class VersionVerifier {
   }
 
   private void verifyRecord(ByteString previousHash) throws IOException {
-    if (version.getFormatVersion() != FORMAT_VERSION) {
+    if (version.getFormatVersion() != Versions.FORMAT_VERSION) {
       throw new IOException(
           "version %d has format_version %d, and this release reads %d; upgrade Nareva"
-              .formatted(number, version.getFormatVersion(), FORMAT_VERSION));
+              .formatted(number, version.getFormatVersion(), Versions.FORMAT_VERSION));
     }
     require(
         version.getFederation().equals(suppliedRoster.getFederation()),
@@ -167,7 +162,7 @@ final class VersionVerifier {
         Rule.HASH_CHAIN,
         "previous_hash is not the hash of its predecessor, '%s'",
         Hashes.toHex(previousHash));
-    for (Artifact artifact : Artifact.values()) {
+    for (Artifact artifact : PublishedHistory.DOWNLOADED_ARTIFACTS) {
       boolean isExpected =
           switch (artifact) {
             case WEIGHTS, OPTIMIZER_STATE -> true;

@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
@@ -34,7 +36,6 @@ import picocli.CommandLine.Spec;
 /** Saves an operator's model as the next version. One run of the command saves at most one. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 abstract class PublishCommand implements Callable<Integer> {
-  private static final int REQUEST_ID_SIZE = 16;
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions options;
@@ -46,7 +47,7 @@ abstract class PublishCommand implements Callable<Integer> {
 
   int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
       throws IOException, InterruptedException {
-    byte[] requestId = new byte[REQUEST_ID_SIZE];
+    byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];
     new SecureRandom().nextBytes(requestId);
     request.setRequestId(ByteString.copyFrom(requestId)).setAllowNewLayout(allowNewLayout);
     Version version;
@@ -118,9 +119,7 @@ abstract class PublishCommand implements Callable<Integer> {
         try (OutputStream output = Files.newOutputStream(canonicalFile)) {
           ModelFile.writeCanonical(output, model);
         }
-        BlobId id = BlobId.compute(canonicalFile);
-        BlobRef.Builder file =
-            BlobRef.newBuilder().setHash(ByteString.copyFrom(id.getHashBytes())).setSize(id.size());
+        BlobRef file = Blobs.toRef(BlobId.compute(canonicalFile));
         return publishModel(config, PublishRequest.newBuilder().setFile(file), canonicalFile);
       } finally {
         Files.delete(canonicalFile);

@@ -6,16 +6,13 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ModelReader;
+import org.nareva.client.ReaderTls;
 import picocli.CommandLine.Option;
 
 /** The arguments of a command that calls the HTTP read API without a node's identity. */
@@ -69,20 +66,8 @@ final class ReadApiOptions {
 
   private static SSLContext createTlsContext(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      for (Certificate entry :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        store.setCertificateEntry(Integer.toString(store.size()), entry);
-      }
-      if (store.size() == 0) {
-        throw new CertificateException("no certificate");
-      }
-      var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
+      return ReaderTls.createContext(
+          CertificateFactory.getInstance("X.509").generateCertificates(input));
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(file + ": expected PEM certificates", e);
     }

@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
@@ -282,9 +283,8 @@ public final class GroupClient implements Upstream {
 
   private static void requireIntactPayload(Offer offer, Path payload, Exception cause)
       throws IOException {
-    BlobRef expected = offer.getPayload();
-    if (!BlobId.compute(payload)
-        .equals(BlobId.of(expected.getHash().toByteArray(), expected.getSize()))) {
+
+    if (!BlobId.compute(payload).equals(Blobs.toId(offer.getPayload()))) {
       throw new IOException(payload + " does not have the offered hash", cause);
     }
   }
@@ -307,6 +307,6 @@ public final class GroupClient implements Upstream {
   /** Also the longest delay between attempts, so that an outage never looks like silence. */
   private Duration getPollWait() {
     Duration interval = config.getRoster().getSettings().schedule().siteTimeout().dividedBy(3);
-    return interval.compareTo(MAX_POLL_WAIT) < 0 ? interval : MAX_POLL_WAIT;
+    return Comparators.min(interval, MAX_POLL_WAIT);
   }
 }

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -44,33 +44,6 @@ import tools.jackson.databind.json.JsonMapper;
 public final class ModelReader implements AutoCloseable {
   /** A version's record, its hash, and the API's JSON description of it. */
   public record PublishedVersion(Version version, ByteString hash, JsonNode description) {}
-
-  /** A file of a version. */
-  public enum Artifact {
-    WEIGHTS,
-    OPTIMIZER_STATE,
-    AGGREGATE,
-    KEY_SUM,
-    MANIFEST,
-    APPROVALS;
-
-    /** Returns the artifact's name in URLs and in JSON. */
-    public String getPathName() {
-      return name().toLowerCase(Locale.ROOT);
-    }
-
-    /** Returns the artifact's hash and size. The hash is empty if the version lacks it. */
-    public BlobRef getBlob(Version version) {
-      return switch (this) {
-        case WEIGHTS -> version.getWeights();
-        case OPTIMIZER_STATE -> version.getOptimizerState();
-        case AGGREGATE -> version.getAggregate();
-        case KEY_SUM -> version.getKeySum();
-        case MANIFEST -> version.getManifest();
-        case APPROVALS -> version.getApprovals();
-      };
-    }
-  }
 
   /** The cause of an {@link UnavailableException} if an endpoint's answer had a wrong hash. */
   public static final class ContentMismatchException extends IOException {

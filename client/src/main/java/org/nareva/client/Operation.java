@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.common.collect.Comparators;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.time.Duration;
@@ -61,7 +62,7 @@ final class Operation {
 
   /** Returns {@code limit}, or the time that the operation has left if that is shorter. */
   Duration limitTimeout(Duration limit) {
-    return selectShorter(limit, timeout.minusNanos(System.nanoTime() - lastProgressNanos));
+    return Comparators.min(limit, timeout.minusNanos(System.nanoTime() - lastProgressNanos));
   }
 
   /** Restarts the timeout and the backoff, so that a long transfer does not count as an outage. */
@@ -125,7 +126,7 @@ final class Operation {
         lastFailure = failure;
         failedReplicas.add(replica);
         if (failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
-          stallTimeout = selectShorter(stallTimeout.multipliedBy(2), STALL_TIMEOUT);
+          stallTimeout = Comparators.min(stallTimeout.multipliedBy(2), STALL_TIMEOUT);
         }
         if (refusal.isEmpty() || refusal.get().getReason() == Reason.NOT_LEADER) {
           tracker.invalidateLeader(replica);
@@ -172,9 +173,5 @@ final class Operation {
     return probeFailure == null
         ? "no replica is the leader"
         : "no leader was found; last probe failure: " + probeFailure.getMessage();
-  }
-
-  private static Duration selectShorter(Duration first, Duration second) {
-    return first.compareTo(second) <= 0 ? first : second;
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.storage.BlobId;
@@ -58,8 +59,7 @@ final class Outbox {
   /** Deletes the payload of the header's round unless it has the header's hash. */
   void deleteIfCorrupt(Header header) throws IOException {
     Path file = getPath(header.getRound());
-    BlobRef payload = header.getPayload();
-    BlobId expected = BlobId.of(payload.getHash().toByteArray(), payload.getSize());
+    BlobId expected = Blobs.toId(header.getPayload());
     if (Files.exists(file) && !BlobId.compute(file).equals(expected)) {
       Files.delete(file);
     }

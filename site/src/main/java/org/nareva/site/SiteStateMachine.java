@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import com.google.protobuf.ByteString;
 import org.nareva.privacy.Calibration;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -25,7 +26,6 @@ import org.nareva.protocol.v1.Signed;
  * durable.
  */
 public final class SiteStateMachine {
-  private static final int HASH_SIZE = 32;
 
   /** Space for a safetensors header, beyond 4 bytes for each value. */
   private static final long MAX_MODEL_OVERHEAD = 16L << 20;
@@ -140,7 +140,9 @@ public final class SiteStateMachine {
 
   private void checkModel(BlobRef model) {
     long maxSize = (long) Float.BYTES * roster.getSettings().dimension() + MAX_MODEL_OVERHEAD;
-    if (model.getHash().size() != HASH_SIZE || model.getSize() <= 0 || model.getSize() > maxSize) {
+    if (model.getHash().size() != Hashes.LENGTH
+        || model.getSize() <= 0
+        || model.getSize() > maxSize) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
           "the model needs a SHA-256 hash and a size in [1, %d], but its size is %d"

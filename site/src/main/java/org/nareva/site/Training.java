@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +44,7 @@ final class Training {
   static Duration computeTimeout(Duration deadline, Duration elapsed) {
     Duration quarter = deadline.dividedBy(4);
     Duration remaining = deadline.minus(quarter).minus(elapsed);
-    return remaining.compareTo(quarter) > 0 ? remaining : quarter;
+    return Comparators.max(remaining, quarter);
   }
 
   /** Reads a finite model of the right dimension, or refuses it with {@code INVALID_MODEL}. */

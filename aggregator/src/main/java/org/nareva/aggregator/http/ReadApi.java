@@ -17,6 +17,7 @@ import java.util.Base64;
 import java.util.OptionalLong;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.v1.BlobRef;
@@ -129,8 +130,8 @@ public final class ReadApi implements AutoCloseable {
     }
     Version version = Version.parseFrom(record);
     BlobRef file =
-        Artifact.findByName(name)
-            .flatMap(artifact -> artifact.findIn(version))
+        Artifact.findByPathName(name)
+            .flatMap(artifact -> artifact.findBlob(version))
             .orElseThrow(
                 () ->
                     new RefusedException(

@@ -3,6 +3,7 @@ package org.nareva.aggregator.http;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
@@ -53,11 +54,11 @@ final class VersionJson {
     ObjectNode artifacts = json.putObject("artifacts");
     for (Artifact artifact : Artifact.values()) {
       artifact
-          .findIn(version)
+          .findBlob(version)
           .ifPresent(
               file ->
                   artifacts
-                      .putObject(artifact.getName())
+                      .putObject(artifact.getPathName())
                       .put("sha256", Hashes.toHex(file.getHash()))
                       .put("size", file.getSize()));
     }

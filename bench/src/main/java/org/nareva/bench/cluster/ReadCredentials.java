@@ -8,14 +8,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -27,6 +26,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.nareva.bench.control.WorkDirectory;
+import org.nareva.client.ReaderTls;
 import org.nareva.protocol.config.Address;
 
 /** One run's token and self-signed certificate for the read API of every replica. */
@@ -79,14 +79,7 @@ record ReadCredentials(String token, KeyPair keys, X509Certificate certificate) 
   /** Returns a context that trusts only this certificate. */
   SSLContext createClientContext() throws IOException {
     try {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      store.setCertificateEntry("bench", certificate);
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
+      return ReaderTls.createContext(List.of(certificate));
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot create the readers' TLS context", e);
     }

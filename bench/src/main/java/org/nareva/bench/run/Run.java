@@ -1,5 +1,6 @@
 package org.nareva.bench.run;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -173,7 +174,7 @@ final class Run implements ClusterListener {
                   fault.trigger() instanceof Fault.AfterOpening(Duration delay)
                       ? delay
                       : Duration.ZERO);
-      longestFault = length.compareTo(longestFault) > 0 ? length : longestFault;
+      longestFault = Comparators.max(length, longestFault);
     }
     return timeout.plus(longestFault).plus(SLACK).plus(cluster.getOutageAllowance());
   }

@@ -18,6 +18,7 @@ import org.nareva.model.Evaluation;
 import org.nareva.model.ModelFile;
 import org.nareva.model.SyntheticRecords;
 import org.nareva.privacy.Accountant;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Version;
@@ -124,7 +125,7 @@ final class VersionEvaluator implements AutoCloseable {
     if (workload.trainer() != Workload.TrainerKind.READMISSION) {
       return null;
     }
-    reader.downloadArtifact(version, ModelReader.Artifact.WEIGHTS, weightsFile);
+    reader.downloadArtifact(version, Artifact.WEIGHTS, weightsFile);
     float[] weights = ModelFile.read(weightsFile);
     Files.delete(weightsFile);
     return Evaluation.computeAuc(

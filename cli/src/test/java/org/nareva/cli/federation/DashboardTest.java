@@ -23,6 +23,7 @@ import org.nareva.client.GroupClient;
 import org.nareva.client.ModelReader;
 import org.nareva.model.Evaluation;
 import org.nareva.model.ModelFile;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.NodePlan;
@@ -168,8 +169,7 @@ class DashboardTest {
     try (var reader =
         new ModelReader(
             List.of(federation.getHttpUri(id)), InProcessFederation.TIMEOUT, TOKEN, null)) {
-      reader.downloadArtifact(
-          reader.getVersion(version).version(), ModelReader.Artifact.WEIGHTS, file);
+      reader.downloadArtifact(reader.getVersion(version).version(), Artifact.WEIGHTS, file);
     }
     var validation = federation.directory.loadNode(id).getValidation().orElseThrow();
     return Evaluation.computeAuc(

@@ -27,6 +27,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
@@ -70,7 +71,7 @@ class PublishModelTest {
       Version trained = reader.getVersion(3).version();
       assertThat(trained.getPreviousHash()).isEqualTo(Hashes.compute(supplied));
       Path weights = directory.resolve("trained");
-      reader.downloadArtifact(trained, ModelReader.Artifact.WEIGHTS, weights);
+      reader.downloadArtifact(trained, Artifact.WEIGHTS, weights);
       for (float weight : ModelFile.read(weights)) {
         assertThat(weight).isBetween(90f, 110f);
       }

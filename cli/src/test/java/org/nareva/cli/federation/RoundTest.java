@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.ModelReader;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.model.Safetensors;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.Spec;
@@ -88,7 +89,7 @@ class RoundTest {
         new ModelReader(List.of(federation.getHttpUri(replicaId)), InProcessFederation.TIMEOUT)) {
       ModelReader.PublishedVersion published = reader.getVersion(number);
       Path file = directory.resolve("aggregate-" + number);
-      reader.downloadArtifact(published.version(), ModelReader.Artifact.AGGREGATE, file);
+      reader.downloadArtifact(published.version(), Artifact.AGGREGATE, file);
       int[] aggregate = Safetensors.readInts(file, "aggregate");
       int[] expected = new int[aggregate.length];
       for (JsonNode contribution : published.description().get("contributions")) {

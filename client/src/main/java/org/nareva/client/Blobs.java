@@ -1,4 +1,4 @@
-package org.nareva.aggregator;
+package org.nareva.client;
 
 import com.google.protobuf.ByteString;
 import org.nareva.protocol.RefusedException;
@@ -7,10 +7,11 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.BlobId;
 
 /** Converts between the wire's and the store's name of a file. */
-final class Blobs {
+public final class Blobs {
   private Blobs() {}
 
-  static BlobId toId(BlobRef blob) {
+  /** Refuses a wrong hash length or a negative size as {@code MALFORMED}. */
+  public static BlobId toId(BlobRef blob) {
     try {
       return BlobId.of(blob.getHash().toByteArray(), blob.getSize());
     } catch (IllegalArgumentException e) {
@@ -18,7 +19,7 @@ final class Blobs {
     }
   }
 
-  static BlobRef toRef(BlobId id) {
+  public static BlobRef toRef(BlobId id) {
     return BlobRef.newBuilder()
         .setHash(ByteString.copyFrom(id.getHashBytes()))
         .setSize(id.size())
