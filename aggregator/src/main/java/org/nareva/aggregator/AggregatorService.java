@@ -84,13 +84,13 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     // National replicas show the status on their dashboard.
     boolean isMonitor =
         Callers.getCaller().role() == Role.NATIONAL || requireReader().role() == Role.OPERATOR;
-    respond(response, () -> isMonitor ? createStatus() : createLeaderStatus().build());
+    sendReply(response, () -> isMonitor ? createStatus() : createLeaderStatus().build());
   }
 
   @Override
   public void poll(PollRequest request, StreamObserver<RoundView> response) {
     String childId = requireChildAtLeader();
-    respond(
+    sendReply(
         response,
         () -> {
           Signal.Subscription change = replica.applied.viewChanged.subscribe();
@@ -113,7 +113,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       throw new RefusedException(
           Reason.MALFORMED, "check-in exceeds " + MAX_CHECK_IN_SIZE + " bytes");
     }
-    respond(
+    sendReply(
         response,
         () -> {
           // Committing even a repeated check-in makes the read of the highest header linearizable.
@@ -129,7 +129,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   @Override
   public void reserve(Offer offer, StreamObserver<Reservation> response) {
     String childId = requireChildAtLeader();
-    respond(response, () -> intake.reserve(childId, offer));
+    sendReply(response, () -> intake.reserveOffer(childId, offer));
   }
 
   @Override
@@ -161,14 +161,14 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     requireReader();
     OptionalLong number =
         request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
-    respond(
+    sendReply(
         response, () -> VersionReply.newBuilder().setVersion(duties.getVersion(number)).build());
   }
 
   @Override
   public void control(ControlRequest request, StreamObserver<ControlReply> response) {
     requireOperatorAtLeader();
-    respond(
+    sendReply(
         response,
         () -> {
           if (request.hasPublishRoster()) {
@@ -193,7 +193,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
       @Override
       public void onCompleted() {
-        respond(response, call::finish);
+        sendReply(response, call::finish);
       }
 
       @Override
@@ -210,7 +210,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       requireReader();
     }
     Roster roster = replica.getRoster();
-    respond(
+    sendReply(
         response,
         () ->
             roster.getVersion() > request.getKnownVersion()
@@ -274,7 +274,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         && round.getPhase() == request.getKnownPhase();
   }
 
-  private static <T> void respond(StreamObserver<T> response, Handler<T> handler) {
+  private static <T> void sendReply(StreamObserver<T> response, Handler<T> handler) {
     try {
       response.onNext(handler.handle());
       response.onCompleted();

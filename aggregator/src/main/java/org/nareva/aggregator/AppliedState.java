@@ -31,7 +31,7 @@ final class AppliedState implements ReplicatedState {
    * A state with the {@link System#nanoTime} at which this replica entered its round and its phase.
    * Every replica keeps these times, so a deadline survives a failover without any wall clock.
    */
-  record Timed(GroupState state, long openedAtNanos, long phaseStartedAtNanos) {}
+  record TimedState(GroupState state, long openedAtNanos, long phaseStartedAtNanos) {}
 
   /** Raised by every command and leadership change. */
   final Signal stateChanged = new Signal();
@@ -43,7 +43,7 @@ final class AppliedState implements ReplicatedState {
   private final Consumer<AggregatorEvent> listener;
   private final BooleanSupplier isLeader;
   private final Set<BlobId> versionArtifacts = ConcurrentHashMap.newKeySet();
-  private volatile Timed current = new Timed(GroupTransitions.INITIAL_STATE, 0, 0);
+  private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
   AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
     this.tier = tier;
@@ -51,7 +51,7 @@ final class AppliedState implements ReplicatedState {
     this.isLeader = isLeader;
   }
 
-  Timed getCurrent() {
+  TimedState getCurrent() {
     return current;
   }
 
@@ -79,7 +79,7 @@ final class AppliedState implements ReplicatedState {
     if (leader) {
       TransitionEvents.derive(command, before, after).forEach(listener);
     }
-    publish(after);
+    publishState(after);
     return new byte[0];
   }
 
@@ -92,7 +92,7 @@ final class AppliedState implements ReplicatedState {
   public void restoreSnapshot(byte[] snapshot) {
     GroupState state = Rounds.parseCommitted(GroupState.parser(), ByteString.copyFrom(snapshot));
     GroupTransitions.requireFormatVersion(state.getFormatVersion());
-    publish(state);
+    publishState(state);
   }
 
   @Override
@@ -126,8 +126,8 @@ final class AppliedState implements ReplicatedState {
     viewChanged.raise();
   }
 
-  private void publish(GroupState next) {
-    Timed previous = current;
+  private void publishState(GroupState next) {
+    TimedState previous = current;
     for (int number = previous.state().getVersionsCount();
         number < next.getVersionsCount();
         number++) {
@@ -143,7 +143,7 @@ final class AppliedState implements ReplicatedState {
     boolean newPhase = newRound || next.getRound().getPhase() != previousRound.getPhase();
     long now = System.nanoTime();
     current =
-        new Timed(
+        new TimedState(
             next,
             newRound ? now : previous.openedAtNanos(),
             newPhase ? now : previous.phaseStartedAtNanos());

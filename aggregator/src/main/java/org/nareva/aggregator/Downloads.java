@@ -47,10 +47,7 @@ final class Downloads {
           Reason.NOT_FOUND,
           "no published file has hash " + Hashes.toHex(request.getBlob().getHash()));
     }
-    if (request.getOffset() < 0 || request.getOffset() > id.size()) {
-      throw new RefusedException(
-          Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + id.size() + "]");
-    }
+    requireValidOffset(request);
     if (!streamPermits.tryAcquire()) {
       throw new RefusedException(Reason.BUSY, MAX_STREAMS + " downloads are in progress");
     }
@@ -69,6 +66,14 @@ final class Downloads {
     response.setOnCancelHandler(stream::release);
     response.setOnReadyHandler(stream::sendAvailable);
     stream.sendAvailable();
+  }
+
+  static void requireValidOffset(DownloadRequest request) {
+    long size = Blobs.toId(request.getBlob()).size();
+    if (request.getOffset() < 0 || request.getOffset() > size) {
+      throw new RefusedException(
+          Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + size + "]");
+    }
   }
 
   /** gRPC serializes a call's handlers, so a stream needs no lock. */

@@ -36,7 +36,7 @@ final class Intake {
     this.duties = duties;
   }
 
-  Reservation reserve(String childId, Offer offer) throws IOException, InterruptedException {
+  Reservation reserveOffer(String childId, Offer offer) throws IOException, InterruptedException {
     Round round = replica.getRound();
     Optional<Receipt> receipt =
         findReceipt(round, offer.getRound(), childId)
@@ -57,7 +57,7 @@ final class Intake {
       } catch (RefusedException e) {
         // A second, different offer must not cancel the reserved one.
         boolean keepsChild = child.hasOffer() || e.getReason() == Reason.CONFLICTING_HEADER;
-        throw keepsChild ? e : reject(round.getNumber(), childId, e);
+        throw keepsChild ? e : rejectChild(round.getNumber(), childId, e);
       }
     }
     // Only a repeated reservation can have bytes; the upload's first chunk corrects a wrong guess.
@@ -66,15 +66,16 @@ final class Intake {
   }
 
   /** Verifies a complete payload whose hash matches its offer, and commits its acceptance. */
-  Receipt accept(Round round, Child child, Path payload) throws IOException, InterruptedException {
+  Receipt acceptPayload(Round round, Child child, Path payload)
+      throws IOException, InterruptedException {
     Offer offer = child.getOffer();
     RoundSpec spec = replica.getSpec(round.getSpec());
-    List<Header> headers = offer.getHeadersList().stream().map(SiteHeader::parse).toList();
+    List<Header> headers = SiteHeader.parseAll(offer.getHeadersList());
     verificationPermits.acquire();
     try {
       duties.checkShares(offer, verifyPayload(payload, offer, spec, headers), spec);
     } catch (RefusedException e) {
-      throw reject(round.getNumber(), child.getId(), e);
+      throw rejectChild(round.getNumber(), child.getId(), e);
     } finally {
       verificationPermits.release();
     }
@@ -85,7 +86,7 @@ final class Intake {
   }
 
   /** Commits a final refusal of the child, so that the round stops waiting, and returns it. */
-  RefusedException reject(long round, String childId, RefusedException refusal)
+  RefusedException rejectChild(long round, String childId, RefusedException refusal)
       throws InterruptedException {
     if (!refusal.isRetryable() && refusal.getReason() != Reason.ROUND_CLOSED) {
       replica.commit(Commands.forChild(round, childId).setReject(refusal.getRefusal()).build());

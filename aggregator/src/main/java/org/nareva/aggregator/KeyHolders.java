@@ -200,16 +200,16 @@ final class KeyHolders implements AutoCloseable {
     Map<Integer, T> results = new TreeMap<>();
     long lingerEndNanos = 0;
     for (int received = 0; received < count; received++) {
-      boolean enough = results.size() >= Roster.KEY_THRESHOLD;
+      boolean hasThreshold = results.size() >= Roster.KEY_THRESHOLD;
       Reply<T> reply =
-          enough
+          hasThreshold
               ? queue.poll(lingerEndNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               : queue.take();
       if (reply == null) {
         break;
       }
       reply.result().ifPresent(result -> results.put(reply.index(), result));
-      if (!enough) {
+      if (!hasThreshold) {
         lingerEndNanos = System.nanoTime() + linger.toNanos();
       }
     }

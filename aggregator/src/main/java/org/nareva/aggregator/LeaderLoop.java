@@ -38,7 +38,7 @@ final class LeaderLoop implements AutoCloseable {
       while (true) {
         Signal.Subscription change = replica.applied.viewChanged.subscribe();
         if (replica.group.isLeader()) {
-          lead();
+          runLeaderTerm();
         } else {
           uploads.abortStale();
           change.await(FOLLOWER_TICK);
@@ -49,7 +49,7 @@ final class LeaderLoop implements AutoCloseable {
     }
   }
 
-  private void lead() throws InterruptedException {
+  private void runLeaderTerm() throws InterruptedException {
     long term = replica.group.getTerm();
     replica.listener.accept(new AggregatorEvent.LeadershipChanged(true, term));
     Action startTerm =

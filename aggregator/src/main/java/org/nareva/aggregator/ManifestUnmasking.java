@@ -89,8 +89,7 @@ final class ManifestUnmasking implements AutoCloseable {
    * @throws RefusedException TOO_FEW_KEY_HOLDERS or INTEGRITY_FAILURE: the round must be refused
    */
   Outcome unmask(int[] maskedTotal) throws InterruptedException {
-    List<Header> headers =
-        Rounds.getAcceptedHeaders(round).stream().map(SiteHeader::parse).toList();
+    List<Header> headers = SiteHeader.parseAll(Rounds.getAcceptedHeaders(round));
     Approvals.Builder approvals = Approvals.newBuilder();
     Map<Integer, int[]> shareSums = new HashMap<>();
     Map<String, Reason> failures = new TreeMap<>();

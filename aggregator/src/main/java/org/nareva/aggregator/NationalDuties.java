@@ -25,7 +25,6 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
@@ -91,7 +90,7 @@ final class NationalDuties implements TierDuties {
   }
 
   @Override
-  public Set<Action> decide(AppliedState.Timed timed, long activeSinceNanos, long nowNanos) {
+  public Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
     if (publisher.isWaiting(nowNanos)
         && timed.state().getVersionsCount() > 0
         && !Rounds.isInProgress(timed.state().getRound())) {
@@ -127,7 +126,7 @@ final class NationalDuties implements TierDuties {
     switch ((Action.National) action) {
       case Action.Initialize _ -> versionWriter.saveInitial();
       case Action.CollectKeys collection -> collectKeys(collection.round());
-      case Action.Publish publication -> publish(publication.round());
+      case Action.Publish publication -> publishVersion(publication.round());
     }
   }
 
@@ -178,10 +177,10 @@ final class NationalDuties implements TierDuties {
     }
   }
 
-  private void publish(long number) throws IOException, InterruptedException {
+  private void publishVersion(long number) throws IOException, InterruptedException {
     GroupState state = replica.getState();
     Round round = state.getRound();
-    Rounds.requirePhase(round, number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    Rounds.requireSealed(round, number);
     ManifestUnmasking.Outcome outcome;
     try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
       int[] maskedTotal = sum.getTotal(round);

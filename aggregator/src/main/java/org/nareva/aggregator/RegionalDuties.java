@@ -33,7 +33,6 @@ import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
@@ -108,7 +107,7 @@ final class RegionalDuties implements TierDuties {
   }
 
   @Override
-  public Set<Action> decide(AppliedState.Timed timed, long activeSinceNanos, long nowNanos) {
+  public Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
     Round round = timed.state().getRound();
     Duration timeout = replica.getSchedule().siteTimeout();
     boolean silenceCounts =
@@ -217,7 +216,7 @@ final class RegionalDuties implements TierDuties {
 
   private void deliverSummary(long number) throws IOException, InterruptedException {
     Round round = replica.getRound();
-    Rounds.requirePhase(round, number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    Rounds.requireSealed(round, number);
     BlobId summary = writeSummary(round);
     Command.Builder outcome = Commands.forRound(number);
     try {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.DownloadChunk;
@@ -30,11 +29,7 @@ final class Relays {
 
   /** Returns at once, since gRPC runs a call's handlers only after its method has returned. */
   void startRelay(DownloadRequest request, ServerCallStreamObserver<DownloadChunk> response) {
-    long size = Blobs.toId(request.getBlob()).size();
-    if (request.getOffset() < 0 || request.getOffset() > size) {
-      throw new RefusedException(
-          Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + size + "]");
-    }
+    Downloads.requireValidOffset(request);
     if (!streamPermits.tryAcquire()) {
       throw new RefusedException(Reason.BUSY, MAX_STREAMS + " relays are in progress");
     }

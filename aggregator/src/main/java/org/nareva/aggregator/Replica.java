@@ -99,7 +99,7 @@ final class Replica implements AutoCloseable {
     try {
       ShareBundle shares = PayloadFormat.readShares(getPayloadFile(child, false), spec);
       PayloadFormat.verifyShares(
-          shares, spec, child.getOffer().getHeadersList().stream().map(SiteHeader::parse).toList());
+          shares, spec, SiteHeader.parseAll(child.getOffer().getHeadersList()));
       return shares;
     } catch (RefusedException _) {
       // They passed this check before the acceptance, so the disk has damaged them.

@@ -61,13 +61,12 @@ final class RunningSum {
    * must not modify it.
    */
   int[] getTotal(Round round) throws IOException, InterruptedException {
-    Rounds.requirePhase(round, round.getNumber(), Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    Rounds.requireSealed(round, round.getNumber());
     int[] total = addMissing(round);
     RoundSpec spec = replica.getSpec(round.getSpec());
     Fingerprint fingerprint = spec.createFingerprint();
     int[] expected =
-        SiteHeader.sumFingerprints(
-            Rounds.getAcceptedHeaders(round).stream().map(SiteHeader::parse).toList(), spec);
+        SiteHeader.sumFingerprints(SiteHeader.parseAll(Rounds.getAcceptedHeaders(round)), spec);
     if (!Arrays.equals(fingerprint.compute(total), expected)) {
       damagedRound = round.getNumber();
       discard(round.getNumber());

@@ -38,7 +38,7 @@ interface TierDuties extends VersionSource, AutoCloseable {
    *
    * @param activeSinceNanos since when the leader has run, with a quorum and without a stall
    */
-  Set<Action> decide(AppliedState.Timed timed, long activeSinceNanos, long nowNanos);
+  Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, long nowNanos);
 
   /** Performs an action of this tier. */
   void perform(Action action) throws IOException, InterruptedException;

@@ -66,7 +66,9 @@ final class Uploads {
     if (previous != null) {
       // The previous stream may be in the middle of a step, which this one must not wait for.
       Thread.startVirtualThread(
-          () -> previous.runStep(() -> previous.fail(Reason.BUSY, "superseded by a newer upload")));
+          () ->
+              previous.runStep(
+                  () -> previous.sendRefusal(Reason.BUSY, "superseded by a newer upload")));
     }
     return stream;
   }
@@ -111,7 +113,7 @@ final class Uploads {
         Round round = replica.getRound();
         Optional<Receipt> receipt = Intake.findReceipt(round, chunk.getRound(), childId);
         if (receipt.isPresent()) {
-          succeed(receipt.get());
+          sendReceipt(receipt.get());
           return;
         }
         upload = openUpload(round, chunk.getRound());
@@ -176,10 +178,11 @@ final class Uploads {
         Long previousRound = mismatchRounds.put(childId, number);
         String detail = "the uploaded bytes do not match the payload's hash";
         throw previousRound != null && previousRound == number
-            ? intake.reject(number, childId, new RefusedException(Reason.HASH_MISMATCH, detail))
+            ? intake.rejectChild(
+                number, childId, new RefusedException(Reason.HASH_MISMATCH, detail))
             : new RefusedException(Reason.WRONG_OFFSET, detail);
       }
-      succeed(intake.accept(upload.round(), upload.child(), payload));
+      sendReceipt(intake.acceptPayload(upload.round(), upload.child(), payload));
     }
 
     void abortIfStale() {
@@ -200,10 +203,10 @@ final class Uploads {
           }
         }
         if (System.nanoTime() - lastActiveNanos > IDLE_TIMEOUT.toNanos()) {
-          fail(Reason.BUSY, "no chunk for " + IDLE_TIMEOUT.toSeconds() + " s");
+          sendRefusal(Reason.BUSY, "no chunk for " + IDLE_TIMEOUT.toSeconds() + " s");
         }
       } catch (RefusedException e) {
-        fail(e);
+        sendRefusal(e);
       } finally {
         lock.unlock();
       }
@@ -217,26 +220,26 @@ final class Uploads {
           lastActiveNanos = System.nanoTime();
         }
       } catch (RefusedException | NotLeaderException e) {
-        fail(Replica.convertToRefusal(e));
+        sendRefusal(Replica.convertToRefusal(e));
       } catch (IOException | InterruptedException | RuntimeException e) {
         replica.listener.accept(new AggregatorEvent.StepFailed("Upload from " + childId, e));
-        fail(Replica.convertToRefusal(e));
+        sendRefusal(Replica.convertToRefusal(e));
       } finally {
         lock.unlock();
       }
     }
 
-    private void succeed(Receipt receipt) {
+    private void sendReceipt(Receipt receipt) {
       release();
       response.onNext(receipt);
       response.onCompleted();
     }
 
-    private void fail(Reason reason, String detail) {
-      fail(new RefusedException(reason, detail));
+    private void sendRefusal(Reason reason, String detail) {
+      sendRefusal(new RefusedException(reason, detail));
     }
 
-    private void fail(RefusedException refusal) {
+    private void sendRefusal(RefusedException refusal) {
       if (!ended) {
         release();
         response.onError(Refusals.toStatusException(refusal));

@@ -35,6 +35,11 @@ public final class SiteHeader {
     return Documents.parseBody(Header.parser(), signed, "header");
   }
 
+  /** Like {@link #parse}, for each of {@code documents} in order. */
+  public static List<Header> parseAll(List<Signed> documents) {
+    return documents.stream().map(SiteHeader::parse).toList();
+  }
+
   /** Verifies that a site of the roster signed this header for this federation, in any round. */
   public static Header verifySignature(Signed signed, Roster roster) {
     Header header = parse(signed);

@@ -114,7 +114,7 @@ final class NationalLeader extends Leader {
   private CompletableFuture<?> publishRound(long number, Task task) {
     GroupState sealed = state;
     Round round = sealed.getRound();
-    Rounds.requirePhase(round, number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    Rounds.requireSealed(round, number);
     RoundSpec spec = world.verifySpec(round.getSpec());
     ByteString manifest = Rounds.createManifest(round);
     Approvals.Builder approvals = Approvals.newBuilder();
@@ -185,8 +185,7 @@ final class NationalLeader extends Leader {
   private Command unmaskTotal(
       GroupState sealed, ByteString manifest, Map<Integer, int[]> shareSums) {
     Round round = sealed.getRound();
-    List<Header> headers =
-        Rounds.getAcceptedHeaders(round).stream().map(SiteHeader::parse).toList();
+    List<Header> headers = SiteHeader.parseAll(Rounds.getAcceptedHeaders(round));
     Optional<Unmasking.Result> result =
         Unmasking.unmask(
             sumPayloads(round).vector(), shareSums, world.verifySpec(round.getSpec()), headers);

@@ -16,7 +16,6 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 
 /** Runs the real {@link RegionalPolicy}. Mirrors the aggregator's {@code RegionalDuties}. */
@@ -72,7 +71,7 @@ final class RegionalLeader extends Leader {
 
   private CompletableFuture<?> deliverSummary(long number, Task task) {
     Round round = state.getRound();
-    Rounds.requirePhase(round, number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    Rounds.requireSealed(round, number);
     Payload summary = sumPayloads(round);
     Offer offer =
         Offer.newBuilder()

@@ -54,7 +54,7 @@ final class ChildTransitions {
     return replaceChild(state, next);
   }
 
-  static GroupState reserve(Tier tier, GroupState state, Command command) {
+  static GroupState reserveOffer(Tier tier, GroupState state, Command command) {
     Round round = state.getRound();
     Rounds.requireCollecting(round, command.getRound());
     Offer offer = command.getReserve();
@@ -77,7 +77,7 @@ final class ChildTransitions {
     return tier == Tier.REGIONAL ? raiseHighestHeader(next, child, offer.getHeaders(0)) : next;
   }
 
-  static GroupState accept(GroupState state, Command command) {
+  static GroupState acceptPayload(GroupState state, Command command) {
     Round round = state.getRound();
     Rounds.requirePhase(round, command.getRound(), Phase.PHASE_COLLECTING, Phase.PHASE_ENDED);
     BlobRef payload = command.getAccept();
@@ -94,7 +94,7 @@ final class ChildTransitions {
     return replaceChild(state, child.toBuilder().setAccepted(true));
   }
 
-  static GroupState reject(GroupState state, Command command) {
+  static GroupState rejectChild(GroupState state, Command command) {
     Rounds.requireCollecting(state.getRound(), command.getRound());
     Child child = Rounds.getChild(state.getRound(), command.getChildId());
     return Rounds.isUndecided(child)

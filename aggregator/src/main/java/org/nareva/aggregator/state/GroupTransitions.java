@@ -9,11 +9,9 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -33,7 +31,7 @@ public final class GroupTransitions {
       GroupState.newBuilder().setFormatVersion(Commands.FORMAT_VERSION).build();
 
   private static final int RECENT_ROUND_COUNT = 32;
-  private static final int MAX_SKIPPED_ROUNDS = 1_000_000;
+
   private static final int INTEGRITY_WINDOW_ROUNDS = 10;
   private static final int INTEGRITY_FAILURE_LIMIT = 2;
 
@@ -49,21 +47,21 @@ public final class GroupTransitions {
     long round = command.getRound();
     return switch (command.getKindCase()) {
       case START_TERM -> state;
-      case INITIALIZE -> initialize(state, command.getInitialize());
-      case OPEN -> open(tier, state, round, command.getOpen());
+      case INITIALIZE -> saveInitialVersion(state, command.getInitialize());
+      case OPEN -> openRound(tier, state, round, command.getOpen());
       case CHECK_IN -> ChildTransitions.checkIn(tier, state, command);
       case SET_SPEC -> setSpec(state, round, command.getSetSpec());
-      case RESERVE -> ChildTransitions.reserve(tier, state, command);
-      case ACCEPT -> ChildTransitions.accept(state, command);
-      case REJECT -> ChildTransitions.reject(state, command);
+      case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
+      case ACCEPT -> ChildTransitions.acceptPayload(state, command);
+      case REJECT -> ChildTransitions.rejectChild(state, command);
       case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
-      case SEAL -> seal(tier, state, round);
+      case SEAL -> sealRound(tier, state, round);
       case CONFIRM_DELIVERY -> confirmDelivery(state, round);
-      case SAVE -> save(state, round, command.getSave());
-      case REFUSE -> refuse(tier, state, round, command.getRefuse());
+      case SAVE -> saveVersion(state, round, command.getSave());
+      case REFUSE -> refuseRound(tier, state, round, command.getRefuse());
       case BAR_SITE -> barSite(state, command.getBarSite());
-      case CONTROL -> control(state, command.getControl());
-      case PUBLISH_MODEL -> publishModel(state, command.getPublishModel());
+      case CONTROL -> OperatorTransitions.applyControl(state, command.getControl());
+      case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
       case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());
       case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
     };
@@ -78,7 +76,7 @@ public final class GroupTransitions {
     }
   }
 
-  private static GroupState initialize(GroupState state, Initialize initialize) {
+  private static GroupState saveInitialVersion(GroupState state, Initialize initialize) {
     if (state.getVersionsCount() > 0) {
       return state;
     }
@@ -88,7 +86,7 @@ public final class GroupTransitions {
         .build();
   }
 
-  private static GroupState open(Tier tier, GroupState state, long number, Open open) {
+  private static GroupState openRound(Tier tier, GroupState state, long number, Open open) {
     Round previous = state.getRound();
     if (number <= previous.getNumber()) {
       throw new RefusedException(Reason.ROUND_CLOSED, "round " + number + " has already opened");
@@ -104,7 +102,7 @@ public final class GroupTransitions {
           Reason.ROUND_NOT_READY, "round " + number + " does not start from the latest version");
     }
     Rosters.requireLast(state, open.getRosterVersion());
-    GroupState base = inProgress ? supersede(state, number) : state;
+    GroupState base = inProgress ? supersedeRound(state, number) : state;
     Round.Builder round =
         Round.newBuilder()
             .setNumber(number)
@@ -128,7 +126,7 @@ public final class GroupTransitions {
   }
 
   /** Ends a regional round that the national tier has moved past. */
-  private static GroupState supersede(GroupState state, long nextRound) {
+  private static GroupState supersedeRound(GroupState state, long nextRound) {
     boolean sealed = state.getRound().getPhase() == Phase.PHASE_SEALED;
     return endRound(
         state,
@@ -151,7 +149,7 @@ public final class GroupTransitions {
     return setPhase(state, Phase.PHASE_DEADLINE_PASSED);
   }
 
-  private static GroupState seal(Tier tier, GroupState state, long number) {
+  private static GroupState sealRound(Tier tier, GroupState state, long number) {
     Round round = state.getRound();
     Rounds.requireCollecting(round, number);
     int siteCount = Rounds.countAcceptedSites(round);
@@ -169,40 +167,21 @@ public final class GroupTransitions {
   }
 
   private static GroupState confirmDelivery(GroupState state, long number) {
-    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+    Rounds.requireSealed(state.getRound(), number);
     return endRound(state, 0, null);
   }
 
-  private static GroupState save(GroupState state, long number, ByteString bytes) {
-    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+  private static GroupState saveVersion(GroupState state, long number, ByteString bytes) {
+    Rounds.requireSealed(state.getRound(), number);
     Version version = Rounds.parseVersion(bytes);
-    if (version.getRound() != number || !extendsChain(state, version)) {
+    if (version.getRound() != number || !Rounds.extendsChain(state, version)) {
       throw new RefusedException(
           Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
     }
     return endRound(state.toBuilder().addVersions(bytes).build(), version.getNumber(), null);
   }
 
-  private static GroupState publishModel(GroupState state, ByteString bytes) {
-    Version version = Rounds.parseVersion(bytes);
-    if (Rounds.findPublished(state, version.getRequestId()).isPresent()) {
-      return state;
-    }
-    Rounds.requireBetweenRounds(state);
-    if (!extendsChain(state, version)) {
-      throw new RefusedException(
-          Reason.ROUND_NOT_READY,
-          "version " + version.getNumber() + " does not extend the hash chain");
-    }
-    return state.toBuilder().addVersions(bytes).build();
-  }
-
-  private static boolean extendsChain(GroupState state, Version version) {
-    return version.getNumber() == state.getVersionsCount()
-        && version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()));
-  }
-
-  private static GroupState refuse(Tier tier, GroupState state, long number, Refusal refusal) {
+  private static GroupState refuseRound(Tier tier, GroupState state, long number, Refusal refusal) {
     Rounds.requirePhase(state.getRound(), number, Phase.PHASE_OPEN, Phase.PHASE_SEALED);
     if (refusal.getReason() == Reason.REGION_TOO_SMALL
         && Rounds.countAcceptedSites(state.getRound()) >= Roster.MIN_REGION_SITES) {
@@ -231,58 +210,11 @@ public final class GroupTransitions {
         : state.toBuilder().addBarredSites(siteId).build();
   }
 
-  private static GroupState control(GroupState state, ControlRequest request) {
-    if (state.getVersionsCount() == 0) {
-      throw new RefusedException(Reason.ROUND_NOT_READY, "version 0 is not saved yet");
-    }
-    GroupState.Builder next = state.toBuilder();
-    switch (request.getActionCase()) {
-      case SET_PAUSED -> {
-        if (request.getSetPaused()) {
-          next.setPauseCause("paused by an operator");
-        } else if (!state.getPauseCause().isEmpty()) {
-          next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
-        }
-      }
-      case READMIT_SITE ->
-          next.clearBarredSites()
-              .addAllBarredSites(
-                  state.getBarredSitesList().stream()
-                      .filter(siteId -> !siteId.equals(request.getReadmitSite()))
-                      .toList());
-      case SKIP_THROUGH_ROUND -> {
-        return skipRounds(state, request.getSkipThroughRound());
-      }
-      case PUBLISH_ROSTER, ACTION_NOT_SET ->
-          throw new RefusedException(Reason.MALFORMED, "control request has no action");
-    }
-    return next.build();
-  }
-
-  /** Ends a round that the rest of the federation has moved past, and raises the next number. */
-  private static GroupState skipRounds(GroupState state, long lastRound) {
-    long current = state.getRound().getNumber();
-    if (lastRound <= Math.max(current, state.getSkippedThroughRound())) {
-      return state;
-    }
-    if (lastRound - current > MAX_SKIPPED_ROUNDS) {
-      throw new RefusedException(
-          Reason.MALFORMED,
-          "round %d is over %d rounds after round %d"
-              .formatted(lastRound, MAX_SKIPPED_ROUNDS, current));
-    }
-    Refusal refusal =
-        RefusedException.createRefusal(
-            Reason.ROUND_CLOSED, "an operator skipped through round " + lastRound);
-    GroupState ended = Rounds.isInProgress(state.getRound()) ? endRound(state, 0, refusal) : state;
-    return ended.toBuilder().setSkippedThroughRound(lastRound).build();
-  }
-
   private static GroupState setPhase(GroupState state, Phase phase) {
     return state.toBuilder().setRound(state.getRound().toBuilder().setPhase(phase)).build();
   }
 
-  private static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
+  static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
     Round.Builder round = state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED);
     RoundResult.Builder result =
         RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);

@@ -118,8 +118,8 @@ public final class NationalPolicy {
   }
 
   private static Command refuseCheckIn(Round round, int checkedIn, int floor) {
-    int exhausted = Rounds.sumChildren(round, Child::getExhaustedSiteCount);
-    int solvent =
+    int exhaustedSiteCount = Rounds.sumChildren(round, Child::getExhaustedSiteCount);
+    int payableSiteCount =
         Rounds.sumChildren(
             round,
             region -> {
@@ -127,7 +127,7 @@ public final class NationalPolicy {
               return siteCount >= Roster.MIN_REGION_SITES ? siteCount : 0;
             });
     // An absent site may still be able to pay, so only the declines count towards finishing.
-    if (exhausted > 0 && solvent < floor) {
+    if (exhaustedSiteCount > 0 && payableSiteCount < floor) {
       return Commands.createRefusal(
           round.getNumber(),
           Reason.BUDGET_EXHAUSTED,
@@ -138,7 +138,7 @@ public final class NationalPolicy {
         round.getNumber(),
         Reason.BELOW_FLOOR,
         "%d sites checked in and %d cannot pay; the floor is %d"
-            .formatted(checkedIn, exhausted, floor));
+            .formatted(checkedIn, exhaustedSiteCount, floor));
   }
 
   private static Optional<Command> decideSeal(Round round, Inputs inputs) {

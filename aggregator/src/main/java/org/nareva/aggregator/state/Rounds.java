@@ -10,6 +10,7 @@ import java.util.function.ToIntFunction;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Manifest;
@@ -60,15 +61,24 @@ public final class Rounds {
     requirePhase(round, number, Phase.PHASE_COLLECTING, Phase.PHASE_DEADLINE_PASSED);
   }
 
+  /** Throws unless round {@code number} has a sealed list and has not ended. */
+  public static void requireSealed(Round round, long number) {
+    requirePhase(round, number, Phase.PHASE_SEALED, Phase.PHASE_SEALED);
+  }
+
   public static boolean isInProgress(Round round) {
     return round.getNumber() > 0 && round.getPhase() != Phase.PHASE_ENDED;
   }
 
-  /** Throws unless version 0 is saved and no round is in progress. */
-  public static void requireBetweenRounds(GroupState state) {
+  static void requireInitialized(GroupState state) {
     if (state.getVersionsCount() == 0) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "version 0 is not saved yet");
     }
+  }
+
+  /** Throws unless version 0 is saved and no round is in progress. */
+  public static void requireBetweenRounds(GroupState state) {
+    requireInitialized(state);
     if (isInProgress(state.getRound())) {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "round " + state.getRound().getNumber() + " is in progress");
@@ -148,6 +158,12 @@ public final class Rounds {
 
   public static Version getLatestVersion(GroupState state) {
     return parseVersion(state.getVersionsList().getLast());
+  }
+
+  /** Returns whether {@code version} has the next number and names the latest version's hash. */
+  static boolean extendsChain(GroupState state, Version version) {
+    return version.getNumber() == state.getVersionsCount()
+        && version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()));
   }
 
   /** Returns the files that {@code version} has. */

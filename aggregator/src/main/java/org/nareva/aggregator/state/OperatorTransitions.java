@@ -1,0 +1,78 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.Version;
+
+/** The transitions that an operator requests. A repeated request changes nothing. */
+final class OperatorTransitions {
+  private static final int MAX_SKIPPED_ROUNDS = 1_000_000;
+
+  private OperatorTransitions() {}
+
+  static GroupState applyControl(GroupState state, ControlRequest request) {
+    Rounds.requireInitialized(state);
+    GroupState.Builder next = state.toBuilder();
+    switch (request.getActionCase()) {
+      case SET_PAUSED -> {
+        if (request.getSetPaused()) {
+          next.setPauseCause("paused by an operator");
+        } else if (!state.getPauseCause().isEmpty()) {
+          next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
+        }
+      }
+      case READMIT_SITE ->
+          next.clearBarredSites()
+              .addAllBarredSites(
+                  state.getBarredSitesList().stream()
+                      .filter(siteId -> !siteId.equals(request.getReadmitSite()))
+                      .toList());
+      case SKIP_THROUGH_ROUND -> {
+        return skipRounds(state, request.getSkipThroughRound());
+      }
+      case PUBLISH_ROSTER, ACTION_NOT_SET ->
+          throw new RefusedException(Reason.MALFORMED, "control request has no action");
+    }
+    return next.build();
+  }
+
+  static GroupState publishModel(GroupState state, ByteString bytes) {
+    Version version = Rounds.parseVersion(bytes);
+    if (Rounds.findPublished(state, version.getRequestId()).isPresent()) {
+      return state;
+    }
+    Rounds.requireBetweenRounds(state);
+    if (!Rounds.extendsChain(state, version)) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY,
+          "version " + version.getNumber() + " does not extend the hash chain");
+    }
+    return state.toBuilder().addVersions(bytes).build();
+  }
+
+  /** Ends a round that the rest of the federation has moved past, and raises the next number. */
+  private static GroupState skipRounds(GroupState state, long lastRound) {
+    long current = state.getRound().getNumber();
+    if (lastRound <= Math.max(current, state.getSkippedThroughRound())) {
+      return state;
+    }
+    if (lastRound - current > MAX_SKIPPED_ROUNDS) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "round %d is over %d rounds after round %d"
+              .formatted(lastRound, MAX_SKIPPED_ROUNDS, current));
+    }
+    Refusal refusal =
+        RefusedException.createRefusal(
+            Reason.ROUND_CLOSED, "an operator skipped through round " + lastRound);
+    GroupState ended =
+        Rounds.isInProgress(state.getRound())
+            ? GroupTransitions.endRound(state, 0, refusal)
+            : state;
+    return ended.toBuilder().setSkippedThroughRound(lastRound).build();
+  }
+}
