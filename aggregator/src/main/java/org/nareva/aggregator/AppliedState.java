@@ -15,6 +15,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.replication.ReplicatedState;
@@ -30,7 +31,7 @@ final class AppliedState implements ReplicatedState {
    * A state with the {@link System#nanoTime} at which this replica entered its round and its phase.
    * Every replica keeps these times, so a deadline survives a failover without any wall clock.
    */
-  record Timed(GroupState state, long openedAtNanos, long phaseStartedAtNanos) {}
+  record TimedState(GroupState state, long openedAtNanos, long phaseStartedAtNanos) {}
 
   /** Raised by every command and leadership change. */
   final Signal stateChanged = new Signal();
@@ -42,7 +43,7 @@ final class AppliedState implements ReplicatedState {
   private final Consumer<AggregatorEvent> listener;
   private final BooleanSupplier isLeader;
   private final Set<BlobId> versionArtifacts = ConcurrentHashMap.newKeySet();
-  private volatile Timed current = new Timed(GroupTransitions.INITIAL_STATE, 0, 0);
+  private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
   AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
     this.tier = tier;
@@ -50,7 +51,7 @@ final class AppliedState implements ReplicatedState {
     this.isLeader = isLeader;
   }
 
-  Timed getCurrent() {
+  TimedState getCurrent() {
     return current;
   }
 
@@ -78,7 +79,7 @@ final class AppliedState implements ReplicatedState {
     if (leader) {
       TransitionEvents.derive(command, before, after).forEach(listener);
     }
-    publish(after);
+    publishState(after);
     return new byte[0];
   }
 
@@ -91,7 +92,7 @@ final class AppliedState implements ReplicatedState {
   public void restoreSnapshot(byte[] snapshot) {
     GroupState state = Rounds.parseCommitted(GroupState.parser(), ByteString.copyFrom(snapshot));
     GroupTransitions.requireFormatVersion(state.getFormatVersion());
-    publish(state);
+    publishState(state);
   }
 
   @Override
@@ -125,8 +126,8 @@ final class AppliedState implements ReplicatedState {
     viewChanged.raise();
   }
 
-  private void publish(GroupState next) {
-    Timed previous = current;
+  private void publishState(GroupState next) {
+    TimedState previous = current;
     for (int number = previous.state().getVersionsCount();
         number < next.getVersionsCount();
         number++) {
@@ -142,7 +143,7 @@ final class AppliedState implements ReplicatedState {
     boolean newPhase = newRound || next.getRound().getPhase() != previousRound.getPhase();
     long now = System.nanoTime();
     current =
-        new Timed(
+        new TimedState(
             next,
             newRound ? now : previous.openedAtNanos(),
             newPhase ? now : previous.phaseStartedAtNanos());

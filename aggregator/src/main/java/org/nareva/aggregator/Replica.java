@@ -17,6 +17,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
@@ -98,7 +99,7 @@ final class Replica implements AutoCloseable {
     try {
       ShareBundle shares = PayloadFormat.readShares(getPayloadFile(child, false), spec);
       PayloadFormat.verifyShares(
-          shares, spec, child.getOffer().getHeadersList().stream().map(SiteHeader::parse).toList());
+          shares, spec, SiteHeader.parseAll(child.getOffer().getHeadersList()));
       return shares;
     } catch (RefusedException _) {
       // They passed this check before the acceptance, so the disk has damaged them.
