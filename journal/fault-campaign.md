@@ -85,6 +85,13 @@ The first fix was incomplete, and the same fault plan passed by luck. A run that
 without `raft-meta.conf`, a start writes `raft-meta.bootstrap`, which the still full disk emptied too. Listing every use of that stream class,
 which should have been the first step, gave only one more: a snapshot's checksum, which is written before its snapshot.
 
+### 7. A leader with a full disk stalled its region until the disk had room
+
+The same runs had rounds of 41 and 44 s instead of 9 s. A first attempt to reproduce that on one machine failed. The replicas' logs showed a
+leader that stepped down as designed and won the next election, again and again: its timer starts at the step-down, while a follower
+notices silence only after one to two timeouts. The unit test had only checked that the term rose. A leader that steps down for its disk now
+does not stand for 10 s, and the test requires another leader.
+
 ### In the generator (seeds 29 and 93)
 
 Both corrupted a site in a region of 7, which refuses each round before the site stores anything, so the fault could not fire.

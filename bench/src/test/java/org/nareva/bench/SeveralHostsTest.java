@@ -90,7 +90,8 @@ class SeveralHostsTest {
   @Test
   void survivesRestartedAndReplacedHosts() throws Exception {
     // Not the common pool: on 2 cores it has one thread, which the HTTP client also needs.
-    CompletableFuture<Integer> status = CompletableFuture.supplyAsync(() -> runBench(TOKEN), Thread::startVirtualThread);
+    CompletableFuture<Integer> status =
+        CompletableFuture.supplyAsync(() -> runBench(TOKEN), Thread::startVirtualThread);
     while (!status.isDone() && !output.toString().contains("round 2: opened")) {
       Thread.sleep(20);
     }

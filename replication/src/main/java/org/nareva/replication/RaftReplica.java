@@ -29,6 +29,7 @@ final class RaftReplica implements ReplicaGroup {
   private static final Duration MONITOR_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ABSTENTION_AFTER_STEP_DOWN = Duration.ofSeconds(10);
   private static final int MAX_SILENT_CANDIDATE_CHECKS = 150;
   private static final int ENTRY_OVERHEAD = 1024;
 
@@ -160,7 +161,9 @@ final class RaftReplica implements ReplicaGroup {
       }
       checkRatisHealth();
       if (payloadWriteFailed.getAndSet(false) && isLeader() && config.peerIds().size() > 1) {
-        calls.requestStepDown(); // A peer's disk may still work.
+        // A peer's disk may still work. A deposed leader times out first, so it would win again.
+        transport.abstainFromCandidacy(ABSTENTION_AFTER_STEP_DOWN);
+        calls.requestStepDown();
       }
       long leaderTerm = isLeader() ? getTerm() : -1;
       if (leaderTerm != reportedLeaderTerm || isReady() != reportedReady) {

@@ -50,6 +50,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final Supplier<Fence> fence;
   private final QuorumTracker quorum;
   private final AtomicLong voteRequestCount = new AtomicLong();
+  private volatile long abstentionEndNanos = System.nanoTime();
 
   RatisTransport(
       GroupConfig config, PeerNetwork network, Supplier<Fence> fence, QuorumTracker quorum) {
@@ -65,6 +66,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     return parameters;
   }
 
+  /** Keeps this replica from standing for election for {@code duration}. It still votes. */
+  void abstainFromCandidacy(Duration duration) {
+    abstentionEndNanos = System.nanoTime() + duration.toNanos();
+  }
+
   long getVoteRequestCount() {
     return voteRequestCount.get();
   }
@@ -72,6 +78,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     voteRequestCount.incrementAndGet();
+    if (System.nanoTime() - abstentionEndNanos < 0) {
+      throw new IOException(config.selfId() + " leaves this election to its peers");
+    }
     // A candidate has voted for itself, so the rule for its vote applies.
     if (!fence.get().allowsVote(request)) {
       throw new IOException(config.selfId() + " may not stand for election: " + fence.get());

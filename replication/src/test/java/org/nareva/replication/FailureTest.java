@@ -53,6 +53,7 @@ class FailureTest {
       assertThatThrownBy(() -> leader.getPayloads().put(output -> output.write(1)))
           .isInstanceOf(IOException.class);
       waitUntil(() -> leader.group.getTerm() > term);
+      assertThat(cluster.awaitLeader()).isNotSameAs(leader);
       assertThat(leader.group.getTermination()).isNotDone();
     }
   }

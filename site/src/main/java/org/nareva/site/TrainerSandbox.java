@@ -130,12 +130,12 @@ final class TrainerSandbox {
     Path shown = path.toRealPath();
     Path data = node.getDataDirectory().toRealPath();
     List<Path> privatePaths = new ArrayList<>(List.of(data, node.getFile().toRealPath()));
-    try (var keys = Files.newDirectoryStream(node.getFile().resolveSibling(""), "*.key")) {
+    try (var keys = Files.newDirectoryStream(node.getFile().resolveSibling(""), "{*.key,keys-*}")) {
       for (Path key : keys) {
         privatePaths.add(key.toRealPath());
       }
     }
-    if (shown.startsWith(data) || privatePaths.stream().anyMatch(each -> each.startsWith(shown))) {
+    if (privatePaths.stream().anyMatch(each -> each.startsWith(shown) || shown.startsWith(each))) {
       throw new ConfigException(
           "the trainer would read %s, which holds the keys or data of %s; keep the trainer's files and the node's in separate directories"
               .formatted(path, node.getSelf().id()));

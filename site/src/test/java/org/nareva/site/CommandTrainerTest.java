@@ -168,10 +168,17 @@ class CommandTrainerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".", "link", "federation/nodes/north-site-0/tls.key"})
+  @ValueSource(
+      strings = {
+        ".",
+        "link",
+        "federation/nodes/north-site-0/tls.key",
+        "federation/nodes/north-site-0/keys-2"
+      })
   void refusesToShowTheNodesFiles(String path) throws Exception {
     Files.createSymbolicLink(directory.resolve("link"), directory.resolve("federation"));
     NodeConfig site = createSite("bubblewrap", COPY_TRAINED, "read_paths = ['" + path + "']");
+    Files.createDirectory(site.getFile().resolveSibling("keys-2"));
     assertThatThrownBy(() -> SiteNode.createTrainer(site)).hasMessageContaining("holds the keys");
   }
 

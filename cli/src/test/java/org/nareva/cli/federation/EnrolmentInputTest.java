@@ -64,6 +64,16 @@ class EnrolmentInputTest {
   }
 
   @Test
+  void installWritesNoPolicyBesideALedgerThatWasMovedHere() throws IOException {
+    Path request = requestElsewhere("moved", consortium.rootPublicKey, "north");
+    Path node = request.getParent();
+    Files.writeString(Files.createDirectories(node.resolve("data")).resolve("ledger.db"), "");
+    var result = runCommand("enrol", "install", node, consortium.signRoster(request));
+    assertThat(result.err()).contains("policy.toml");
+    assertThat(node.resolve("policy.toml")).doesNotExist();
+  }
+
+  @Test
   void refusesChangesThatARunningFederationCannotFollow() throws IOException {
     assertSignRefused("must keep the replica ids", "--remove", "north-replica-0");
     assertSignRefused("change at most 1", "--revoke", "national-0", "national-1");

@@ -107,8 +107,10 @@ public final class NodeDirectory {
             .orElseThrow(() -> new ConfigException(source + " does not list \"" + id + "\""));
     loadIdentity(self);
     Path policyFile = path.resolve(NodeConfig.POLICY_FILE_NAME);
-    // A policy file that was deleted later must not be replaced by limits that others chose.
-    boolean hasRun = Files.exists(rosterFile) && Files.exists(dataDirectory);
+    // A policy file that was deleted, or left behind when the ledger moved here, must not be
+    // replaced by limits that others chose.
+    boolean hasRun =
+        Files.exists(dataDirectory) && (Files.exists(rosterFile) || hasEntries(dataDirectory));
     if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
       Settings settings = roster.getSettings();
       ConfigFiles.createPrivate(
@@ -116,6 +118,12 @@ public final class NodeDirectory {
     }
     writer.write(rosterFile, roster.toBytes().toByteArray());
     return roster;
+  }
+
+  private static boolean hasEntries(Path directory) throws IOException {
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+      return entries.iterator().hasNext();
+    }
   }
 
   public Path getPath() {
