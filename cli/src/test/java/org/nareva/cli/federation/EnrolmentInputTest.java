@@ -68,7 +68,7 @@ class EnrolmentInputTest {
     Path request = requestElsewhere("moved", consortium.rootPublicKey, "north");
     Path node = request.getParent();
     Files.writeString(Files.createDirectories(node.resolve("data")).resolve("ledger.db"), "");
-    var result = runCommand("enrol", "install", node, consortium.signRoster(request));
+    var result = runCommand("enrol", "install", node, consortium.signRoster("--add", request));
     assertThat(result.err()).contains("policy.toml");
     assertThat(node.resolve("policy.toml")).doesNotExist();
   }
