@@ -32,6 +32,7 @@ final class RaftReceiver {
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(60);
 
+  private final ElectionGate electionGate;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final StateAdapter state;
@@ -46,11 +47,13 @@ final class RaftReceiver {
   private final Object snapshotMonitor = new Object();
 
   RaftReceiver(
+      ElectionGate electionGate,
       RaftServer.Division division,
       StateAdapter state,
       Supplier<Fence> fence,
       ReplicatedPayloads payloads,
       Consumer<Throwable> fatalErrorHandler) {
+    this.electionGate = electionGate;
     this.server = division.getRaftServer();
     this.division = division;
     this.state = state;
@@ -83,7 +86,9 @@ final class RaftReceiver {
             .build()
             .toByteArray();
       }
-      return callRatis(() -> server.requestVote(request)).toByteArray();
+      CheckedSupplier<RequestVoteReplyProto, IOException> call =
+          () -> callRatis(() -> server.requestVote(request));
+      return (request.getPreVote() ? call.get() : electionGate.runCall(call)).toByteArray();
     }
   }
 
@@ -118,7 +123,11 @@ final class RaftReceiver {
     if (!fence.get().allowsLeader(request.getLeaderTerm())) {
       return createNotLeaderReply(request);
     }
-    AppendEntriesReplyProto reply = callRatis(() -> server.appendEntries(request));
+    CheckedSupplier<AppendEntriesReplyProto, IOException> call =
+        () -> callRatis(() -> server.appendEntries(request));
+    // An append with entries follows one without, which has already adopted the leader's term.
+    AppendEntriesReplyProto reply =
+        request.getEntriesCount() == 0 ? electionGate.runCall(call) : call.get();
     RaftLog log = division.getRaftLog();
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
       // Committed entries match the leader's, even where this replica has purged them.

@@ -116,7 +116,13 @@ final class RaftReplica implements ReplicaGroup {
   private void startServices() throws IOException {
     server.start();
     RaftReceiver receiver =
-        new RaftReceiver(division, state, prober::getFence, payloads, this::handleFatalError);
+        new RaftReceiver(
+            transport.getElectionGate(),
+            division,
+            state,
+            prober::getFence,
+            payloads,
+            this::handleFatalError);
     PayloadService payloadService = new PayloadService(store);
     network.startServer(
         Map.of(

@@ -49,6 +49,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final PeerNetwork network;
   private final Supplier<Fence> fence;
   private final QuorumTracker quorum;
+  private final ElectionGate electionGate = new ElectionGate(Duration.ofMillis(250));
   private final AtomicLong voteRequestCount = new AtomicLong();
   private volatile long abstentionEndNanos = System.nanoTime();
 
@@ -71,6 +72,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     abstentionEndNanos = System.nanoTime() + duration.toNanos();
   }
 
+  ElectionGate getElectionGate() {
+    return electionGate;
+  }
+
   long getVoteRequestCount() {
     return voteRequestCount.get();
   }
@@ -78,6 +83,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     voteRequestCount.incrementAndGet();
+    if (!request.getPreVote()) {
+      electionGate.reopen();
+    }
     if (System.nanoTime() - abstentionEndNanos < 0) {
       throw new IOException(config.selfId() + " leaves this election to its peers");
     }
@@ -89,8 +97,12 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         network
             .getPeer(request.getServerRequest().getReplyId().toStringUtf8())
             .call(PeerMethod.REQUEST_VOTE, request.toByteArray(), VOTE_TIMEOUT);
+    RequestVoteReplyProto vote = RequestVoteReplyProto.parseFrom(reply);
+    if (request.getPreVote() && vote.getServerReply().getSuccess() && !electionGate.tryClose()) {
+      throw new IOException(config.selfId() + " is answering another candidate or a leader");
+    }
     // Ratis ignores a voter that shows an empty log. The fence has already judged that voter.
-    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+    return vote.toBuilder().clearLastEntry().build();
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.nareva.bench.history.HistoryEvent.CopiesScattered;
 import org.nareva.bench.history.HistoryEvent.DisksScanned;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
 import org.nareva.bench.history.HistoryEvent.VersionAudited;
@@ -73,9 +74,14 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
       unscanned.addAll(report.unscanned());
     }
     List<String> replicas = getNationalReplicas();
+    boolean isStored =
+        !holders.isEmpty()
+            || history
+                .getEvents(CopiesScattered.class)
+                .contains(new CopiesScattered(scan.version()));
     Predicate<String> hasCopy = id -> holders.contains(id) || mayHaveLostCopy(id, scan);
     if (hasMajority(hasCopy.or(id -> unscanned.contains(id) && hasOutageDuring(id, scan)))
-        && (!scan.atEnd() || !holders.isEmpty())) {
+        && (!scan.atEnd() || isStored)) {
       return;
     }
     if (!unscanned.isEmpty() && hasMajority(hasCopy.or(unscanned::contains))) {
@@ -85,7 +91,7 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
           scan.version(),
           holders,
           unscanned);
-    } else if (scan.atEnd() && holders.isEmpty()) {
+    } else if (scan.atEnd() && !isStored) {
       findings.add(Rule.VERSION_LOST, "no disk holds version %d at the end", scan.version());
     } else {
       findings.add(

@@ -72,6 +72,21 @@ final class DiskScanner {
     }
   }
 
+  private boolean hasCopyOfEachArtifact(SavedVersion version, Set<String> unscanned)
+      throws IOException, InterruptedException {
+    for (Artifact artifact : version.artifacts()) {
+      var part = new SavedVersion(version.number(), version.round(), List.of(artifact));
+      boolean found = false;
+      for (Replica replica : nationalReplicas) {
+        found = found || (!unscanned.contains(replica.id()) && scanReplica(replica, part, true));
+      }
+      if (!found) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void scanVersion(SavedVersion version, boolean atEnd)
       throws IOException, InterruptedException {
     Set<String> holders = new ConcurrentSkipListSet<>();
@@ -85,6 +100,9 @@ final class DiskScanner {
             return unscanned.add(replica.id());
           }
         });
+    if (atEnd && holders.isEmpty() && hasCopyOfEachArtifact(version, unscanned)) {
+      recorder.append(new HistoryEvent.CopiesScattered(version.number()));
+    }
     recorder.append(
         new DisksScanned(
             version.number(),
