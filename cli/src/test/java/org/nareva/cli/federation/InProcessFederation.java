@@ -49,6 +49,9 @@ final class InProcessFederation implements AutoCloseable {
 
   volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
 
+  /** A running node that has been revoked can no longer load its configuration. */
+  private final Map<String, NodeConfig> startedConfigs = new ConcurrentHashMap<>();
+
   private final GroupClient operator;
   private final Map<String, AutoCloseable> nodes = new ConcurrentHashMap<>();
 
@@ -99,6 +102,7 @@ final class InProcessFederation implements AutoCloseable {
 
   void startNode(String id) throws IOException {
     NodeConfig config = directory.loadNode(id);
+    startedConfigs.put(id, config);
     nodes.put(
         id,
         switch (config.getSelf().role()) {
@@ -146,7 +150,9 @@ final class InProcessFederation implements AutoCloseable {
   }
 
   URI getHttpUri(String replicaId) {
-    return URI.create("http://" + directory.loadNode(replicaId).getHttp().listen());
+    return URI.create(
+        "http://"
+            + startedConfigs.computeIfAbsent(replicaId, directory::loadNode).getHttp().listen());
   }
 
   @Override
