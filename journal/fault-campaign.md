@@ -96,14 +96,14 @@ does not stand for 10 s, and the test requires another leader.
 
 Both followed the restart of a whole group, in a later campaign. Ratis 3.3.1 raises its term under the monitor of a wrapper object, not of the
 server, so that write of `raft-meta` can overlap the one for an incoming vote. They share a temporary file, and the second rename failed.
-`ElectionGate` holds back votes and heartbeats between a granted pre-vote and the first real vote request, for at most 250 ms. It is a workaround:
+`ElectionGate` holds back votes and heartbeats between a granted pre-vote and the first real vote request, for at most 250 ms after the last grant. It is a workaround:
 a longer stall inside that interval can still end in the same crash and a restart.
 
 ### In the checker (seeds 6, 82, 92 and 109)
 
 `corrupt` on `national:all` damages a different file on each replica. Once corruption had become silent and the final scan had to find a replica with
-every file intact, these runs reported a lost version although each file had two good copies. The scan now looks for each file separately. It
-still fails if one file has no intact copy.
+every file intact, these runs reported a lost version although each file had two good copies. The scan now looks for each file separately. A first
+version accepted one copy of each; a review by another model showed that this was weaker, so it requires a majority.
 
 ### In the generator (seeds 29 and 93)
 

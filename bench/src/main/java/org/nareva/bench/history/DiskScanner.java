@@ -72,15 +72,18 @@ final class DiskScanner {
     }
   }
 
-  private boolean hasCopyOfEachArtifact(SavedVersion version, Set<String> unscanned)
-      throws IOException, InterruptedException {
+  private boolean hasMajorityForEachArtifact(SavedVersion version) throws InterruptedException {
     for (Artifact artifact : version.artifacts()) {
       var part = new SavedVersion(version.number(), version.round(), List.of(artifact));
-      boolean found = false;
+      int copyCount = 0;
       for (Replica replica : nationalReplicas) {
-        found = found || (!unscanned.contains(replica.id()) && scanReplica(replica, part, true));
+        try {
+          copyCount += scanReplica(replica, part, true) ? 1 : 0;
+        } catch (IOException _) {
+          // A disk that cannot be scanned confirms no copy.
+        }
       }
-      if (!found) {
+      if (2 * copyCount <= nationalReplicas.size()) {
         return false;
       }
     }
@@ -100,7 +103,7 @@ final class DiskScanner {
             return unscanned.add(replica.id());
           }
         });
-    if (atEnd && holders.isEmpty() && hasCopyOfEachArtifact(version, unscanned)) {
+    if (atEnd && holders.isEmpty() && hasMajorityForEachArtifact(version)) {
       recorder.append(new HistoryEvent.CopiesScattered(version.number()));
     }
     recorder.append(

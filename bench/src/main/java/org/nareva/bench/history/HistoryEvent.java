@@ -121,9 +121,7 @@ public sealed interface HistoryEvent {
       long version, long round, boolean atEnd, List<String> holders, List<String> unscanned)
       implements HistoryEvent {}
 
-  /**
-   * At the end no replica has all of this version's artifacts intact, but some replica has each.
-   */
+  /** At the end no replica has all of this version's artifacts intact, but a majority has each. */
   record CopiesScattered(long version) implements HistoryEvent {}
 
   /** The last entries of these nodes in these rounds may have been lost with their machine. */
