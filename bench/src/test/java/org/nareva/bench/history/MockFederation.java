@@ -266,6 +266,10 @@ final class MockFederation implements AutoCloseable {
       case VERSION_FORKED ->
           second.responses.put("latest", describeVersion(2, weights, artifacts, headers));
       case WRONG_WEIGHTS_SERVED -> first.responses.put("2/weights", record);
+      case DIFFERENT_FILE_CORRUPTED_ON_EACH_DISK,
+          SCATTERED_COPIES_WITHOUT_FAULT,
+          SCATTERED_WITH_ONE_COPY_OF_A_FILE ->
+          scatterCopies(scenario, List.copyOf(artifacts.values()));
       case VERSION_CORRUPTED_EVERYWHERE -> {
         Files.write(first.getFile(weights), new byte[weights.size()]);
         Files.write(second.getFile(weights), new byte[weights.size()]);
@@ -273,6 +277,19 @@ final class MockFederation implements AutoCloseable {
       default -> {}
     }
     watcher.readLatest("reader-0", second.replica);
+  }
+
+  /** Leaves no replica with all three files intact. */
+  private void scatterCopies(Scenario scenario, List<ByteString> files) throws IOException {
+    replicas.getLast().store(files);
+    if (scenario != Scenario.SCATTERED_COPIES_WITHOUT_FAULT) {
+      recordFault("corrupt", replicas.stream().map(each -> each.replica.id()).toList());
+    }
+    for (int index = 0; index < replicas.size(); index++) {
+      ByteString file =
+          files.get(scenario == Scenario.SCATTERED_WITH_ONE_COPY_OF_A_FILE ? index / 2 : index);
+      Files.write(replicas.get(index).getFile(file), new byte[file.size()]);
+    }
   }
 
   private static ByteString describeVersion(

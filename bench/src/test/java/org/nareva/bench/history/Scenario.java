@@ -14,6 +14,7 @@ enum Scenario {
   NATIONAL_TIER_ISOLATED,
   REGION_REFUSED_WITH_SEVEN_RECEIPTS,
   ONE_COPY_LEFT_AFTER_WIPE,
+  DIFFERENT_FILE_CORRUPTED_ON_EACH_DISK,
 
   DOUBLE_COUNT("wrong_aggregate"),
   LISTED_TWICE("duplicate_contribution", "wrong_aggregate"),
@@ -44,6 +45,8 @@ enum Scenario {
   VERSION_ON_ONE_DISK("minority_of_disks"),
   VERSION_REPLICATED_AFTER_READ("minority_of_disks"),
   VERSION_CORRUPTED_EVERYWHERE("version_lost"),
+  SCATTERED_COPIES_WITHOUT_FAULT("minority_of_disks"),
+  SCATTERED_WITH_ONE_COPY_OF_A_FILE("version_lost"),
   VERSION_FORKED("version_forked"),
   BROKEN_CHAIN("broken_chain"),
   WRONG_WEIGHTS_SERVED("wrong_artifact"),
