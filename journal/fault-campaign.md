@@ -111,6 +111,11 @@ Both corrupted a site in a region of 7, which refuses each round before the site
 Counting such a fault as fired would have weakened the benchmark. The generator now draws another in its place, which changed
 seeds 15, 29 and 93 of the first 208.
 
+### Open: seed 18
+
+In the last campaign a `corrupt` never fired on a follower that had been rolled back in the previous round. The seed had passed twice before. No promise
+was broken. The likely cause is that the replica stored no eligible file before the run ended; that was not confirmed.
+
 ## Not bugs
 
 - A node exited with status 129 in the middle of a pause. The shell that had started `bench` in the background had exited, which
