@@ -28,7 +28,7 @@ import org.nareva.protocol.config.Roster;
 
 /**
  * The proxies of the nodes that dial from this host: a shaped, counted link for each site, and a
- * link for each directed pair of servers of which one may be isolated. Everything else, readers
+ * link for each directed pair of servers that has a delay or may be cut. Everything else, readers
  * included, dials directly. Thread-safe.
  */
 final class Network implements AutoCloseable {
@@ -81,8 +81,10 @@ final class Network implements AutoCloseable {
               ? roster.getReplicas(Roster.NATIONAL_GROUP)
               : roster.getKeyHolders());
       for (Member target : targets) {
-        if (mayBeIsolated(dialer) || mayBeIsolated(target)) {
-          Link link = createServerLink(dialer.id(), target.id());
+        boolean isNational = dialer.role() == Role.NATIONAL || target.role() == Role.NATIONAL;
+        Duration roundTrip = isNational ? workload.nationalRoundTrip() : Duration.ZERO;
+        if (mayBeIsolated(dialer) || mayBeIsolated(target) || roundTrip.isPositive()) {
+          Link link = createServerLink(dialer.id(), target.id(), roundTrip);
           dials.add(new Dial("api", target.id(), openRoute(target.apiAddress(), link)));
           if (dialer.group().equals(target.group())) {
             dials.add(new Dial("raft", target.id(), openRoute(target.raftAddress(), link)));
@@ -160,14 +162,14 @@ final class Network implements AutoCloseable {
   /** A site's link covers all its replicas, so cutting off one replica takes a second hop. */
   private @Nullable Address getSiteEntryAddress(Member replica) throws IOException {
     if (mayBeIsolated(replica) && !siteEntryAddresses.containsKey(replica.id())) {
-      Link link = createServerLink(ALL_SITES, replica.id());
+      Link link = createServerLink(ALL_SITES, replica.id(), Duration.ZERO);
       siteEntryAddresses.put(replica.id(), openRoute(replica.apiAddress(), link));
     }
     return siteEntryAddresses.getOrDefault(replica.id(), replica.apiAddress());
   }
 
-  private Link createServerLink(String dialerId, String targetId) {
-    Link link = proxy.createLink(0, Duration.ZERO);
+  private Link createServerLink(String dialerId, String targetId, Duration roundTrip) {
+    Link link = proxy.createLink(0, roundTrip);
     serverLinks.put(new Ends(dialerId, targetId), link);
     return link;
   }

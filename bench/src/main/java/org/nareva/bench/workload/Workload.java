@@ -32,6 +32,7 @@ public record Workload(
     double floorFraction,
     double linkMegabitsPerSecond,
     Duration linkRoundTrip,
+    Duration nationalRoundTrip,
     Stragglers stragglers,
     List<Dropout> dropouts,
     int readers,

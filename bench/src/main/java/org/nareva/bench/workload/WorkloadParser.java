@@ -30,7 +30,8 @@ public final class WorkloadParser {
       """
       description seed regions dimension rounds period_s deadline_s site_timeout_s
       regional_replicas national_replicas trainer records train_s epsilon delta budget_rounds
-      min_sites floor_fraction link_mbit_s link_rtt_ms stragglers dropouts readers faults expect
+      min_sites floor_fraction link_mbit_s link_rtt_ms national_rtt_ms stragglers dropouts readers
+      faults expect
       """
           .split("\\s+");
 
@@ -87,8 +88,8 @@ public final class WorkloadParser {
         root.find("min_sites").map(f -> f.asInt(0, MAX_COUNT)).orElse(8),
         root.find("floor_fraction").map(f -> f.asDouble(0, 1)).orElse(2.0 / 3),
         root.find("link_mbit_s").map(f -> f.asDouble(0.001, 1e6)).orElse(0.0),
-        Duration.ofNanos(
-            Math.round(root.find("link_rtt_ms").map(f -> f.asDouble(0, 60_000)).orElse(0.0) * 1e6)),
+        parseRoundTrip(root.find("link_rtt_ms")),
+        parseRoundTrip(root.find("national_rtt_ms")),
         root.find("stragglers").map(WorkloadParser::parseStragglers).orElse(new Stragglers(0, 1)),
         listElements(root.find("dropouts")).stream()
             .map(f -> parseDropout(f, regions.size(), rounds))
@@ -101,6 +102,11 @@ public final class WorkloadParser {
             root.find("expect").orElse(new Field("expect", MAPPER.createObjectNode())),
             regions.size(),
             rounds));
+  }
+
+  private static Duration parseRoundTrip(Optional<Field> milliseconds) {
+    return Duration.ofNanos(
+        Math.round(milliseconds.map(f -> f.asDouble(0, 60_000)).orElse(0.0) * 1e6));
   }
 
   private static List<Field> listElements(Optional<Field> array) {
