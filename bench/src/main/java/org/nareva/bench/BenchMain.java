@@ -1,21 +1,16 @@
 package org.nareva.bench;
 
+import org.nareva.cli.HelpOption;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.Mixin;
 
 /** The entry point that {@code bin/nareva} selects for {@code bench} and {@code demo}. */
 @Command(
     name = "nareva",
     subcommands = {BenchCommand.class, DemoCommand.class})
 public final class BenchMain {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean helpRequested;
+  @Mixin HelpOption help = new HelpOption();
 
   private BenchMain() {}
 

@@ -5,18 +5,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.nareva.client.GroupClient;
+import org.nareva.client.NodeProber;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ControlRequest;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The arguments of every command that calls a running federation. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ClientOptions {
+  /** A status lists every refused site of the recent rounds. */
+  private static final int MAX_STATUS_SIZE = 32 << 20;
+
   @Parameters(
       index = "0",
       paramLabel = "CONFIG",
@@ -43,22 +48,29 @@ final class ClientOptions {
     return NodeConfig.load(Files.exists(operatorFile) ? operatorFile : path);
   }
 
-  NodeConfig loadOperatorConfig() {
+  /** Returns the operator's configuration, with the highest roster of the national replicas. */
+  NodeConfig loadOperatorConfig() throws InterruptedException {
     NodeConfig config = loadConfig();
     if (config.getSelf().role() != Role.OPERATOR) {
       throw new ConfigException(
           "this command needs the operator's directory, not that of " + config.getSelf().id());
     }
-    return config;
-  }
-
-  /** Returns the operator's configuration, with the highest roster of the national replicas. */
-  NodeConfig loadRefreshedOperatorConfig() throws InterruptedException {
-    NodeConfig config = loadOperatorConfig();
     try (GroupClient client = openClient(config)) {
       client.refreshRoster(getTimeout().dividedBy(3));
     }
     return config;
+  }
+
+  FederationStatus fetchStatus(NodeConfig operator) throws InterruptedException {
+    try (NodeProber prober = new NodeProber(operator, MAX_STATUS_SIZE)) {
+      return FederationStatus.create(operator.getRoster(), prober.probeNodes(getTimeout()));
+    }
+  }
+
+  void sendControl(NodeConfig operator, ControlRequest request) throws InterruptedException {
+    try (GroupClient client = openClient(operator)) {
+      client.control(request, getTimeout());
+    }
   }
 
   /** A site calls its region, and any other node the national group. */

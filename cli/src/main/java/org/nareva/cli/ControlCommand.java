@@ -1,7 +1,6 @@
 package org.nareva.cli;
 
 import java.util.concurrent.Callable;
-import org.nareva.client.GroupClient;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
@@ -25,11 +24,8 @@ abstract class ControlCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    NodeConfig config = options.loadRefreshedOperatorConfig();
-    ControlRequest request = createRequest(config.getRoster());
-    try (GroupClient client = ClientOptions.openClient(config)) {
-      client.control(request, options.getTimeout());
-    }
+    NodeConfig config = options.loadOperatorConfig();
+    options.sendControl(config, createRequest(config.getRoster()));
     spec.commandLine().getOut().println(getConfirmation());
     return ExitCode.OK;
   }

@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.NodeStatuses;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
@@ -78,11 +78,8 @@ record FederationStatus(
 
   record Holder(String id, String state, long round, boolean safeToRestart) {}
 
-  /** Both maps hold only the nodes that answered, by id. */
-  static FederationStatus create(
-      Roster roster, Map<String, ReplicaStatus> replicas, Map<String, KeyHolderStatus> holders) {
-    Optional<ReplicaStatus> newest =
-        findNewest(roster.getReplicas(Roster.NATIONAL_GROUP), replicas);
+  static FederationStatus create(Roster roster, NodeStatuses replies) {
+    Optional<ReplicaStatus> newest = replies.findNewest(roster.getReplicas(Roster.NATIONAL_GROUP));
     ReplicaStatus national = newest.orElse(ReplicaStatus.getDefaultInstance());
     return new FederationStatus(
         roster.getFederation(),
@@ -92,16 +89,12 @@ record FederationStatus(
         national.getPauseCause(),
         findFinishCause(roster, national),
         national.getView().getBarredSitesList(),
-        getGroupIds(roster).stream()
-            .map(id -> createGroup(id, roster.getReplicas(id), replicas))
+        Stream.concat(Stream.of(Roster.NATIONAL_GROUP), roster.getRegionIds().stream())
+            .map(id -> createGroup(id, roster.getReplicas(id), replies))
             .toList(),
         roster.getKeyHolders().stream()
-            .map(member -> createHolder(member.id(), holders, national))
+            .map(member -> createHolder(member.id(), replies.holders(), national))
             .toList());
-  }
-
-  static List<String> getGroupIds(Roster roster) {
-    return Stream.concat(Stream.of(Roster.NATIONAL_GROUP), roster.getRegionIds().stream()).toList();
   }
 
   Group getNationalGroup() {
@@ -136,18 +129,8 @@ record FederationStatus(
         : null;
   }
 
-  private static Optional<ReplicaStatus> findNewest(
-      List<Member> members, Map<String, ReplicaStatus> replicas) {
-    return members.stream()
-        .flatMap(member -> Stream.ofNullable(replicas.get(member.id())))
-        .max(
-            Comparator.comparing(ReplicaStatus::getLeader)
-                .thenComparingLong(ReplicaStatus::getAppliedIndex));
-  }
-
-  private static Group createGroup(
-      String id, List<Member> members, Map<String, ReplicaStatus> replicas) {
-    ReplicaStatus newest = findNewest(members, replicas).orElse(ReplicaStatus.getDefaultInstance());
+  private static Group createGroup(String id, List<Member> members, NodeStatuses replies) {
+    ReplicaStatus newest = replies.findNewest(members).orElse(ReplicaStatus.getDefaultInstance());
     return new Group(
         id,
         newest.getLeader() ? newest.getNodeId() : null,
@@ -156,7 +139,7 @@ record FederationStatus(
         newest.getConnectedChildren(),
         newest.getCheckedInSites(),
         newest.getAcceptedChildren(),
-        members.stream().map(member -> createReplica(member, members, replicas)).toList(),
+        members.stream().map(member -> createReplica(member, members, replies.replicas())).toList(),
         newest.getRecentRoundsList().stream().map(FederationStatus::createRound).toList());
   }
 
@@ -174,7 +157,7 @@ record FederationStatus(
             .allMatch(ReplicaStatus::getReady);
     return new Replica(
         member.id(),
-        status.getLeader() ? "leader" : status.getReady() ? "follower" : "starting",
+        NodeStatuses.describeState(status),
         status.getTerm(),
         status.getAppliedIndex(),
         group.size() >= 3 && arePeersReady);

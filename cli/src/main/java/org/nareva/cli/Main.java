@@ -12,9 +12,8 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ScopeType;
 
 /**
  * The entry point. A failure is one line on stderr, with status 2 for bad input and otherwise 1.
@@ -47,12 +46,7 @@ import picocli.CommandLine.ScopeType;
       "  bench       Run a workload file and check every promise."
     })
 public final class Main {
-  @Option(
-      names = {"-h", "--help"},
-      usageHelp = true,
-      scope = ScopeType.INHERIT,
-      description = "Show this help.")
-  boolean helpRequested;
+  @Mixin HelpOption help = new HelpOption();
 
   private Main() {}
 

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.nareva.client.GroupClient;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.ConfigException;
@@ -181,12 +180,11 @@ final class RosterCommand {
 
     @Override
     public Integer call() throws InterruptedException {
-      NodeConfig config = options.loadRefreshedOperatorConfig();
+      NodeConfig config = options.loadOperatorConfig();
       Roster roster = config.readRoster(file);
-      try (GroupClient client = ClientOptions.openClient(config)) {
-        client.control(
-            ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build(),
-            options.getTimeout());
+      try {
+        options.sendControl(
+            config, ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build());
       } catch (RefusedException e) {
         throw e.getReason() == Reason.MALFORMED
             ? new ConfigException(file + ": " + e.getRefusal().getDetail(), e)

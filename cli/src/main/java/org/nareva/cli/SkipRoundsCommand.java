@@ -2,9 +2,7 @@ package org.nareva.cli;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.stream.LongStream;
-import org.nareva.client.GroupClient;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.ControlRequest;
 import picocli.CommandLine.Command;
@@ -25,9 +23,9 @@ final class SkipRoundsCommand implements Callable<Integer> {
   @Mixin ClientOptions options;
 
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
+  public Integer call() throws InterruptedException {
     NodeConfig config = options.loadOperatorConfig();
-    FederationStatus status = StatusCommand.queryNodes(config, options.getTimeout());
+    FederationStatus status = options.fetchStatus(config);
     if (status.getNationalGroup().leader() == null) {
       throw new IllegalStateException(
           "the national group has no leader; start all of its replicas");
@@ -43,11 +41,8 @@ final class SkipRoundsCommand implements Callable<Integer> {
       out.println("No node that answered is beyond round " + highestRound + "; nothing changed.");
       return ExitCode.OK;
     }
-    try (GroupClient client = ClientOptions.openClient(config)) {
-      client.control(
-          ControlRequest.newBuilder().setSkipThroughRound(highestRound).build(),
-          options.getTimeout());
-    }
+    options.sendControl(
+        config, ControlRequest.newBuilder().setSkipThroughRound(highestRound).build());
     out.println("The next round is " + (highestRound + 1) + ".");
     return ExitCode.OK;
   }

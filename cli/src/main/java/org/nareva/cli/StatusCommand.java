@@ -1,32 +1,15 @@
 package org.nareva.cli;
 
-import io.grpc.ManagedChannel;
-import io.grpc.StatusRuntimeException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.nareva.cli.FederationStatus.Group;
 import org.nareva.cli.FederationStatus.Holder;
 import org.nareva.cli.FederationStatus.Replica;
 import org.nareva.cli.FederationStatus.Round;
-import org.nareva.client.GroupClient;
-import org.nareva.protocol.config.Member;
-import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.v1.KeyHolderGrpc;
-import org.nareva.protocol.v1.KeyHolderStatus;
-import org.nareva.protocol.v1.KeyHolderStatusRequest;
-import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.transport.Channels;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -48,60 +31,14 @@ final class StatusCommand implements Callable<Integer> {
   boolean json;
 
   @Override
-  public Integer call() throws InterruptedException, ExecutionException {
-    FederationStatus status =
-        queryNodes(options.loadRefreshedOperatorConfig(), options.getTimeout());
+  public Integer call() throws InterruptedException {
+    FederationStatus status = options.fetchStatus(options.loadOperatorConfig());
     if (json) {
       Output.printJson(spec.commandLine().getOut(), status);
     } else {
       printStatus(spec.commandLine().getOut(), status);
     }
     return status.getNationalGroup().leader() == null ? ExitCode.SOFTWARE : ExitCode.OK;
-  }
-
-  static FederationStatus queryNodes(NodeConfig config, Duration timeout)
-      throws InterruptedException, ExecutionException {
-    Map<String, ReplicaStatus> replicas = new ConcurrentHashMap<>();
-    Map<String, KeyHolderStatus> holders = new ConcurrentHashMap<>();
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<Future<?>> queries = new ArrayList<>();
-      for (String groupId : FederationStatus.getGroupIds(config.getRoster())) {
-        queries.add(
-            executor.submit(
-                () -> {
-                  try (GroupClient client = new GroupClient(config, groupId, List.of())) {
-                    client
-                        .getStatuses(timeout)
-                        .forEach(
-                            (id, reply) -> reply.ifPresent(status -> replicas.put(id, status)));
-                  }
-                  return null;
-                }));
-      }
-      for (Member holder : config.getRoster().getKeyHolders()) {
-        queries.add(executor.submit(() -> queryHolder(config, holder, timeout, holders)));
-      }
-      for (Future<?> query : queries) {
-        query.get();
-      }
-    }
-    return FederationStatus.create(config.getRoster(), replicas, holders);
-  }
-
-  private static void queryHolder(
-      NodeConfig config, Member holder, Duration timeout, Map<String, KeyHolderStatus> replies) {
-    ManagedChannel channel = Channels.open(config, holder);
-    try {
-      replies.put(
-          holder.id(),
-          KeyHolderGrpc.newBlockingStub(channel)
-              .withDeadlineAfter(timeout)
-              .getStatus(KeyHolderStatusRequest.getDefaultInstance()));
-    } catch (StatusRuntimeException _) {
-      // A holder without a reply is reported as down.
-    } finally {
-      channel.shutdownNow();
-    }
   }
 
   static void printStatus(PrintWriter out, FederationStatus status) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.FederationStatus.Holder;
 import org.nareva.cli.FederationStatus.Replica;
+import org.nareva.client.NodeStatuses;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.FederationFile;
@@ -58,7 +59,7 @@ class FederationStatusTest {
   }
 
   private FederationStatus createStatus() {
-    return FederationStatus.create(roster, replicas, holders);
+    return FederationStatus.create(roster, new NodeStatuses(replicas, holders));
   }
 
   @Test

@@ -9,6 +9,8 @@ import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.NodeProber;
+import org.nareva.client.NodeStatuses;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Reason;
@@ -20,6 +22,9 @@ import org.nareva.protocol.v1.Reason;
 public final class Dashboard implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long MAX_AGE_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** The replies of all replicas are in this replica's heap at once. */
+  private static final int MAX_REPLY_SIZE = 1 << 20;
 
   /** Waiting browsers must leave most of the server's threads to the read API. */
   private static final int MAX_CONCURRENT_REQUESTS = 16;
@@ -41,7 +46,7 @@ public final class Dashboard implements AutoCloseable {
   public Dashboard(NodeConfig config, DashboardSource source) {
     this.config = config;
     this.source = source;
-    prober = new NodeProber(config);
+    prober = new NodeProber(config, MAX_REPLY_SIZE);
     scores = new ValidationScores(config, source);
   }
 
@@ -92,7 +97,7 @@ public final class Dashboard implements AutoCloseable {
     lock.lockInterruptibly();
     try {
       if (cachedJson.isEmpty() || System.nanoTime() - cachedAtNanos > MAX_AGE_NANOS) {
-        NodeProber.Replies replies = prober.probeNodes(TIMEOUT);
+        NodeStatuses replies = prober.probeNodes(TIMEOUT);
         boolean isCurrent = source.awaitCurrent(TIMEOUT);
         GroupState state = source.getState();
         cachedJson =

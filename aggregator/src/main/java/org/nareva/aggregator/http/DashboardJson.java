@@ -4,7 +4,6 @@ import com.google.common.base.Ascii;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.nareva.aggregator.state.Rounds;
@@ -12,6 +11,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.NodeStatuses;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Member;
@@ -26,7 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The dashboard's data. Where a region's reply and the national state differ, the state wins. */
 record DashboardJson(
-    Roster roster, GroupState state, NodeProber.Replies replies, ValidationScores.Scores scores) {
+    Roster roster, GroupState state, NodeStatuses replies, ValidationScores.Scores scores) {
   private static final int MAX_REFUSAL_COUNT = 200;
   private static final int MAX_TEXT_LENGTH = 300;
 
@@ -89,7 +89,8 @@ record DashboardJson(
             .findAny()
             .orElse(Child.getDefaultInstance());
     ReplicaStatus live =
-        findNewest(id)
+        replies
+            .findNewest(roster.getReplicas(id))
             .filter(status -> status.getView().getRound() == round.getNumber())
             .orElse(ReplicaStatus.getDefaultInstance());
     json.put("id", id)
@@ -121,18 +122,9 @@ record DashboardJson(
   private void addReplicas(ArrayNode json, String groupId) {
     for (Member member : roster.getReplicas(groupId)) {
       ReplicaStatus status = replies.replicas().get(member.id());
-      String health =
-          status == null
-              ? "unreachable"
-              : status.getLeader() ? "leader" : status.getReady() ? "follower" : "starting";
+      String health = status == null ? "unreachable" : NodeStatuses.describeState(status);
       json.addObject().put("id", member.id()).put("state", health);
     }
-  }
-
-  private Optional<ReplicaStatus> findNewest(String groupId) {
-    return roster.getReplicas(groupId).stream()
-        .flatMap(member -> Stream.ofNullable(replies.replicas().get(member.id())))
-        .max(Comparator.comparingLong(ReplicaStatus::getAppliedIndex));
   }
 
   /** Lists the newest rounds first, and in a round the national refusals first. */
@@ -166,7 +158,7 @@ record DashboardJson(
         roster.getRegionIds().stream()
             .flatMap(
                 id ->
-                    findNewest(id).stream()
+                    replies.findNewest(roster.getReplicas(id)).stream()
                         .flatMap(status -> status.getRecentRoundsList().stream())
                         .filter(result -> result.getRound() <= round.getNumber())
                         .flatMap(result -> listRefusedChildren(id, result)));

@@ -64,8 +64,9 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
         ServerOptimizer.computeDefaultRate(
             Settings.DEFAULT_CLIP_NORM, workload.getSiteCount(), workload.budget().plannedRounds()),
         TrainingSettings.DEFAULT,
-        null,
-        schedule);
+        /* records= */ null,
+        schedule,
+        /* initialModelSha256= */ null);
   }
 
   /** The read API is on loopback until it gets its credentials. */

@@ -151,6 +151,7 @@ class MarkedRecordsTest {
             List.of("diagnosis"),
             List.of(),
             List.of()),
-        new Schedule(Duration.ZERO, timeout, timeout, timeout, timeout, ROUND_COUNT, false));
+        new Schedule(Duration.ZERO, timeout, timeout, timeout, timeout, ROUND_COUNT, false),
+        /* initialModelSha256= */ null);
   }
 }

@@ -4,34 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.KeyStore;
-import java.security.cert.X509Certificate;
-import java.time.Instant;
-import java.util.Date;
 import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.ReaderTls;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.HttpConfig;
+import org.nareva.protocol.config.Identity;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -49,24 +37,24 @@ class ReadApiTest {
       federation.awaitResult(1);
       URI region = federation.getHttpUri("region-0-replica-0");
       for (URI base : List.of(federation.getHttpUri("national-0"), region)) {
-        HttpResponse<byte[]> latest = get(client, base, "latest", null);
+        HttpResponse<byte[]> latest = fetchResource(client, base, "latest", null);
         assertThat(latest.headers().firstValue("Cache-Control")).hasValue("no-store");
         JsonNode json = JsonMapper.shared().readTree(latest.body());
         assertThat(json.get("version").asInt()).isEqualTo(1);
         assertThat(json.get("contributions")).hasSize(8);
         assertThat(json.get("artifacts").propertyNames()).hasSize(7);
         for (String name : json.get("artifacts").propertyNames()) {
-          assertThat(computeHash(get(client, base, "1/" + name, null)))
+          assertThat(computeHash(fetchResource(client, base, "1/" + name, null)))
               .isEqualTo(json.get("artifacts").get(name).get("sha256").asString());
         }
-        assertThat(computeHash(get(client, base, "0/record", null)))
+        assertThat(computeHash(fetchResource(client, base, "0/record", null)))
             .isEqualTo(json.get("previous_hash").asString());
-        assertThat(get(client, base, "2", null).statusCode()).isEqualTo(404);
-        assertThat(get(client, base, "0/manifest", null).statusCode()).isEqualTo(404);
-        assertThat(get(client, base, "newest", null).statusCode()).isEqualTo(400);
+        assertThat(fetchResource(client, base, "2", null).statusCode()).isEqualTo(404);
+        assertThat(fetchResource(client, base, "0/manifest", null).statusCode()).isEqualTo(404);
+        assertThat(fetchResource(client, base, "newest", null).statusCode()).isEqualTo(400);
       }
       federation.stopNode("national-0");
-      assertThat(get(client, region, "latest", null).statusCode()).isEqualTo(503);
+      assertThat(fetchResource(client, region, "latest", null).statusCode()).isEqualTo(503);
     }
   }
 
@@ -91,11 +79,12 @@ class ReadApiTest {
       federation.startNode("national-0");
       federation.resumeTraining();
       URI plain = federation.getHttpUri("national-0");
-      URI secure = URI.create("https://" + plain.getAuthority());
-      assertThat(get(client, secure, "0", TOKEN).statusCode()).isEqualTo(200);
-      assertThat(get(client, secure, "0", null).statusCode()).isEqualTo(401);
-      assertThat(get(client, secure, "0/weights", TOKEN + "x").statusCode()).isEqualTo(401);
-      assertThatIOException().isThrownBy(() -> get(client, plain, "0", TOKEN));
+      URI secure = URI.create("https://localhost:" + plain.getPort());
+      assertThat(fetchResource(client, secure, "0", TOKEN).statusCode()).isEqualTo(200);
+      assertThat(fetchResource(client, secure, "0", null).statusCode()).isEqualTo(401);
+      assertThat(fetchResource(client, secure, "0/weights", TOKEN + "x").statusCode())
+          .isEqualTo(401);
+      assertThatIOException().isThrownBy(() -> fetchResource(client, plain, "0", TOKEN));
 
       String token =
           "--token-file=" + Files.writeString(directory.resolve("token"), TOKEN + "\r\n");
@@ -106,7 +95,8 @@ class ReadApiTest {
     }
   }
 
-  private static HttpResponse<byte[]> get(HttpClient client, URI base, String path, String token)
+  private static HttpResponse<byte[]> fetchResource(
+      HttpClient client, URI base, String path, String token)
       throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder(base.resolve("/v1/models/" + path));
     if (token != null) {
@@ -119,36 +109,12 @@ class ReadApiTest {
     return Hashes.toHex(Hashes.compute(response.body()));
   }
 
-  /** Writes a self-signed certificate for 127.0.0.1, and returns a context that trusts it. */
+  /** Writes a self-signed certificate for localhost, and returns a context that trusts it. */
   private static SSLContext createCertificate(Path certificateFile, Path keyFile) throws Exception {
-    KeyPair keys = KeyPairGenerator.getInstance("RSA").generateKeyPair();
-    X500Name name = new X500Name("CN=test");
-    Instant now = Instant.now();
-    X509Certificate certificate =
-        new JcaX509CertificateConverter()
-            .getCertificate(
-                new JcaX509v3CertificateBuilder(
-                        name,
-                        BigInteger.ONE,
-                        Date.from(now.minusSeconds(3600)),
-                        Date.from(now.plusSeconds(3600)),
-                        name,
-                        keys.getPublic())
-                    .addExtension(
-                        Extension.subjectAlternativeName,
-                        false,
-                        new GeneralNames(new GeneralName(GeneralName.iPAddress, "127.0.0.1")))
-                    .build(new JcaContentSignerBuilder("SHA256withRSA").build(keys.getPrivate())));
-    writePem(certificateFile, certificate);
-    writePem(keyFile, keys.getPrivate());
-    KeyStore trusted = KeyStore.getInstance("PKCS12");
-    trusted.load(null, null);
-    trusted.setCertificateEntry("test", certificate);
-    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(trusted);
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(null, factory.getTrustManagers(), null);
-    return context;
+    Identity identity = Identity.generate("localhost");
+    writePem(certificateFile, identity.getCertificate());
+    writePem(keyFile, new PemObject("PRIVATE KEY", identity.getTlsKey().getEncoded()));
+    return ReaderTls.createContext(List.of(identity.getCertificate()));
   }
 
   private static void writePem(Path file, Object content) throws IOException {

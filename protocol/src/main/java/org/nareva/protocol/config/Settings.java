@@ -49,31 +49,7 @@ public record Settings(
         serverRate);
   }
 
-  /** Creates settings for the built-in model. */
-  public Settings(
-      int dimension,
-      Budget budget,
-      int minSites,
-      double floorFraction,
-      double clipNorm,
-      double serverRate,
-      TrainingSettings training,
-      @Nullable RecordSchema records,
-      Schedule schedule) {
-    this(
-        dimension,
-        budget,
-        minSites,
-        floorFraction,
-        clipNorm,
-        serverRate,
-        training,
-        records,
-        schedule,
-        null);
-  }
-
-  /** Returns the defaults for a roster of twice {@code minSites}. */
+  /** Returns the built-in model's defaults for a roster of twice {@code minSites} sites. */
   public static Settings create(int dimension, Budget budget, int minSites, Schedule schedule) {
     return new Settings(
         dimension,
@@ -84,8 +60,9 @@ public record Settings(
         ServerOptimizer.computeDefaultRate(
             DEFAULT_CLIP_NORM, Math.max(1, 2 * minSites), budget.plannedRounds()),
         TrainingSettings.DEFAULT,
-        null,
-        schedule);
+        /* records= */ null,
+        schedule,
+        /* initialModelSha256= */ null);
   }
 
   /**

@@ -1,4 +1,4 @@
-package org.nareva.aggregator.http;
+package org.nareva.client;
 
 import io.grpc.ManagedChannel;
 import java.time.Duration;
@@ -20,20 +20,18 @@ import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.transport.Channels;
 
 /** Requests the status of every replica and key holder. One thread at a time may probe. */
-final class NodeProber implements AutoCloseable {
-  /** Both maps hold only the nodes that answered, by id. */
-  record Replies(Map<String, ReplicaStatus> replicas, Map<String, KeyHolderStatus> holders) {}
-
-  private static final int MAX_REPLY_SIZE = 1 << 20;
-
+public final class NodeProber implements AutoCloseable {
   private final NodeConfig config;
+  private final int maxReplySize;
   private final Map<Member, ManagedChannel> channels = new ConcurrentHashMap<>();
 
-  NodeProber(NodeConfig config) {
+  /** A replica whose reply exceeds {@code maxReplySize} bytes counts as unreachable. */
+  public NodeProber(NodeConfig config, int maxReplySize) {
     this.config = config;
+    this.maxReplySize = maxReplySize;
   }
 
-  Replies probeNodes(Duration timeout) throws InterruptedException {
+  public NodeStatuses probeNodes(Duration timeout) throws InterruptedException {
     List<Member> members = config.getRoster().getMembers();
     channels.forEach(
         (member, channel) -> {
@@ -50,7 +48,7 @@ final class NodeProber implements AutoCloseable {
             member.id(),
             AggregatorGrpc.newFutureStub(getChannel(member))
                 .withDeadlineAfter(timeout)
-                .withMaxInboundMessageSize(MAX_REPLY_SIZE)
+                .withMaxInboundMessageSize(maxReplySize)
                 .getStatus(StatusRequest.getDefaultInstance()));
       } else if (member.role() == Role.KEY_HOLDER) {
         holders.put(
@@ -60,7 +58,7 @@ final class NodeProber implements AutoCloseable {
                 .getStatus(KeyHolderStatusRequest.getDefaultInstance()));
       }
     }
-    return new Replies(collectReplies(replicas), collectReplies(holders));
+    return new NodeStatuses(collectReplies(replicas), collectReplies(holders));
   }
 
   @Override
@@ -79,7 +77,7 @@ final class NodeProber implements AutoCloseable {
       try {
         replies.put(call.getKey(), call.getValue().get());
       } catch (ExecutionException _) {
-        // The dashboard shows a node without a reply as unreachable.
+        // A node without a reply has no entry.
       }
     }
     return replies;

@@ -1,0 +1,33 @@
+package org.nareva.client;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.ReplicaStatus;
+
+/**
+ * The replies to one {@link NodeProber} request. Both maps hold only the nodes that answered, by
+ * id.
+ */
+public record NodeStatuses(
+    Map<String, ReplicaStatus> replicas, Map<String, KeyHolderStatus> holders) {
+  /**
+   * Returns the status of the leader of {@code group}, or else the one with the highest applied
+   * index.
+   */
+  public Optional<ReplicaStatus> findNewest(List<Member> group) {
+    return group.stream()
+        .flatMap(member -> Stream.ofNullable(replicas.get(member.id())))
+        .max(
+            Comparator.comparing(ReplicaStatus::getLeader)
+                .thenComparingLong(ReplicaStatus::getAppliedIndex));
+  }
+
+  public static String describeState(ReplicaStatus status) {
+    return status.getLeader() ? "leader" : status.getReady() ? "follower" : "starting";
+  }
+}
