@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.RosterDocument;
@@ -48,6 +49,10 @@ public final class Roster {
   private final List<Member> members;
   private final Map<String, Member> membersById = new HashMap<>();
   private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
+
+  /** Saves a hash for each call and frame. Holds only the certificates of members. */
+  private final Map<X509Certificate, Member> certificateOwnerCache = new ConcurrentHashMap<>();
+
   private final Map<String, List<Member>> sitesByRegion;
   private final Map<String, List<Member>> replicasByGroup;
   private final List<String> regionIds;
@@ -173,7 +178,8 @@ public final class Roster {
 
   public Optional<Member> findCertificateOwner(X509Certificate certificate) {
     return Optional.ofNullable(
-        membersByCertificate.get(Member.computeCertificateHash(certificate)));
+        certificateOwnerCache.computeIfAbsent(
+            certificate, key -> membersByCertificate.get(Member.computeCertificateHash(key))));
   }
 
   public List<String> getRegionIds() {
