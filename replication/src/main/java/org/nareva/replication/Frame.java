@@ -3,7 +3,6 @@ package org.nareva.replication;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.buffer.PooledByteBufAllocator;
-import io.grpc.netty.shaded.io.netty.channel.Channel;
 
 /**
  * One message between replicas. On the wire it is the body's size (4 bytes), the call's id (8
@@ -26,15 +25,7 @@ record Frame(long callId, byte code, ByteBuf body) {
   static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(true, 1, 1, 8192, 11, 64, 16, false);
 
-  /** Queues this frame and hands over its body. Must run on {@code channel}'s event loop. */
-  void writeTo(Channel channel) {
-    ByteBuf header =
-        ALLOCATOR
-            .directBuffer(HEADER_SIZE)
-            .writeInt(body.readableBytes())
-            .writeLong(callId)
-            .writeByte(code);
-    var _ = channel.write(header, channel.voidPromise());
-    var _ = channel.writeAndFlush(body, channel.voidPromise());
+  int getSize() {
+    return HEADER_SIZE + body.readableBytes();
   }
 }

@@ -5,160 +5,137 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufUtil;
-import io.grpc.netty.shaded.io.netty.channel.Channel;
-import io.grpc.netty.shaded.io.netty.channel.ChannelFuture;
-import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Concurrent calls over one connection to a peer, which is dialled whenever a call finds none. Each
- * call ends within its timeout, and is sent at most once. All state is confined to one event loop.
+ * call ends within its timeout, and is sent at most once. No future completes under the monitor.
  */
-final class PeerConnection {
+final class PeerConnection implements FrameChannel.Endpoint {
   private static final long REDIAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long STALLED_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
-  /** Starts a TLS connection on an event loop, with a handler behind the decryption. */
-  @FunctionalInterface
-  interface Dialer {
-    ChannelFuture connect(EventLoop eventLoop, InetSocketAddress address, FrameHandler handler);
-  }
-
-  private record Call(PeerMethod method, CompletableFuture<byte[]> result, Future<?> timer) {}
+  private record Call(
+      PeerMethod method, CompletableFuture<byte[]> result, Duration timeout, long deadlineNanos) {}
 
   private final String peerId;
-  private final EventLoop eventLoop;
-  private final Supplier<InetSocketAddress> address;
-  private final Dialer dialer;
-  private final Map<Long, Call> calls = new HashMap<>();
-  private final Map<Long, Frame> unsentRequests = new LinkedHashMap<>();
+  private final GroupConfig config;
+  private final SslContext tls;
+  private final ThreadFactory threads;
+  private final ScheduledExecutorService timer;
+  private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private volatile long lastReplyNanos = System.nanoTime();
-  private long lastDialNanos = lastReplyNanos - REDIAL_INTERVAL_NANOS;
+  private volatile long lastDialNanos = lastReplyNanos - REDIAL_INTERVAL_NANOS;
+
+  // Guarded by this object's monitor.
   private long lastCallId;
-  private @Nullable Channel channel;
-  private boolean dialing;
+  private @Nullable FrameChannel channel;
   private boolean closed;
 
+  /** One task for the earliest deadline. A task for each call would wake the timer each time. */
+  private @Nullable Future<?> timeoutCheck;
+
+  private long timeoutCheckNanos;
+
   PeerConnection(
-      String peerId, EventLoop eventLoop, Supplier<InetSocketAddress> address, Dialer dialer) {
+      String peerId,
+      GroupConfig config,
+      SslContext tls,
+      ThreadFactory threads,
+      ScheduledExecutorService timer) {
     this.peerId = peerId;
-    this.eventLoop = eventLoop;
-    this.address = address;
-    this.dialer = dialer;
+    this.config = config;
+    this.tls = tls;
+    this.threads = threads;
+    this.timer = timer;
   }
 
   long getLastReplyNanos() {
     return lastReplyNanos;
   }
 
-  /** Takes over {@code request}. The future completes on the event loop. */
+  /** Takes over {@code request}. The future completes on a network thread. */
   CompletableFuture<byte[]> startCall(PeerMethod method, ByteBuf request, Duration timeout) {
-    CompletableFuture<byte[]> result = new CompletableFuture<>();
-    try {
-      eventLoop.execute(() -> sendRequest(method, request, timeout, result));
-    } catch (RejectedExecutionException e) {
-      request.release();
-      result.completeExceptionally(new IOException("the replica is closed", e));
+    var call =
+        new Call(method, new CompletableFuture<>(), timeout, System.nanoTime() + timeout.toNanos());
+    long callId;
+    FrameChannel current;
+    synchronized (this) {
+      if (closed) {
+        request.release();
+        return CompletableFuture.failedFuture(new IOException("the replica is closed"));
+      }
+      if (channel == null) {
+        channel = new FrameChannel(this, config.trustManager(), threads);
+        channel.start();
+      }
+      current = channel;
+      callId = ++lastCallId;
+      calls.put(callId, call);
+      scheduleTimeoutCheck(call.deadlineNanos());
     }
-    return result;
+    if (!current.send(new Frame(callId, method.code, request))) {
+      failCall(callId, "the connection's send queue is full");
+    }
+    return call.result();
   }
 
   void close() {
-    eventLoop.execute(
-        () -> {
-          closed = true;
-          disconnect("the replica is closed");
-        });
-  }
-
-  private void sendRequest(
-      PeerMethod method, ByteBuf body, Duration timeout, CompletableFuture<byte[]> result) {
-    long id = ++lastCallId;
-    Future<?> timer =
-        eventLoop.schedule(() -> handleTimeout(id, timeout), timeout.toNanos(), NANOSECONDS);
-    calls.put(id, new Call(method, result, timer));
-    Frame request = new Frame(id, method.code, body);
-    if (!dialing && channel != null && channel.isWritable()) {
-      request.writeTo(channel);
-      return;
+    FrameChannel current;
+    synchronized (this) {
+      closed = true;
+      current = channel;
     }
-    unsentRequests.put(id, request);
-    if (closed) {
-      failCall(id, "the replica is closed");
-    } else if (!dialing && channel != null) {
-      failCall(id, "the connection's send queue is full");
-    } else if (!dialing) {
-      dialing = true;
-      long delayNanos = lastDialNanos + REDIAL_INTERVAL_NANOS - System.nanoTime();
-      var _ = eventLoop.schedule(this::resolveAddress, delayNanos, NANOSECONDS);
+    if (current != null) {
+      handleClose(current, "the replica is closed");
     }
   }
 
-  /** Name resolution blocks, so it runs on another thread. */
-  private void resolveAddress() {
-    var _ =
-        Futures.startTask(
-                () -> {
-                  InetSocketAddress target = address.get();
-                  var resolved = new InetSocketAddress(target.getHostString(), target.getPort());
-                  if (resolved.isUnresolved()) {
-                    throw new IOException("cannot resolve " + target.getHostString());
-                  }
-                  return resolved;
-                })
-            .whenCompleteAsync(this::connect, eventLoop);
-  }
-
-  private void connect(@Nullable InetSocketAddress target, @Nullable Throwable resolutionFailure) {
+  @Override
+  public SocketChannel openSocket() throws IOException {
+    try {
+      NANOSECONDS.sleep(lastDialNanos + REDIAL_INTERVAL_NANOS - System.nanoTime());
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
     lastDialNanos = System.nanoTime();
-    if (target == null || closed) {
-      disconnect(String.valueOf(resolutionFailure));
-      return;
+    InetSocketAddress target = config.dialAddress().apply(peerId);
+    var resolved = new InetSocketAddress(target.getHostString(), target.getPort());
+    if (resolved.isUnresolved()) {
+      throw new IOException("cannot resolve " + target.getHostString());
     }
-    FrameHandler handler = new FrameHandler((_, reply) -> handleReply(reply));
-    ChannelFuture connection = dialer.connect(eventLoop, target, handler);
-    Channel dialed = connection.channel();
-    channel = dialed;
-    var _ =
-        connection.addListener(
-            _ -> {
-              if (!dialed.equals(channel)) {
-                return;
-              }
-              if (!connection.isSuccess()) {
-                disconnect(connection.cause().toString());
-                return;
-              }
-              dialing = false;
-              List<Frame> requests = List.copyOf(unsentRequests.values());
-              unsentRequests.clear();
-              requests.forEach(request -> request.writeTo(dialed));
-              var _ =
-                  dialed
-                      .closeFuture()
-                      .addListener(_ -> handleClose(dialed, handler.getCloseCause()));
-            });
-  }
-
-  private void handleClose(Channel closedChannel, @Nullable Throwable cause) {
-    if (closedChannel.equals(channel)) {
-      disconnect("the connection closed" + (cause == null ? "" : ": " + cause));
+    SocketChannel socket = SocketChannel.open();
+    try {
+      socket.socket().connect(resolved, CONNECT_TIMEOUT_MILLIS);
+      return socket;
+    } catch (IOException e) {
+      socket.close();
+      throw e;
     }
   }
 
-  private void handleReply(Frame reply) {
+  @Override
+  public SSLEngine createEngine(InetSocketAddress peer) {
+    return tls.newEngine(Frame.ALLOCATOR, peer.getHostString(), peer.getPort());
+  }
+
+  @Override
+  public void handleFrame(FrameChannel source, Frame reply) {
     try {
       if (reply.code() != Frame.REPLY) {
         failCall(reply.callId(), reply.body().toString(UTF_8));
@@ -167,7 +144,6 @@ final class PeerConnection {
       Call call = calls.remove(reply.callId());
       if (call != null) {
         lastReplyNanos = System.nanoTime();
-        call.timer().cancel(false);
         call.result().complete(ByteBufUtil.getBytes(reply.body()));
       }
     } finally {
@@ -175,35 +151,58 @@ final class PeerConnection {
     }
   }
 
-  /** Abandons a connection that drops all packets, since TCP would back off for minutes. */
-  private void handleTimeout(long callId, Duration timeout) {
-    failCall(callId, "no reply within " + timeout.toMillis() + " ms");
-    long now = System.nanoTime();
-    if (channel != null
-        && now - lastReplyNanos > Math.max(STALLED_CONNECTION_NANOS, timeout.toNanos())
-        && now - lastDialNanos > STALLED_CONNECTION_NANOS) {
-      disconnect("the connection has stalled");
+  @Override
+  public void handleClose(FrameChannel source, String cause) {
+    List<Long> callIds;
+    synchronized (this) {
+      if (!source.equals(channel)) {
+        return;
+      }
+      channel = null;
+      callIds = List.copyOf(calls.keySet());
     }
+    source.close();
+    callIds.forEach(callId -> failCall(callId, cause));
   }
 
-  private void disconnect(String reason) {
-    Channel previous = channel;
-    channel = null;
-    dialing = false;
-    if (previous != null) {
-      var _ = previous.close();
+  private synchronized void scheduleTimeoutCheck(long deadlineNanos) {
+    if (closed || (timeoutCheck != null && deadlineNanos - timeoutCheckNanos >= 0)) {
+      return;
     }
-    List.copyOf(calls.keySet()).forEach(id -> failCall(id, reason));
+    if (timeoutCheck != null) {
+      timeoutCheck.cancel(false);
+    }
+    timeoutCheckNanos = deadlineNanos;
+    timeoutCheck =
+        timer.schedule(this::failExpiredCalls, deadlineNanos - System.nanoTime(), NANOSECONDS);
+  }
+
+  private void failExpiredCalls() {
+    FrameChannel current;
+    synchronized (this) {
+      timeoutCheck = null;
+      current = channel;
+    }
+    long now = System.nanoTime();
+    calls.forEach(
+        (callId, call) -> {
+          if (call.deadlineNanos() - now > 0) {
+            scheduleTimeoutCheck(call.deadlineNanos());
+            return;
+          }
+          failCall(callId, "no reply within " + call.timeout().toMillis() + " ms");
+          // Abandons a connection that drops all packets, since TCP would back off for minutes.
+          if (current != null
+              && now - lastReplyNanos > Math.max(STALLED_CONNECTION_NANOS, call.timeout().toNanos())
+              && now - lastDialNanos > STALLED_CONNECTION_NANOS) {
+            handleClose(current, "the connection has stalled");
+          }
+        });
   }
 
   private void failCall(long callId, String reason) {
-    Frame unsent = unsentRequests.remove(callId);
-    if (unsent != null) {
-      unsent.body().release();
-    }
     Call call = calls.remove(callId);
     if (call != null) {
-      call.timer().cancel(false);
       call.result()
           .completeExceptionally(
               new IOException(call.method() + " to " + peerId + " failed: " + reason));

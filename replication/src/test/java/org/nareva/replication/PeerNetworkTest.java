@@ -3,20 +3,23 @@ package org.nareva.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufUtil;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
-import io.grpc.netty.shaded.io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -99,30 +102,87 @@ class PeerNetworkTest {
   }
 
   @Test
-  void decodesFramesThatArriveByteByByteAndSkipsKeepalives() {
-    EmbeddedChannel sender = new EmbeddedChannel();
-    new Frame(0, Frame.KEEPALIVE, Unpooled.EMPTY_BUFFER).writeTo(sender);
-    new Frame(7, ECHO.code, Unpooled.wrappedBuffer(MESSAGE)).writeTo(sender);
+  void transfersFramesByteByByte() throws IOException {
+    ByteBuffer wire = ByteBuffer.allocate(2 * Frame.HEADER_SIZE + MESSAGE.length);
+    Queue<Frame> unsent = new ArrayDeque<>();
+    unsent.add(new Frame(0, Frame.KEEPALIVE, Unpooled.EMPTY_BUFFER));
+    unsent.add(new Frame(7, ECHO.code, Unpooled.wrappedBuffer(MESSAGE)));
+    FrameCodec codec = new FrameCodec();
+    while (wire.hasRemaining()) {
+      codec.writeFrames(unsent::poll, source -> !copyByte(source, wire, source).hasRemaining());
+    }
+
+    wire.flip();
     List<Frame> frames = new ArrayList<>();
-    var receiver = new EmbeddedChannel(new FrameHandler((_, frame) -> frames.add(frame)));
-    for (ByteBuf part; (part = sender.readOutbound()) != null; part.release()) {
-      while (part.isReadable()) {
-        receiver.writeInbound(part.readRetainedSlice(1));
+    while (wire.hasRemaining()) {
+      Frame frame = codec.readFrame(target -> !copyByte(wire, target, target).hasRemaining());
+      if (frame != null) {
+        frames.add(frame);
       }
     }
-    assertThat(frames).extracting(Frame::callId).containsExactly(7L);
-    assertThat(ByteBufUtil.getBytes(frames.getFirst().body())).isEqualTo(MESSAGE);
-    frames.getFirst().body().release();
+
+    assertThat(frames).extracting(Frame::callId).containsExactly(0L, 7L);
+    assertThat(ByteBufUtil.getBytes(frames.getLast().body())).isEqualTo(MESSAGE);
+  }
+
+  private static ByteBuffer copyByte(ByteBuffer source, ByteBuffer target, ByteBuffer result) {
+    if (source.hasRemaining() && target.hasRemaining()) {
+      target.put(source.get());
+    }
+    return result;
   }
 
   @ParameterizedTest
   @ValueSource(ints = {-1, Frame.MAX_BODY_SIZE + 1})
-  void closesConnectionAfterInvalidFrameSize(int size) {
-    FrameHandler handler = new FrameHandler((_, _) -> {});
-    EmbeddedChannel channel = new EmbeddedChannel(handler);
-    channel.writeInbound(Unpooled.buffer().writeInt(size).writeLong(1).writeByte(ECHO.code));
-    assertThat(channel.isOpen()).isFalse();
-    assertThat(handler.getCloseCause()).hasMessageContaining("frame size " + size);
+  void rejectsInvalidFrameSize(int size) {
+    FrameCodec.Transfer input =
+        header -> !header.putInt(size).putLong(1).put(ECHO.code).hasRemaining();
+
+    assertThatThrownBy(() -> new FrameCodec().readFrame(input))
+        .hasMessageContaining("frame size " + size);
+  }
+
+  @Test
+  void closesOldestPendingHandshakeToAdmitPeer() throws IOException {
+    List<Socket> idleSockets = new ArrayList<>();
+    try {
+      while (idleSockets.size() < PeerServer.MAX_PENDING_HANDSHAKES) {
+        idleSockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+      }
+
+      assertThat(peer.call(ECHO, MESSAGE, TIMEOUT)).isEqualTo(MESSAGE);
+      assertThat(idleSockets.getFirst().getInputStream().read()).isEqualTo(-1);
+      idleSockets.getLast().setSoTimeout(1);
+      assertThatThrownBy(() -> idleSockets.getLast().getInputStream().read())
+          .isInstanceOf(SocketTimeoutException.class);
+    } finally {
+      for (Socket socket : idleSockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void keepsFramesOfConcurrentSendersIntact() throws IOException {
+    List<CompletableFuture<Boolean>> senders = new ArrayList<>();
+    for (int seed = 0; seed < 8; seed++) {
+      Random random = new Random(seed);
+      senders.add(Futures.startTask(() -> echoRandomRequests(random)));
+    }
+    for (CompletableFuture<Boolean> sender : senders) {
+      assertThat(Futures.await(sender, TIMEOUT)).isTrue();
+    }
+  }
+
+  private boolean echoRandomRequests(Random random) throws IOException {
+    for (int count = 0; count < 100; count++) {
+      byte[] request = new byte[random.nextInt(1 << random.nextInt(22))];
+      random.nextBytes(request);
+      if (!Arrays.equals(peer.call(ECHO, request, TIMEOUT), request)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void startServer(TestCredentials own, TestCredentials trusted) throws IOException {
