@@ -119,7 +119,7 @@ final class ModelPublisher {
   }
 
   private Version.Builder prepareSupplied(GroupState state, PublishRequest request, ByteString file)
-      throws IOException {
+      throws IOException, InterruptedException {
     if (!Hashes.compute(file).equals(request.getFile().getHash())) {
       throw new RefusedException(Reason.HASH_MISMATCH, "the file does not have the request's hash");
     }

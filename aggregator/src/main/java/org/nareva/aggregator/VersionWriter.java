@@ -1,8 +1,6 @@
 package org.nareva.aggregator;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.Optional;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
@@ -11,20 +9,18 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
+import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
-import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.ModelWriter;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
-import org.nareva.storage.DurableFiles;
 
 /** Writes a version's files, and commits the version once a majority holds them all. */
 final class VersionWriter {
@@ -37,14 +33,13 @@ final class VersionWriter {
 
   void saveInitial() throws IOException, InterruptedException {
     Settings settings = replica.getRoster().getSettings();
-    Optional<FloatTensors> supplied = replica.config.readInitialModel();
-    Version version =
-        (supplied.isPresent()
-                ? putSupplied(supplied.get())
-                : putModel(
-                    (weights, state) ->
-                        ServerOptimizer.writeInitial(settings.dimension(), weights, state)))
-            .build();
+    Checkpoint initial =
+        replica
+            .config
+            .readInitialModel()
+            .map(ServerOptimizer::createInitial)
+            .orElseGet(() -> ServerOptimizer.createInitial(settings.dimension()));
+    Version version = putModel(initial).build();
     Initialize.Builder initialize =
         Initialize.newBuilder()
             .setVersion(version.toByteString())
@@ -65,24 +60,29 @@ final class VersionWriter {
       throw new IOException("roster " + roster.getVersion() + " is not the round's committed one");
     }
     ServerStep step = new ServerStep(roster, calibration, aggregate, siteCount);
-    Path previousState =
-        replica
-            .getPayloads()
-            .getVerified(Blobs.toId(Rounds.getLatestVersion(state).getOptimizerState()));
-    Version version =
-        putModel((weights, nextState) -> step.apply(previousState, weights, nextState))
-            .setNumber(state.getVersionsCount())
-            .setRound(round.getNumber())
-            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
-            .setSiteCount(siteCount)
-            .setRoster(rosterFile)
-            .setAggregate(putFile(output -> Safetensors.writeInts(output, "aggregate", aggregate)))
-            .setKeySum(
-                putFile(
-                    output -> Safetensors.writeInts(output, "key_sum", outcome.result().keySum())))
-            .setManifest(putFile(outcome.manifest()::writeTo))
-            .setApprovals(putFile(outcome.approvals()::writeTo))
-            .build();
+    Version version;
+    try (var files = new VersionFiles(replica.getPayloads())) {
+      files.startWrite(
+          Version.Builder::setAggregate,
+          output -> Safetensors.writeInts(output, "aggregate", aggregate));
+      files.startWrite(
+          Version.Builder::setKeySum,
+          output -> Safetensors.writeInts(output, "key_sum", outcome.result().keySum()));
+      files.startWrite(Version.Builder::setManifest, outcome.manifest()::writeTo);
+      files.startWrite(Version.Builder::setApprovals, outcome.approvals()::writeTo);
+      BlobRef previousState = Rounds.getLatestVersion(state).getOptimizerState();
+      files.startModelWrites(
+          step.apply(replica.getPayloads().getVerified(Blobs.toId(previousState))));
+      version =
+          files
+              .awaitWrites(createVersion())
+              .setNumber(state.getVersionsCount())
+              .setRound(round.getNumber())
+              .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+              .setSiteCount(siteCount)
+              .setRoster(rosterFile)
+              .build();
+    }
     commitVersion(
         Commands.forRound(round.getNumber()).setSave(version.toByteString()).build(), version);
   }
@@ -98,8 +98,8 @@ final class VersionWriter {
   }
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
-  Version.Builder putSupplied(FloatTensors model) throws IOException {
-    return putModel((weights, state) -> ServerOptimizer.writeInitial(model, weights, state));
+  Version.Builder putSupplied(FloatTensors model) throws IOException, InterruptedException {
+    return putModel(ServerOptimizer.createInitial(model));
   }
 
   Version.Builder createVersion() {
@@ -108,22 +108,11 @@ final class VersionWriter {
         .setFederation(replica.getRoster().getFederation());
   }
 
-  private Version.Builder putModel(ModelWriter writer) throws IOException {
-    Version.Builder version = createVersion();
-    BlobRef weightsFile =
-        putFile(
-            weights -> version.setOptimizerState(putFile(state -> writer.writeTo(weights, state))));
-    Optional<byte[]> trainingCopy =
-        TrainingCopy.encode(
-            Safetensors.readFloats(replica.getPayloads().getVerified(Blobs.toId(weightsFile))));
-    if (trainingCopy.isPresent()) {
-      version.setTrainingCopy(putFile(output -> output.write(trainingCopy.get())));
+  private Version.Builder putModel(Checkpoint checkpoint) throws IOException, InterruptedException {
+    try (var files = new VersionFiles(replica.getPayloads())) {
+      files.startModelWrites(checkpoint);
+      return files.awaitWrites(createVersion());
     }
-    return version.setWeights(weightsFile);
-  }
-
-  private BlobRef putFile(DurableFiles.Writer writer) throws IOException {
-    return Blobs.toRef(replica.getPayloads().put(writer));
   }
 
   private void commitVersion(Command command, Version version) throws InterruptedException {

@@ -16,6 +16,7 @@ import java.util.List;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader.PublishedVersion;
+import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.Safetensors;
@@ -24,7 +25,6 @@ import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
-import org.nareva.protocol.ModelWriter;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
@@ -76,9 +76,7 @@ final class VersionVerifier {
     String expectedHash = settings.initialModelSha256();
     require(
         expectedHash == null
-            ? matchesModel(
-                (weights, state) ->
-                    ServerOptimizer.writeInitial(settings.dimension(), weights, state))
+            ? matchesModel(ServerOptimizer.createInitial(settings.dimension()))
             : expectedHash.equals(Hashes.toHex(version.getWeights().getHash()))
                 && runCheck(Rule.MODEL, this::matchesSuppliedModel),
         number,
@@ -134,9 +132,7 @@ final class VersionVerifier {
             roster, manifest.getSpec().getCalibration(), aggregate, manifest.getHeaders().size());
     Path previousState = history.getFile(number - 1, Artifact.OPTIMIZER_STATE);
     require(
-        runCheck(
-            Rule.MODEL,
-            () -> matchesModel((weights, state) -> step.apply(previousState, weights, state))),
+        runCheck(Rule.MODEL, () -> matchesModel(step.apply(previousState))),
         number,
         Rule.MODEL,
         "the weights or the optimizer state are not the server step from version %d",
@@ -262,18 +258,19 @@ final class VersionVerifier {
 
   private boolean matchesSuppliedModel() throws IOException {
     FloatTensors model = Safetensors.readFloats(getFile(Artifact.WEIGHTS));
-    return matchesModel((weights, state) -> ServerOptimizer.writeInitial(model, weights, state));
+    return matchesModel(ServerOptimizer.createInitial(model));
   }
 
-  /** Returns whether {@code writer} produces this version's weights and optimizer state. */
-  private boolean matchesModel(ModelWriter writer) throws IOException {
-    MessageDigest weights = Hashes.createDigest();
-    MessageDigest state = Hashes.createDigest();
-    writer.writeTo(
-        new DigestOutputStream(OutputStream.nullOutputStream(), weights),
-        new DigestOutputStream(OutputStream.nullOutputStream(), state));
-    return ByteString.copyFrom(weights.digest()).equals(version.getWeights().getHash())
-        && ByteString.copyFrom(state.digest()).equals(version.getOptimizerState().getHash());
+  private boolean matchesModel(Checkpoint checkpoint) throws IOException {
+    return computeHash(checkpoint.weights()).equals(version.getWeights().getHash())
+        && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
+  }
+
+  private static ByteString computeHash(FloatTensors tensors) throws IOException {
+    MessageDigest digest = Hashes.createDigest();
+    Safetensors.writeFloats(
+        new DigestOutputStream(OutputStream.nullOutputStream(), digest), tensors);
+    return ByteString.copyFrom(digest.digest());
   }
 
   /** Reports rejected content as a violation of {@code rule}. Local I/O failures propagate. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.nareva.audit.AuditState.VersionEntry;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
+import org.nareva.model.Checkpoint;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.config.FederationDirectory;
@@ -139,15 +139,14 @@ class AuditorTest extends AuditFixture {
   @Test
   void acceptsASuppliedModelOnlyWithItsInitialState() throws Exception {
     Consumer<Version.Builder> supply = version -> version.setOrigin(Origin.SUPPLIED);
-    var weights = new ByteArrayOutputStream();
-    var state = new ByteArrayOutputStream();
-    ServerOptimizer.writeInitial(
-        Safetensors.readFloats(history.getFile("1.weights")), weights, state);
-    history.publishModel(weights.toByteArray(), readFile("1.optimizer_state"), supply);
+    Checkpoint initial =
+        ServerOptimizer.createInitial(Safetensors.readFloats(history.getFile("1.weights")));
+    byte[] weights = TestHistory.encodeTensors(initial.weights());
+    history.publishModel(weights, readFile("1.optimizer_state"), supply);
     assertViolation(2, Rule.MODEL, "initial state");
 
     history.versions.removeLast();
-    history.publishModel(weights.toByteArray(), state.toByteArray(), supply);
+    history.publishModel(weights, TestHistory.encodeTensors(initial.optimizerState()), supply);
     history.publishRound(_ -> {});
     assertThat(runAudit().state().getVersions())
         .map(VersionEntry::isSupplied)
@@ -155,7 +154,7 @@ class AuditorTest extends AuditFixture {
 
     Files.delete(getStateFile());
     history.versions.clear();
-    history.publishModel(weights.toByteArray(), state.toByteArray(), _ -> {});
+    history.publishModel(weights, TestHistory.encodeTensors(initial.optimizerState()), _ -> {});
     assertViolation(0, Rule.MODEL, "initial model that the roster specifies");
   }
 

@@ -13,6 +13,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nareva.masking.Fingerprint;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
@@ -74,10 +76,16 @@ final class TestHistory {
   }
 
   void publishInitial() throws IOException {
-    var weights = new ByteArrayOutputStream();
-    var state = new ByteArrayOutputStream();
-    ServerOptimizer.writeInitial(federation.getRoster().getSettings().dimension(), weights, state);
-    publishModel(weights.toByteArray(), state.toByteArray(), _ -> {});
+    Checkpoint initial =
+        ServerOptimizer.createInitial(federation.getRoster().getSettings().dimension());
+    publishModel(
+        encodeTensors(initial.weights()), encodeTensors(initial.optimizerState()), _ -> {});
+  }
+
+  static byte[] encodeTensors(FloatTensors tensors) throws IOException {
+    var output = new ByteArrayOutputStream();
+    Safetensors.writeFloats(output, tensors);
+    return output.toByteArray();
   }
 
   /** Publishes a version that has no round. */
@@ -169,11 +177,9 @@ final class TestHistory {
   }
 
   private Version.Builder applyStep(Round round, ServerStep step) throws IOException {
-    var weightsOutput = new ByteArrayOutputStream();
-    var stateOutput = new ByteArrayOutputStream();
-    step.apply(getFile((versions.size() - 1) + ".optimizer_state"), weightsOutput, stateOutput);
-    byte[] weights = weightsOutput.toByteArray();
-    byte[] state = stateOutput.toByteArray();
+    Checkpoint next = step.apply(getFile((versions.size() - 1) + ".optimizer_state"));
+    byte[] weights = encodeTensors(next.weights());
+    byte[] state = encodeTensors(next.optimizerState());
     round.editWeights.accept(weights);
     round.editOptimizerState.accept(state);
     return createRecord(weights, state);

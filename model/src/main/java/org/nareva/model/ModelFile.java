@@ -49,7 +49,7 @@ public final class ModelFile {
 
   /** Writes the bytes that a version saved from {@code model} has as its weights. */
   public static void writeCanonical(OutputStream output, FloatTensors model) throws IOException {
-    ServerOptimizer.writeInitial(model, output, OutputStream.nullOutputStream());
+    Safetensors.writeFloats(output, ServerOptimizer.createInitial(model).weights());
   }
 
   /** Writes the readmission model's layout: one F32 tensor called "weights". */

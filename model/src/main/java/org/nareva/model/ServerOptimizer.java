@@ -1,7 +1,6 @@
 package org.nareva.model;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -68,26 +67,23 @@ public final class ServerOptimizer {
     return Math.min(MAX_DEFAULT_RATE, pathLength / (clipNorm * plannedRounds));
   }
 
-  /** Writes the first version of the readmission model: all zeros. */
-  public static void writeInitial(int dimension, OutputStream weights, OutputStream state)
-      throws IOException {
+  /** Returns the first version of the readmission model: all zeros. */
+  public static Checkpoint createInitial(int dimension) {
     TensorLayout layout = ModelFile.createLayout(Dimensions.requirePositive(dimension));
-    writeVersion(layout, new float[dimension], 0, READMISSION_THRESHOLD_DEVIATIONS, weights, state);
+    return createCheckpoint(layout, new float[dimension], 0, READMISSION_THRESHOLD_DEVIATIONS);
   }
 
   /**
-   * Writes a first version from a supplied model. Its later versions are not thresholded, because
-   * its weights are not known to be sparse.
+   * Returns a first version from a supplied model, whose array the optimizer state shares. Its
+   * later versions are not thresholded, because its weights are not known to be sparse.
    */
-  public static void writeInitial(FloatTensors model, OutputStream weights, OutputStream state)
-      throws IOException {
+  public static Checkpoint createInitial(FloatTensors model) {
     Dimensions.requirePositive(model.values().length);
-    writeVersion(model.layout(), model.values().clone(), 0, 0, weights, state);
+    return createCheckpoint(model.layout(), model.values(), 0, 0);
   }
 
-  /** Writes the next weights and state, both with the tensor names and shapes of the previous. */
-  public void applyStep(Path previousState, Step step, OutputStream weights, OutputStream state)
-      throws IOException {
+  /** Returns the next weights and state, both with the tensor names and shapes of the previous. */
+  public Checkpoint applyStep(Path previousState, Step step) throws IOException {
     FloatTensors previous = Safetensors.readFloats(previousState);
     float[] sums = previous.values();
     Dimensions.requireMatch(sums, step.dimension());
@@ -97,24 +93,15 @@ public final class ServerOptimizer {
       sums[i] = (float) (sums[i] + scale * aggregate[i]);
     }
     double noise = scale * step.noiseStandardDeviation();
-    writeVersion(
+    return createCheckpoint(
         previous.layout(),
         sums,
         parseStateValue(previous, NOISE_VARIANCE) + noise * noise,
-        parseStateValue(previous, THRESHOLD_DEVIATIONS),
-        weights,
-        state);
+        parseStateValue(previous, THRESHOLD_DEVIATIONS));
   }
 
-  /** Writes the state, then thresholds {@code sums} in place and writes them as the weights. */
-  private static void writeVersion(
-      TensorLayout layout,
-      float[] sums,
-      double noiseVariance,
-      double thresholdDeviations,
-      OutputStream weights,
-      OutputStream state)
-      throws IOException {
+  private static Checkpoint createCheckpoint(
+      TensorLayout layout, float[] sums, double noiseVariance, double thresholdDeviations) {
     for (int i = 0; i < sums.length; i++) {
       if (!Float.isFinite(sums[i])) {
         throw new IllegalArgumentException("weight " + i + " is " + sums[i]);
@@ -124,12 +111,13 @@ public final class ServerOptimizer {
         Map.of(
             NOISE_VARIANCE, Double.toString(noiseVariance),
             THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));
-    Safetensors.writeFloats(state, new FloatTensors(layout, sums, metadata));
     float threshold = (float) (thresholdDeviations * Math.sqrt(noiseVariance));
+    float[] weights = new float[sums.length];
     for (int i = 0; i < sums.length; i++) {
-      sums[i] -= Math.max(-threshold, Math.min(threshold, sums[i]));
+      weights[i] = sums[i] - Math.max(-threshold, Math.min(threshold, sums[i]));
     }
-    Safetensors.writeFloats(weights, new FloatTensors(layout, sums, Map.of()));
+    return new Checkpoint(
+        new FloatTensors(layout, weights, Map.of()), new FloatTensors(layout, sums, metadata));
   }
 
   private static double parseStateValue(FloatTensors state, String key)

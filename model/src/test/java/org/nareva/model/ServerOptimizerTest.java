@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,12 +16,10 @@ import org.nareva.model.TensorLayout.Tensor;
 
 class ServerOptimizerTest {
   @TempDir Path directory;
-  private final ByteArrayOutputStream weights = new ByteArrayOutputStream();
-  private final ByteArrayOutputStream state = new ByteArrayOutputStream();
+  private FloatTensors state = ServerOptimizer.createInitial(3).optimizerState();
 
   @Test
   void thresholdsTheRunningSumAtTheAccumulatedNoise() throws IOException {
-    ServerOptimizer.writeInitial(3, weights, state);
     // One integer is 2 * 1 / 8 = 0.25. The last value is padding.
     assertThat(applyStep(new Step(new int[] {7, -5, 2, 99}, 3, 1, 8, 3)).values())
         .containsExactly(1, -0.5f, 0);
@@ -36,8 +33,9 @@ class ServerOptimizerTest {
     TensorLayout layout =
         new TensorLayout(
             List.of(new Tensor("kernel", List.of(2, 1)), new Tensor("bias", List.of())));
-    ServerOptimizer.writeInitial(
-        new FloatTensors(layout, new float[] {1, 2, 3}, Map.of()), weights, state);
+    state =
+        ServerOptimizer.createInitial(new FloatTensors(layout, new float[] {1, 2, 3}, Map.of()))
+            .optimizerState();
     FloatTensors next = applyStep(new Step(new int[] {4, 0, -4}, 3, 1, 8, 100));
     assertThat(next.layout()).isEqualTo(layout);
     assertThat(next.values()).containsExactly(2, 2, 2);
@@ -45,13 +43,12 @@ class ServerOptimizerTest {
 
   @Test
   void rejectsWrongDimensionOverflowAndForeignState() throws IOException {
-    ServerOptimizer.writeInitial(1, weights, state);
+    state = ServerOptimizer.createInitial(1).optimizerState();
     assertThatThrownBy(() -> applyStep(new Step(new int[2], 2, 1, 1, 1)))
         .hasMessageContaining("expected 2");
-    ServerOptimizer.writeInitial(1, weights, state);
     assertThatThrownBy(() -> applyStep(new Step(new int[] {1}, 1, 1e300, 1, 1)))
         .hasMessageContaining("Infinity");
-    ModelFile.write(state, new float[1]);
+    state = ModelFile.createTensors(new float[1]);
     assertThatThrownBy(() -> applyStep(new Step(new int[1], 1, 1, 1, 1)))
         .hasMessageContaining("noise_variance");
   }
@@ -63,10 +60,12 @@ class ServerOptimizerTest {
   }
 
   private FloatTensors applyStep(Step step) throws IOException {
-    Path previousState = Files.write(directory.resolve("state"), state.toByteArray());
-    weights.reset();
-    state.reset();
-    new ServerOptimizer(2).applyStep(previousState, step, weights, state);
-    return Safetensors.readFloats(Files.write(directory.resolve("weights"), weights.toByteArray()));
+    Path previousState = directory.resolve("state");
+    try (var output = Files.newOutputStream(previousState)) {
+      Safetensors.writeFloats(output, state);
+    }
+    Checkpoint next = new ServerOptimizer(2).applyStep(previousState, step);
+    state = next.optimizerState();
+    return next.weights();
   }
 }

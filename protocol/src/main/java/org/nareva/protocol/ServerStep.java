@@ -1,8 +1,8 @@
 package org.nareva.protocol;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
+import org.nareva.model.Checkpoint;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.config.Roster;
@@ -29,9 +29,8 @@ public final class ServerStep {
             calibration.sigma() * Math.sqrt(siteCount));
   }
 
-  /** Writes the weights and the optimizer state that follow {@code previousState}. */
-  public void apply(Path previousState, OutputStream weights, OutputStream state)
-      throws IOException {
-    optimizer.applyStep(previousState, step, weights, state);
+  /** Returns the weights and the optimizer state that follow {@code previousState}. */
+  public Checkpoint apply(Path previousState) throws IOException {
+    return optimizer.applyStep(previousState, step);
   }
 }

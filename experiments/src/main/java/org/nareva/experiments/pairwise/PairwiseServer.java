@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.experiments.pairwise.ServerRound.Aggregate;
+import org.nareva.model.Checkpoint;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingCopy;
@@ -20,10 +21,6 @@ import org.nareva.transport.RpcServer;
 
 /** The only server. It holds uploads in memory, and never fsyncs the model that it writes. */
 final class PairwiseServer implements AutoCloseable {
-  private interface ModelWriter {
-    void writeTo(OutputStream weights, OutputStream state) throws IOException;
-  }
-
   private final Roster roster;
   private final int neighborCount;
   private final Path directory;
@@ -37,8 +34,7 @@ final class PairwiseServer implements AutoCloseable {
     roster = config.getRoster();
     directory = Files.createDirectories(config.getDataDirectory());
     int dimension = roster.getSettings().dimension();
-    model =
-        writeModel(0, (weights, state) -> ServerOptimizer.writeInitial(dimension, weights, state));
+    model = writeModel(0, ServerOptimizer.createInitial(dimension));
     service = new PairwiseService(roster);
     server = RpcServer.start(config, List.of(service), List.of());
   }
@@ -77,20 +73,21 @@ final class PairwiseServer implements AutoCloseable {
         new ServerStep(
             roster, aggregate.calibration(), aggregate.values(), aggregate.sites().size());
     Path previousState = getStateFile(version);
-    model = writeModel(++version, (weights, state) -> step.apply(previousState, weights, state));
+    model = writeModel(++version, step.apply(previousState));
     Files.delete(previousState);
     return aggregate;
   }
 
   /** Returns the model in the form that the product's sites download. */
-  private ByteString writeModel(long newVersion, ModelWriter writer) throws IOException {
+  private ByteString writeModel(long newVersion, Checkpoint checkpoint) throws IOException {
     Path weightsFile = directory.resolve("weights");
     Files.deleteIfExists(weightsFile);
     try (OutputStream weights = Files.newOutputStream(weightsFile);
         OutputStream state = Files.newOutputStream(getStateFile(newVersion))) {
-      writer.writeTo(weights, state);
+      Safetensors.writeFloats(weights, checkpoint.weights());
+      Safetensors.writeFloats(state, checkpoint.optimizerState());
     }
-    Optional<byte[]> copy = TrainingCopy.encode(Safetensors.readFloats(weightsFile));
+    Optional<byte[]> copy = TrainingCopy.encode(checkpoint.weights());
     return ByteString.copyFrom(copy.isPresent() ? copy.get() : Files.readAllBytes(weightsFile));
   }
 

@@ -1,0 +1,4 @@
+package org.nareva.model;
+
+/** A version's two model files. The national tier stores them; an auditor hashes them. */
+public record Checkpoint(FloatTensors weights, FloatTensors optimizerState) {}
