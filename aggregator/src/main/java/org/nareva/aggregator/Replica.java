@@ -46,6 +46,7 @@ final class Replica implements AutoCloseable {
   final Consumer<AggregatorEvent> listener;
 
   private volatile @Nullable RoundSpec verifiedSpec;
+  private volatile boolean hadAllPayloads;
 
   Replica(NodeConfig config, AggregatorOptions options) throws IOException {
     this.config = config;
@@ -81,11 +82,17 @@ final class Replica implements AutoCloseable {
   }
 
   /**
-   * Returns whether every payload in use is on this disk. A snapshot carries none, so a replica can
-   * have the whole log long before it is a copy that the group can rely on.
+   * Returns whether this disk has held every payload in use since the replica became ready. It
+   * becomes ready without those that no reachable peer has. Later payloads have their majority
+   * whether or not they have arrived here yet.
    */
   boolean hasAllPayloads() {
-    return applied.getPayloadsInUse().stream().allMatch(getPayloads()::contains);
+    if (!hadAllPayloads
+        && group.isReady()
+        && applied.getPayloadsInUse().stream().allMatch(getPayloads()::contains)) {
+      hadAllPayloads = true;
+    }
+    return hadAllPayloads;
   }
 
   /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */

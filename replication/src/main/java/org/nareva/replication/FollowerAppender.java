@@ -31,7 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The leader's thread for one follower. It keeps at most one append and one heartbeat in flight, so
- * a follower that is busy with its disk or with a payload still confirms the leader.
+ * a follower that is busy with its disk still confirms the leader. A follower that lacks a payload
+ * acknowledges only the entries before it; see {@link AppendAdmission}.
  *
  * <p>Unlike Ratis's appenders, it lowers the match index when the follower no longer has that
  * entry, which happens after the follower's disk was wiped or rolled back.
@@ -41,10 +42,11 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long PAYLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final int MAX_BATCH_SIZE = 256 * 1024;
   private static final long NO_INDEX = RaftLog.INVALID_LOG_INDEX;
 
-  /** A call in flight. A successful reply means that the follower has {@code lastIndex}. */
+  /** A call in flight. {@code lastIndex} is that of its last entry, or else of the previous one. */
   private record Call(CompletableFuture<byte[]> reply, long lastIndex, long sentNanos) {}
 
   private final PeerClient peer;
@@ -59,6 +61,9 @@ final class FollowerAppender extends LogAppenderBase {
   private long nextHeartbeatNanos = System.nanoTime();
   private long nextAppendNanos = System.nanoTime();
   private long announcedCommitIndex = NO_INDEX;
+
+  /** The entry whose payload the follower lacks. Its commit ends the delay of the next append. */
+  private long blockedIndex = Long.MAX_VALUE;
 
   FollowerAppender(
       RaftServer.Division division,
@@ -78,6 +83,7 @@ final class FollowerAppender extends LogAppenderBase {
     quorum.addHeartbeatTrigger(trigger);
     try {
       while (isRunning()) {
+        long stepNanos = System.nanoTime();
         try {
           runStep();
         } catch (IOException | RuntimeException e) {
@@ -85,7 +91,7 @@ final class FollowerAppender extends LogAppenderBase {
           LOGGER.debug("{}: replication step failed", this, e);
           nextAppendNanos = System.nanoTime() + RETRY_DELAY_NANOS;
         }
-        if (wakeUps.tryAcquire(getIdleNanos(), TimeUnit.NANOSECONDS)) {
+        if (wakeUps.tryAcquire(getIdleNanos(stepNanos), TimeUnit.NANOSECONDS)) {
           wakeUps.drainPermits();
         }
       }
@@ -94,10 +100,12 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  private long getIdleNanos() {
-    long now = System.nanoTime();
+  private long getIdleNanos(long now) {
     long untilHeartbeat = nextHeartbeatNanos - now;
-    return untilHeartbeat > 0 && nextAppendNanos - now <= 0 ? untilHeartbeat : RETRY_DELAY_NANOS;
+    long untilAppend = nextAppendNanos - now;
+    return Math.min(
+        untilHeartbeat > 0 ? untilHeartbeat : RETRY_DELAY_NANOS,
+        untilAppend > 0 ? untilAppend : Long.MAX_VALUE);
   }
 
   private void runStep() throws IOException {
@@ -121,6 +129,10 @@ final class FollowerAppender extends LogAppenderBase {
       CompletableFuture<Long> finished = snapshotTransfer;
       snapshotTransfer = null;
       recordMatch(Futures.await(finished, Duration.ZERO));
+    }
+    if (getRaftLog().getLastCommittedIndex() >= blockedIndex) {
+      blockedIndex = Long.MAX_VALUE;
+      nextAppendNanos = System.nanoTime();
     }
     if (append == null
         && snapshotTransfer == null
@@ -192,7 +204,11 @@ final class FollowerAppender extends LogAppenderBase {
     getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       if (isAppend) {
-        recordMatch(call.lastIndex);
+        recordMatch(reply.getMatchIndex());
+        if (reply.getMatchIndex() < call.lastIndex) {
+          blockedIndex = reply.getMatchIndex() + 1;
+          nextAppendNanos = System.nanoTime() + PAYLOAD_POLL_NANOS;
+        }
       }
       return;
     }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class PayloadFetcher {
   private static final Duration MINORITY_WAIT = Duration.ofMillis(50);
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Keeps the result until the leader repeats its append, or the fetch is retried. */
+  private static final Duration FETCH_LEASE = Duration.ofSeconds(2);
+
   /** A peer's answer to a status request; {@code status} is null if the call failed. */
   record Answer(PeerClient peer, @Nullable PayloadStatus status) {
     long getLength() {
@@ -28,6 +32,34 @@ final class PayloadFetcher {
   }
 
   private PayloadFetcher() {}
+
+  /** Runs {@link #ensureComplete} on another thread, which pins and leases the payload. */
+  static Future<Boolean> startFetch(BlobStore store, BlobId id, List<PeerClient> sources) {
+    return Futures.startTask(
+        () -> {
+          try (BlobStore.Pin pin = store.acquirePin(id)) {
+            try {
+              return ensureComplete(pin.getBlob(), sources);
+            } finally {
+              pin.extendLease(FETCH_LEASE);
+            }
+          }
+        });
+  }
+
+  /** Returns the peers that answer a status request for {@code id}, whatever their answer is. */
+  static List<PeerClient> findAnsweringPeers(BlobId id, List<PeerClient> peers)
+      throws InterruptedException {
+    BlockingQueue<Answer> answers = requestStatuses(id, peers);
+    List<PeerClient> answering = new ArrayList<>();
+    for (int index = 0; index < peers.size(); index++) {
+      Answer answer = answers.take();
+      if (answer.status() != null) {
+        answering.add(answer.peer());
+      }
+    }
+    return answering;
+  }
 
   /**
    * Makes {@code blob} complete and intact. Returns false if every one of {@code sources} answers

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Background work on a replica that has caught up: deleting unused payloads, fetching missing ones,
- * and rehashing stored ones. Each step has its own thread.
+ * Background work on a replica that has caught up: deleting unused payloads, repairing damaged
+ * ones, and rehashing stored ones. Each step has its own thread.
  */
 final class PayloadMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadMaintenance.class);
@@ -26,16 +26,15 @@ final class PayloadMaintenance {
 
   private final BlobStore store;
   private final List<PeerClient> peers;
-  private final StateAdapter state;
+  private final PayloadBacklog backlog;
   private final RaftLog log;
 
-  private volatile PayloadUsage usage = new PayloadUsage(Long.MIN_VALUE, Set.of(), Set.of());
   private Iterator<BlobId> checkCursor = Collections.emptyIterator();
 
-  PayloadMaintenance(BlobStore store, List<PeerClient> peers, StateAdapter state, RaftLog log) {
+  PayloadMaintenance(BlobStore store, List<PeerClient> peers, PayloadBacklog backlog, RaftLog log) {
     this.store = store;
     this.peers = peers;
-    this.state = state;
+    this.backlog = backlog;
     this.log = log;
   }
 
@@ -45,9 +44,7 @@ final class PayloadMaintenance {
    */
   void deleteUnused() throws IOException {
     long startNanos = System.nanoTime();
-    if (usage.appliedIndex() != state.getAppliedIndex()) {
-      usage = state.getPayloadUsage();
-    }
+    PayloadUsage usage = backlog.refreshUsage();
     Set<BlobId> needed = new HashSet<>(usage.inUse());
     // A restart resets the commit index to the last one in the fsynced log. As a leader, this
     // replica would then have to supply the payloads of every later entry.
@@ -68,14 +65,16 @@ final class PayloadMaintenance {
     store.deleteUnused(needed, usage.reserved(), startNanos);
   }
 
-  /** Fetches the payloads in use that are absent, or whose files have changed and are corrupt. */
+  /** Fetches the payloads in use whose files have disappeared, or have changed and are corrupt. */
   void repairPayloads() {
     if (!checkCursor.hasNext()) {
-      checkCursor = usage.inUse().iterator();
+      checkCursor = backlog.refreshUsage().inUse().iterator();
     }
     for (int count = 0; count < MAX_CHECKS_PER_STEP && checkCursor.hasNext(); count++) {
       BlobId id = checkCursor.next();
-      if (Thread.currentThread().isInterrupted() || !usage.inUse().contains(id)) {
+      if (Thread.currentThread().isInterrupted()
+          || !backlog.refreshUsage().inUse().contains(id)
+          || backlog.isMissing(id)) {
         continue;
       }
       try (BlobStore.Pin pin = store.acquirePin(id)) {
@@ -91,7 +90,7 @@ final class PayloadMaintenance {
 
   /** Rehashes every payload in use once, slowly, and then rests. */
   void scrubPayloads() throws IOException, InterruptedException {
-    List<BlobId> ids = List.copyOf(state.getPayloadUsage().inUse());
+    List<BlobId> ids = List.copyOf(backlog.refreshUsage().inUse());
     for (BlobId id : ids) {
       Thread.sleep(id.size() * 1000 / SCRUB_BYTES_PER_SECOND);
       try (BlobStore.Pin pin = store.acquirePin(id)) {

@@ -10,7 +10,8 @@ enum PeerMethod {
   GET_READ_INDEX(6),
   GET_PAYLOAD_STATUS(7),
   PUSH_PAYLOAD(8),
-  READ_PAYLOAD(9);
+  READ_PAYLOAD(9),
+  GET_FAILOVER_STATUS(10);
 
   final byte code;
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -25,7 +26,7 @@ import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
  * Decides which votes, appends and snapshots reach Ratis, and which of its replies leave. An entry
- * is acknowledged only if the fence allows its leader, its payloads are on this disk, it is
+ * is acknowledged only if the fence allows its leader, {@link AppendAdmission} admits it, it is
  * fsynced, and this replica has not entered a later term in the meantime.
  */
 final class RaftReceiver {
@@ -37,7 +38,8 @@ final class RaftReceiver {
   private final RaftServer.Division division;
   private final StateAdapter state;
   private final Supplier<Fence> fence;
-  private final ReplicatedPayloads payloads;
+  private final Predicate<RequestVoteRequestProto> voteRule;
+  private final AppendAdmission admission;
   private final Consumer<Throwable> fatalErrorHandler;
 
   /** Admits one append or snapshot chunk at a time. Heartbeats do not take it. */
@@ -46,20 +48,29 @@ final class RaftReceiver {
   /** While Ratis replaces the log by a snapshot, it reports too low a last entry. */
   private final Object snapshotMonitor = new Object();
 
+  private volatile long lastContactNanos = System.nanoTime();
+
   RaftReceiver(
       ElectionGate electionGate,
       RaftServer.Division division,
       StateAdapter state,
       Supplier<Fence> fence,
-      ReplicatedPayloads payloads,
+      Predicate<RequestVoteRequestProto> voteRule,
+      AppendAdmission admission,
       Consumer<Throwable> fatalErrorHandler) {
     this.electionGate = electionGate;
     this.server = division.getRaftServer();
     this.division = division;
     this.state = state;
     this.fence = fence;
-    this.payloads = payloads;
+    this.voteRule = voteRule;
+    this.admission = admission;
     this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  /** Returns the time since this replica last accepted a leader's call or granted a vote. */
+  Duration getSilence() {
+    return Duration.ofNanos(System.nanoTime() - lastContactNanos);
   }
 
   LogPosition getLogPosition() {
@@ -79,7 +90,7 @@ final class RaftReceiver {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
     checkRecipient(request.getServerRequest());
     synchronized (snapshotMonitor) {
-      if (!fence.get().allowsVote(request)) {
+      if (!voteRule.test(request)) {
         return RequestVoteReplyProto.newBuilder()
             .setServerReply(createRefusal(request.getServerRequest()))
             .setTerm(getFencedTerm())
@@ -88,7 +99,11 @@ final class RaftReceiver {
       }
       CheckedSupplier<RequestVoteReplyProto, IOException> call =
           () -> callRatis(() -> server.requestVote(request));
-      return (request.getPreVote() ? call.get() : electionGate.runCall(call)).toByteArray();
+      RequestVoteReplyProto reply = request.getPreVote() ? call.get() : electionGate.runCall(call);
+      if (reply.getServerReply().getSuccess()) {
+        lastContactNanos = System.nanoTime();
+      }
+      return reply.toByteArray();
     }
   }
 
@@ -110,8 +125,10 @@ final class RaftReceiver {
       if (check.getResult() != AppendResult.SUCCESS) {
         return check.toByteArray();
       }
-      try (BlobStore.Pins _ = payloads.acquireForAppend(request)) {
-        return appendEntries(request).toByteArray();
+      try (BlobStore.Pins _ = admission.acquirePins(request)) {
+        var entries = request.getEntriesList().subList(0, admission.countAdmissible(request));
+        return appendEntries(request.toBuilder().clearEntries().addAllEntries(entries).build())
+            .toByteArray();
       }
     } finally {
       logLock.unlock();
@@ -128,6 +145,9 @@ final class RaftReceiver {
     // An append with entries follows one without, which has already adopted the leader's term.
     AppendEntriesReplyProto reply =
         request.getEntriesCount() == 0 ? electionGate.runCall(call) : call.get();
+    if (reply.getResult() != AppendResult.NOT_LEADER) {
+      lastContactNanos = System.nanoTime();
+    }
     RaftLog log = division.getRaftLog();
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
       // Committed entries match the leader's, even where this replica has purged them.
@@ -141,11 +161,12 @@ final class RaftReceiver {
       }
     }
     long previousIndex = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+    long matchIndex = previousIndex + request.getEntriesCount();
     if (reply.getResult() == AppendResult.SUCCESS) {
       // Ratis does not wait for the fsync of an entry that its log already had in memory.
-      checkFlushed(previousIndex + request.getEntriesCount());
+      checkFlushed(matchIndex);
     }
-    return reply;
+    return reply.toBuilder().setMatchIndex(matchIndex).build();
   }
 
   byte[] handleSnapshot(ByteBuffer message) throws IOException {

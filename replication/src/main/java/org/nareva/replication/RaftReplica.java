@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -32,6 +34,10 @@ final class RaftReplica implements ReplicaGroup {
   private static final Duration ABSTENTION_AFTER_STEP_DOWN = Duration.ofSeconds(10);
   private static final int MAX_SILENT_CANDIDATE_CHECKS = 150;
   private static final int ENTRY_OVERHEAD = 1024;
+  private static final int MAX_PARALLEL_FETCHES = 8;
+
+  /** Bounds what a follower may have to fetch before a new leader can commit. */
+  private static final int MAX_UNCOMMITTED_PAYLOAD_BYTES = 64 << 20;
 
   private final GroupConfig config;
   private final ReplicatedState application;
@@ -42,6 +48,7 @@ final class RaftReplica implements ReplicaGroup {
   private final RatisTransport transport;
   private final ReplicatedPayloads payloads;
   private final StateAdapter state;
+  private final PayloadBacklog backlog;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftClientCalls calls;
@@ -49,6 +56,8 @@ final class RaftReplica implements ReplicaGroup {
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final AtomicBoolean stopping = new AtomicBoolean();
   private final AtomicBoolean payloadWriteFailed = new AtomicBoolean();
+  private final AtomicBoolean stepDownRequested = new AtomicBoolean();
+  private final Semaphore uncommittedBytes = new Semaphore(MAX_UNCOMMITTED_PAYLOAD_BYTES, true);
   private final Semaphore changeSignals = new Semaphore(0);
   private volatile boolean ready;
 
@@ -92,10 +101,12 @@ final class RaftReplica implements ReplicaGroup {
     resources.push(network);
     prober = new FenceProber(config, network.getPeers());
     QuorumTracker quorum = new QuorumTracker(config.getMajority());
-    transport = new RatisTransport(config, network, prober::getFence, quorum);
-    payloads = new ReplicatedPayloads(store, network, config.getMajority(), this::isLeader);
+    transport = new RatisTransport(config, network, this::allowsVote, quorum);
+    payloads =
+        new ReplicatedPayloads(store, network.getPeers(), config.getMajority(), this::isLeader);
     resources.push(payloads::close);
     state = new StateAdapter(application, store, this::handleFatalError, changeSignals::release);
+    backlog = new PayloadBacklog(store, network.getPeers(), config.getMajority(), state);
     RaftGroup group = RaftSettings.createGroup(config);
     MetadataRecovery.repairEmptyFiles(raftDirectory, config.selfId());
     server =
@@ -121,7 +132,8 @@ final class RaftReplica implements ReplicaGroup {
             division,
             state,
             prober::getFence,
-            payloads,
+            this::allowsVote,
+            new AppendAdmission(store, network.getPeers()),
             this::handleFatalError);
     PayloadService payloadService = new PayloadService(store);
     network.startServer(
@@ -134,6 +146,7 @@ final class RaftReplica implements ReplicaGroup {
             PeerMethod.COMMIT_START_ENTRY,
                 request -> prober.answerRequest(request, calls::commitStartEntry),
             PeerMethod.GET_READ_INDEX, request -> calls.handleReadIndex(),
+            PeerMethod.GET_FAILOVER_STATUS, request -> getFailoverStatus(receiver).encode(),
             PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus,
             PeerMethod.PUSH_PAYLOAD, payloadService::handlePush,
             PeerMethod.READ_PAYLOAD, payloadService::handleRead));
@@ -143,21 +156,81 @@ final class RaftReplica implements ReplicaGroup {
     }
     startThread(Thread.ofPlatform().daemon(), "fence", this::runFence);
     startThread(Thread.ofPlatform().daemon(), "monitor", this::runMonitor);
+    startThread(Thread.ofVirtual(), "catch-up", this::runCatchUp);
+    startThread(Thread.ofPlatform().daemon(), "failover", () -> runFailover(receiver));
     PayloadMaintenance maintenance =
-        new PayloadMaintenance(store, network.getPeers(), state, division.getRaftLog());
-    startMaintenance("deletion", maintenance::deleteUnused);
-    startMaintenance("repair", maintenance::repairPayloads);
-    startMaintenance("scrub", maintenance::scrubPayloads);
+        new PayloadMaintenance(store, network.getPeers(), backlog, division.getRaftLog());
+    // A full disk must be able to free space for the catch-up.
+    startMaintenance("deletion", this::hasAppliedMark, maintenance::deleteUnused);
+    // A follower's backlog delays no commit, so it leaves the bandwidth to the pushes.
+    startMaintenance(
+        "fetch", this::isReady, () -> backlog.fetchMissing(isLeader() ? MAX_PARALLEL_FETCHES : 1));
+    startMaintenance("repair", this::isReady, maintenance::repairPayloads);
+    startMaintenance("scrub", this::isReady, maintenance::scrubPayloads);
   }
 
   /** Probes until this replica has applied its mark. From then on, its own log enforces it. */
   private void runFence() throws InterruptedException {
-    while (!prober.getFence().isAtOrAfterMark(state.getLastAppliedTermIndex())) {
+    while (!hasAppliedMark()) {
       prober.runStep(division.getInfo().getLeaderId() != null);
       Thread.sleep(PROBE_INTERVAL);
     }
-    ready = true;
-    changeSignals.release();
+  }
+
+  private boolean hasAppliedMark() {
+    return prober.getFence().isAtOrAfterMark(state.getLastAppliedTermIndex());
+  }
+
+  /** Fetches before the mark is applied too, since a leader may need this replica's vote first. */
+  private void runCatchUp() throws InterruptedException {
+    while (!ready) {
+      boolean markApplied = hasAppliedMark();
+      try {
+        backlog.fetchMissing(MAX_PARALLEL_FETCHES);
+        if (markApplied) {
+          ready = true;
+          changeSignals.release();
+        }
+        Thread.sleep(PROBE_INTERVAL);
+      } catch (IOException e) {
+        LOGGER.warn("{}: cannot catch up yet: {}", config.selfId(), e.getMessage());
+        Thread.sleep(MAINTENANCE_INTERVAL);
+      }
+    }
+  }
+
+  private boolean allowsVote(RequestVoteRequestProto request) {
+    return prober.getFence().allowsVote(request) && (ready || backlog.isFetched());
+  }
+
+  private void runFailover(RaftReceiver receiver) throws IOException, InterruptedException {
+    FailoverMonitor failover =
+        new FailoverMonitor(
+            config,
+            network.getPeers(),
+            division,
+            receiver::getSilence,
+            () -> getFailoverStatus(receiver));
+    while (!stopping.get()) {
+      Thread.sleep(failover.runStep());
+    }
+  }
+
+  private FailoverStatus getFailoverStatus(RaftReceiver receiver) {
+    LogPosition position = receiver.getLogPosition();
+    FailoverStatus.Role role = FailoverStatus.Role.VOTER;
+    if (division.getInfo().isLeader()) {
+      role = FailoverStatus.Role.LEADER;
+    } else if (!isReady()) {
+      role = FailoverStatus.Role.STARTING;
+    } else if (!transport.isAbstaining()
+        && division.getInfo().getLeaderId() != null
+        && !division.getId().equals(division.getInfo().getLeaderId())
+        && position.lastEntry().getTerm() == position.term()) {
+      // Ratis starts an election on request only if the last entry is of the current term.
+      role = FailoverStatus.Role.ELIGIBLE;
+    }
+    return new FailoverStatus(role, receiver.getSilence(), position, backlog.findMissing().size());
   }
 
   private void runMonitor() throws IOException, InterruptedException {
@@ -166,8 +239,11 @@ final class RaftReplica implements ReplicaGroup {
         changeSignals.drainPermits();
       }
       checkRatisHealth();
-      if (payloadWriteFailed.getAndSet(false) && isLeader() && config.peerIds().size() > 1) {
-        // A peer's disk may still work. A deposed leader times out first, so it would win again.
+      if (payloadWriteFailed.getAndSet(false)) {
+        stepDown(); // A peer's disk may still work.
+      }
+      if (stepDownRequested.getAndSet(false) && calls.isLeading() && config.peerIds().size() > 1) {
+        // A deposed leader times out first, so it would win again.
         transport.abstainFromCandidacy(ABSTENTION_AFTER_STEP_DOWN);
         calls.requestStepDown();
       }
@@ -194,7 +270,7 @@ final class RaftReplica implements ReplicaGroup {
     }
   }
 
-  private void startMaintenance(String name, Step step) {
+  private void startMaintenance(String name, BooleanSupplier condition, Step step) {
     startThread(
         Thread.ofVirtual(),
         name,
@@ -202,7 +278,7 @@ final class RaftReplica implements ReplicaGroup {
           while (!stopping.get()) {
             Thread.sleep(MAINTENANCE_INTERVAL);
             try {
-              if (isReady()) {
+              if (condition.getAsBoolean()) {
                 step.run();
               }
             } catch (IOException e) {
@@ -249,7 +325,17 @@ final class RaftReplica implements ReplicaGroup {
         () -> {
           try (pins) {
             payloads.replicateToMajority(pins);
-            return calls.commitEntry(data, term).getMessage().getContent().toByteArray();
+            int permits =
+                Math.clamp(
+                    ids.stream().mapToLong(BlobId::size).sum(), 0, MAX_UNCOMMITTED_PAYLOAD_BYTES);
+            if (permits > 0) {
+              uncommittedBytes.acquire(permits);
+            }
+            try {
+              return calls.commitEntry(data, term).getMessage().getContent().toByteArray();
+            } finally {
+              uncommittedBytes.release(permits);
+            }
           }
         });
   }
@@ -269,6 +355,12 @@ final class RaftReplica implements ReplicaGroup {
   @Override
   public boolean isLeader() {
     return isReady() && calls.isLeading();
+  }
+
+  @Override
+  public void stepDown() {
+    stepDownRequested.set(true);
+    changeSignals.release();
   }
 
   @Override

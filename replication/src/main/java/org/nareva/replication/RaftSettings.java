@@ -22,6 +22,7 @@ import org.apache.ratis.util.TimeDuration;
 final class RaftSettings {
   static final int MAX_ENTRY_SIZE = 4 << 20;
   static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
   static final int SNAPSHOT_INTERVAL = 2048;
 
   private RaftSettings() {}
@@ -31,9 +32,9 @@ final class RaftSettings {
     RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
-    // A follower notices a dead leader after one to two of these timeouts.
-    Rpc.setTimeoutMin(properties, toMillis(1000));
-    Rpc.setTimeoutMax(properties, toMillis(1400));
+    // The fallback, after FailoverMonitor's turn. It fires after one to two of these timeouts.
+    Rpc.setTimeoutMin(properties, toMillis(ELECTION_TIMEOUT.toMillis() + 350));
+    Rpc.setTimeoutMax(properties, toMillis(ELECTION_TIMEOUT.toMillis() + 650));
     Rpc.setFirstElectionTimeoutMin(properties, toMillis(300));
     Rpc.setFirstElectionTimeoutMax(properties, toMillis(700));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(2000));

@@ -6,7 +6,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -47,17 +47,20 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
   private final GroupConfig config;
   private final PeerNetwork network;
-  private final Supplier<Fence> fence;
+  private final Predicate<RequestVoteRequestProto> voteRule;
   private final QuorumTracker quorum;
   private final ElectionGate electionGate = new ElectionGate(Duration.ofMillis(250));
   private final AtomicLong voteRequestCount = new AtomicLong();
   private volatile long abstentionEndNanos = System.nanoTime();
 
   RatisTransport(
-      GroupConfig config, PeerNetwork network, Supplier<Fence> fence, QuorumTracker quorum) {
+      GroupConfig config,
+      PeerNetwork network,
+      Predicate<RequestVoteRequestProto> voteRule,
+      QuorumTracker quorum) {
     this.config = config;
     this.network = network;
-    this.fence = fence;
+    this.voteRule = voteRule;
     this.quorum = quorum;
   }
 
@@ -70,6 +73,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   /** Keeps this replica from standing for election for {@code duration}. It still votes. */
   void abstainFromCandidacy(Duration duration) {
     abstentionEndNanos = System.nanoTime() + duration.toNanos();
+  }
+
+  boolean isAbstaining() {
+    return System.nanoTime() - abstentionEndNanos < 0;
   }
 
   ElectionGate getElectionGate() {
@@ -86,12 +93,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     if (!request.getPreVote()) {
       electionGate.reopen();
     }
-    if (System.nanoTime() - abstentionEndNanos < 0) {
+    if (isAbstaining()) {
       throw new IOException(config.selfId() + " leaves this election to its peers");
     }
     // A candidate has voted for itself, so the rule for its vote applies.
-    if (!fence.get().allowsVote(request)) {
-      throw new IOException(config.selfId() + " may not stand for election: " + fence.get());
+    if (!voteRule.test(request)) {
+      throw new IOException(
+          config.selfId() + " may not stand for election before it has caught up");
     }
     byte[] reply =
         network

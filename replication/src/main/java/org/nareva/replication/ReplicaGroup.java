@@ -27,7 +27,15 @@ public interface ReplicaGroup extends AutoCloseable {
   /** Returns whether this replica leads, has applied earlier terms, and has a live quorum. */
   boolean isLeader();
 
-  /** Returns whether this replica has passed the start-up fence and caught up with its mark. */
+  /**
+   * Gives up leadership, and stands for no election for 10 s. Does not wait. Has no effect on a
+   * follower, or in a group of one replica.
+   */
+  void stepDown();
+
+  /**
+   * Returns whether this replica has applied its start-up fence's mark and fetched its payloads.
+   */
   boolean isReady();
 
   long getTerm();

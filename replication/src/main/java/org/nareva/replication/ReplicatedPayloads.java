@@ -5,21 +5,13 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.PayloadService.PayloadStatus;
 import org.nareva.storage.BlobId;
@@ -27,15 +19,12 @@ import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The {@link Payloads} of one replica, and the payload steps of proposals and appends. */
+/** The {@link Payloads} of one replica, and the payload step of a proposal. */
 final class ReplicatedPayloads implements Payloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedPayloads.class);
   private static final long MAX_MAJORITY_LAG = 512 * 1024;
-  private static final int MAX_PARALLEL_FETCHES = 8;
-  private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(2);
 
   private final BlobStore store;
-  private final PeerNetwork network;
   private final List<PeerClient> peers;
   private final int majority;
   private final BooleanSupplier isLeader;
@@ -43,10 +32,10 @@ final class ReplicatedPayloads implements Payloads {
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  ReplicatedPayloads(BlobStore store, PeerNetwork network, int majority, BooleanSupplier isLeader) {
+  ReplicatedPayloads(
+      BlobStore store, List<PeerClient> peers, int majority, BooleanSupplier isLeader) {
     this.store = store;
-    this.network = network;
-    this.peers = network.getPeers();
+    this.peers = peers;
     this.majority = majority;
     this.isLeader = isLeader;
   }
@@ -145,56 +134,6 @@ final class ReplicatedPayloads implements Payloads {
     } finally {
       started.forEach(PayloadPush::removeUser);
     }
-  }
-
-  /** Makes the payloads of {@code request}'s entries durable here, and returns their pins. */
-  BlobStore.Pins acquireForAppend(AppendEntriesRequestProto request) throws IOException {
-    PeerClient leader = network.getPeer(request.getServerRequest().getRequestorId().toStringUtf8());
-    Map<BlobId, Boolean> committedById = new LinkedHashMap<>();
-    for (LogEntryProto entry : request.getEntriesList()) {
-      for (BlobId id : EntryFormat.readPayloads(entry)) {
-        committedById.put(id, entry.getIndex() <= request.getLeaderCommit());
-      }
-    }
-    BlobStore.Pins pins = store.acquirePins(committedById.keySet());
-    Deque<Future<Boolean>> fetches = new ArrayDeque<>();
-    try {
-      for (BlobStore.Pin pin : pins.pins()) {
-        if (pin.getBlob().verify(false)) {
-          continue;
-        }
-        pin.extendLease(BlobStore.TRANSFER_LEASE); // A retry of this append resumes the fetch.
-        boolean committed = Objects.requireNonNull(committedById.get(pin.getBlob().getId()));
-        fetches.add(Futures.startTask(() -> fetchForEntry(pin.getBlob(), committed, leader)));
-        if (fetches.size() == MAX_PARALLEL_FETCHES) {
-          Futures.await(fetches.remove(), FETCH_TIMEOUT);
-        }
-      }
-      for (Future<Boolean> fetch : fetches) {
-        Futures.await(fetch, FETCH_TIMEOUT);
-      }
-      return pins;
-    } catch (IOException | RuntimeException e) {
-      pins.close();
-      throw e;
-    }
-  }
-
-  /** Returns whether the payload is here. False means that waiting for it has no purpose. */
-  private boolean fetchForEntry(Blob blob, boolean committed, PeerClient leader)
-      throws IOException {
-    if (committed) {
-      // A leader deletes a committed payload only after a committed cleanup. If it has lost the
-      // file instead, both replicas repair it in the background.
-      return PayloadFetcher.ensureComplete(blob, List.of(leader));
-    }
-    if (PayloadFetcher.ensureComplete(blob, peers)) {
-      return true;
-    }
-    // Either the request is older than a cleanup, or every disk has lost the payload. A leader
-    // cannot withdraw an entry, so refusing this one would stop the group forever.
-    LOGGER.warn("no replica has {} any more; appending its entry without it", blob.getId());
-    return false;
   }
 
   private PayloadPush joinPush(Blob blob) {

@@ -13,10 +13,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,7 +93,7 @@ class PayloadsTest {
       }
       silent.setIsolated(false);
       waitUntil(() -> silent.state.getPayloadsInUse().size() == ids.size());
-      assertThat(ids).allMatch(silent.getPayloads()::contains);
+      waitUntil(() -> ids.stream().allMatch(silent.getPayloads()::contains));
     }
   }
 
@@ -262,6 +260,7 @@ class PayloadsTest {
       wiped.wipeDisk();
       wiped.start();
       wiped.awaitCommand(TestState.formatCommand("drop", ID));
+      waitUntil(wiped.group::isReady);
       assertThat(wiped.getPayloads().contains(kept)).isTrue();
       cluster.commit(TestState.formatCommand("drop", reserved));
       waitUntil(
@@ -292,28 +291,105 @@ class PayloadsTest {
     }
   }
 
+  private static void setUploadsWritable(Node node, boolean writable) throws IOException {
+    Path uploads = node.getDirectory().resolve("uploads");
+    Files.delete(uploads);
+    if (writable) {
+      Files.createDirectory(uploads);
+    } else {
+      Files.createFile(uploads);
+    }
+  }
+
   @Test
-  void followerAcknowledgesNoEntryWhosePayloadItCannotStore() throws Exception {
+  void followerAcknowledgesNoUncommittedEntryWhosePayloadItCannotStore() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.nodes.forEach(Node::stop);
+      Node holder = cluster.nodes.getFirst();
+      Node failing = cluster.nodes.getLast();
+      // The entry and its payload are on one disk, as after a wipe between the push and the append.
+      TestLogs.appendEntries(
+          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), List.of(ID)), 1);
+      Files.write(holder.getPayloadFile(ID), CONTENT);
+      failing.start(true);
+      setUploadsWritable(failing, false);
+      holder.start(true);
+      TestCluster.assertRemainsTrue(
+          () -> !holder.state.getCommands().contains(USE_COMMAND), TestCluster.ELECTION_WINDOW);
+
+      setUploadsWritable(failing, true);
+      holder.awaitCommand(USE_COMMAND);
+      assertThat(failing.getPayloadFile(ID)).hasBinaryContent(CONTENT);
+    }
+  }
+
+  @Test
+  void newLeaderCommitsWhileItsOnlyFollowerLacksCommittedPayload() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node leader = cluster.awaitLeader();
-      Node failing = cluster.getOthers(leader).getFirst();
-      Path uploads = failing.getDirectory().resolve("uploads");
-      Files.delete(uploads);
-      Files.createFile(uploads);
+      Node lagging = cluster.getOthers(leader).getLast();
+      setUploadsWritable(lagging, false);
       cluster.commitPayload(CONTENT);
-      cluster.getOthers(leader, failing).getFirst().stop();
-      CompletableFuture<byte[]> proposal = leader.propose("next");
-      TestCluster.assertRemainsTrue(
-          () ->
-              !leader.state.getCommands().contains("next")
-                  && !failing.state.getCommands().contains(USE_COMMAND),
-          Duration.ofSeconds(2));
+      assertThat(cluster.getOthers(lagging)).allMatch(PayloadsTest::hasContent);
+      cluster.getOthers(leader, lagging).getFirst().awaitCommand(USE_COMMAND);
+      leader.stop();
 
-      Files.delete(uploads);
-      Files.createDirectory(uploads);
-      failing.awaitCommand("next");
-      assertThat(failing.getPayloadFile(ID)).hasBinaryContent(CONTENT);
-      waitUntil(proposal::isDone);
+      cluster.commit("next");
+      lagging.awaitCommand("next");
+      assertThat(lagging.getPayloads().contains(ID)).isFalse();
+      setUploadsWritable(lagging, true);
+      waitUntil(() -> hasContent(lagging));
+    }
+  }
+
+  @Test
+  void wipedReplicaNeitherVotesNorAnswersUntilItHasFetchedPayloads() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.commitPayload(CONTENT);
+      waitUntil(() -> cluster.nodes.stream().allMatch(PayloadsTest::hasContent));
+      Node wiped = cluster.getOthers(cluster.awaitLeader()).getFirst();
+      wiped.wipeDisk();
+      wiped.setIsolated(true);
+      wiped.start();
+      setUploadsWritable(wiped, false);
+      wiped.setIsolated(false);
+      wiped.awaitCommand(USE_COMMAND);
+      Node leader = cluster.commit("after the mark is set");
+      wiped.awaitCommand("after the mark is set");
+      assertThatThrownBy(wiped.group.awaitLinearizable()::get).hasMessageContaining("caught up");
+      long term = wiped.group.getTerm();
+      leader.stop();
+      TestCluster.assertRemainsTrue(
+          () -> wiped.group.getTerm() == term && !wiped.group.isReady(),
+          TestCluster.ELECTION_WINDOW);
+
+      setUploadsWritable(wiped, true);
+      cluster.awaitLeader(leader);
+      assertThat(wiped.getPayloadFile(ID)).hasBinaryContent(CONTENT);
+      waitUntil(wiped.group::isReady);
+    }
+  }
+
+  @Test
+  void groupRestartsWithPayloadThatNoRunningReplicaHas() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.commitPayload(CONTENT);
+      cluster.commit("next");
+      for (Node node : cluster.nodes) {
+        node.awaitCommand("next");
+        waitUntil(() -> hasContent(node));
+      }
+      cluster.nodes.forEach(Node::stop);
+      Node holder = cluster.nodes.getFirst();
+      for (Node node : cluster.getOthers(holder)) {
+        Files.delete(node.getPayloadFile(ID));
+        node.start(true);
+      }
+      cluster.commit("later");
+      waitUntil(() -> cluster.getOthers(holder).stream().allMatch(node -> node.group.isReady()));
+
+      holder.start();
+      waitUntil(() -> cluster.nodes.stream().allMatch(PayloadsTest::hasContent));
     }
   }
 }

@@ -57,9 +57,10 @@ class SnapshotTest {
       Node wiped = cluster.getOthers(cluster.awaitLeader()).getFirst();
       wiped.wipeDisk();
       wiped.start();
+      waitUntil(wiped.group::isReady);
+      assertThat(wiped.getPayloads().contains(id)).isTrue();
       assertSameState(cluster, wiped, "installed");
       assertThat(wiped.state.restoreCount).hasValue(1);
-      waitUntil(() -> wiped.getPayloads().contains(id));
 
       cluster.nodes.forEach(Node::stop);
       // A crash between the two renames of an installation leaves this name.
