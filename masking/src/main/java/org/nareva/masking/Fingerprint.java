@@ -13,9 +13,14 @@ public final class Fingerprint {
 
   private static final int MAX_BLOCK_COUNT = Ring.MAX_DIMENSION / Ring.DEGREE;
 
+  /** A block's 2^11 products of a 32-bit value and such a limb cannot overflow a long. */
+  private static final int LIMB_BITS = 21;
+
   private final Modulus modulus;
   private final byte[] specHash;
-  private final int[][] indexCoefficients = new int[LENGTH][];
+
+  /** The coefficients of each limb, form and index, from the most significant limb. */
+  private final int[][][] indexLimbs;
 
   /** A prefix of one deterministic sequence, {@code LENGTH} entries a block; guarded by this. */
   private int[] blockCoefficients = new int[0];
@@ -24,8 +29,16 @@ public final class Fingerprint {
     this.modulus = modulus;
     this.specHash = specHash.clone();
     Keystream stream = Keystream.fromSeed(specHash, "nareva/fingerprint/index/v1");
+    int limbCount = Math.ceilDiv(modulus.getBitWidth(), LIMB_BITS);
+    indexLimbs = new int[limbCount][LENGTH][Ring.DEGREE];
     for (int form = 0; form < LENGTH; form++) {
-      indexCoefficients[form] = stream.sampleResidues(modulus, Ring.DEGREE);
+      int[] coefficients = stream.sampleResidues(modulus, Ring.DEGREE);
+      for (int limb = limbCount - 1; limb >= 0; limb--) {
+        for (int i = 0; i < Ring.DEGREE; i++) {
+          indexLimbs[limb][form][i] = coefficients[i] & ((1 << LIMB_BITS) - 1);
+          coefficients[i] >>>= LIMB_BITS;
+        }
+      }
     }
   }
 
@@ -46,8 +59,11 @@ public final class Fingerprint {
     int[] result = new int[LENGTH];
     for (int block = 0; block < blockCount; block++) {
       for (int form = 0; form < LENGTH; form++) {
-        long product =
-            computeDotProduct(values, offset + block * Ring.DEGREE, indexCoefficients[form]);
+        long product = 0;
+        for (int[][] limb : indexLimbs) {
+          long sum = computeDotProduct(values, offset + block * Ring.DEGREE, limb[form]);
+          product = modulus.reduce((product << LIMB_BITS) + modulus.reduce(sum));
+        }
         int coefficient = coefficients[(firstBlock + block) * LENGTH + form];
         result[form] = modulus.reduce(result[form] + product * coefficient);
       }
@@ -80,17 +96,12 @@ public final class Fingerprint {
     modulus.checkResidues(fingerprint, 0, LENGTH);
   }
 
-  /** The 73-bit sum is recovered from its value mod 2^64 and the sum of the high halves. */
-  private int computeDotProduct(int[] values, int offset, int[] coefficients) {
-    long wrappedSum = 0;
-    long highSum = 0;
+  private static long computeDotProduct(int[] values, int offset, int[] coefficients) {
+    long sum = 0;
     for (int i = 0; i < coefficients.length; i++) {
-      long product = (long) values[offset + i] * coefficients[i];
-      wrappedSum += product;
-      highSum += product >> 32;
+      sum += (long) values[offset + i] * coefficients[i];
     }
-    long lowSum = wrappedSum - (highSum << 32);
-    return modulus.reduce(((long) modulus.reduce(highSum) << 32) + modulus.reduce(lowSum));
+    return sum;
   }
 
   private synchronized int[] getBlockCoefficients(int blockCount) {
