@@ -21,6 +21,7 @@ public final class JvmCommand {
   private static final long MIB = 1 << 20;
   private static final int MAX_REGIONAL_CARRIER_COUNT = 2;
   private static final int MAX_SITE_CARRIER_COUNT = 4;
+  private static final int NODES_PER_IO_THREAD = 20;
   private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
 
   /** The classes that loop over a payload's bytes or verify signatures. */
@@ -92,7 +93,9 @@ public final class JvmCommand {
   static List<String> createOptions(Role role, int dimension, int nodeCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int busyNodeCount = Math.min(nodeCount, coreCount);
-    int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, busyNodeCount / 2);
+    // A thread that serves several sites finds work without a wake-up more often.
+    int ioThreadCount = Math.min(Math.ceilDiv(nodeCount, NODES_PER_IO_THREAD), coreCount / 2);
+    int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, ioThreadCount);
     List<String> options = new ArrayList<>();
     options.add("--add-modules=jdk.incubator.vector");
     options.add("--enable-native-access=ALL-UNNAMED");
@@ -128,16 +131,15 @@ public final class JvmCommand {
       options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
       options.addAll(restrictC2(REGIONAL_C2_CLASSES));
     } else if (role == Role.SITE) {
-      options.addAll(createSiteOptions(coreCount));
+      options.addAll(createSiteOptions(Math.clamp(ioThreadCount, 2, MAX_SITE_CARRIER_COUNT)));
     }
     return options;
   }
 
   /** journal/site-cost.md has the gain. Profiles stay on: the masking code needs them. */
-  private static List<String> createSiteOptions(int coreCount) {
+  private static List<String> createSiteOptions(int carrierCount) {
     List<String> options = new ArrayList<>();
-    options.add(
-        "-Djdk.virtualThreadScheduler.parallelism=" + Math.min(coreCount, MAX_SITE_CARRIER_COUNT));
+    options.add("-Djdk.virtualThreadScheduler.parallelism=" + carrierCount);
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
