@@ -1,7 +1,5 @@
 package org.nareva.cli;
 
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,9 +12,10 @@ import org.nareva.audit.Auditor;
 import org.nareva.audit.ViolationException;
 import org.nareva.client.ModelReader;
 import org.nareva.privacy.Budget;
-import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.RootKey;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterFiles;
+import org.nareva.storage.DurableFiles;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -69,7 +68,7 @@ final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ByteString rootPublicKey = parseRootKey();
+    ByteString rootPublicKey = RootKey.parsePublicKey(rootKey);
     Roster roster = RosterFiles.load(rosterFile, rootPublicKey);
     PrintWriter out = spec.commandLine().getOut();
     Auditor.Result result;
@@ -87,7 +86,7 @@ final class AuditCommand implements Callable<Integer> {
     }
     if (siteId != null
         && !result.state().getSites().containsKey(siteId)
-        && roster.findMember(siteId).filter(member -> member.role() == Role.SITE).isEmpty()) {
+        && !roster.hasSite(siteId)) {
       throw new IllegalArgumentException(
           "--site: neither the roster nor any version has a site \"" + siteId + "\"");
     }
@@ -98,14 +97,6 @@ final class AuditCommand implements Callable<Integer> {
       summary.printText(out);
     }
     return ExitCode.OK;
-  }
-
-  private ByteString parseRootKey() {
-    if (!rootKey.strip().matches("\\p{XDigit}{64}")) {
-      throw new IllegalArgumentException(
-          "--root-key must be 64 hexadecimal digits: root_public_key in any node.toml");
-    }
-    return ByteString.fromHex(rootKey.strip());
   }
 
   private Auditor.Result runAudit(Roster roster, ByteString rootPublicKey)
@@ -125,7 +116,7 @@ final class AuditCommand implements Callable<Integer> {
 
   private static void deleteDirectory(Path directory) {
     try {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+      DurableFiles.deleteRecursively(directory);
     } catch (IOException e) {
       LoggerFactory.getLogger(AuditCommand.class).warn("cannot delete {}", directory, e);
     }

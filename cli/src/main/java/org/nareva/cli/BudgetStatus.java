@@ -6,7 +6,6 @@ import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
-import org.nareva.privacy.Calibration;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.SitePolicy;
 
@@ -35,7 +34,8 @@ record BudgetStatus(
     Budget budget = policy.budget();
     long cap = budget.getCap();
     long remaining = Math.max(0, cap - totalSpent);
-    long releaseCount = remaining / Math.min(budget.getAllowance(), getRosterAllowance(settings));
+    long releaseCount =
+        remaining / Math.min(budget.getAllowance(), settings.budget().getAllowance());
     Duration period = settings.schedule().period();
     boolean hasForecast =
         releaseCount > 0 && period.isPositive() && releaseCount <= MAX_FORECAST.dividedBy(period);
@@ -50,7 +50,7 @@ record BudgetStatus(
         hasForecast
             ? now.plus(period.multipliedBy(releaseCount)).truncatedTo(ChronoUnit.MINUTES)
             : null,
-        findPolicyConflict(policy, settings));
+        policy.findConflict(settings).orElse(null));
   }
 
   String describeSpend() {
@@ -68,20 +68,5 @@ record BudgetStatus(
     return remainingReleases
         + (remainingReleases == 1 ? " release" : " releases")
         + (exhaustedAt == null ? "" : ", until " + exhaustedAt + " if the site joins every round");
-  }
-
-  private static long getRosterAllowance(Settings settings) {
-    return settings.budget().getAllowance();
-  }
-
-  private static @Nullable String findPolicyConflict(SitePolicy policy, Settings settings) {
-    if (policy.budget().getAllowance() < getRosterAllowance(settings)) {
-      return "policy.toml allows less for one release than the roster asks;"
-          + " the site declines rounds that cost more";
-    }
-    int minFloor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), 0);
-    return policy.minSites() > minFloor
-        ? "the site declines rounds whose floor is below its min_sites of " + policy.minSites()
-        : null;
   }
 }

@@ -2,7 +2,6 @@ package org.nareva.cli;
 
 import java.util.concurrent.Callable;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ControlRequest;
 import picocli.CommandLine.Command;
@@ -63,7 +62,7 @@ abstract class ControlCommand implements Callable<Integer> {
 
     @Override
     ControlRequest createRequest(Roster roster) {
-      if (roster.findMember(siteId).filter(member -> member.role() == Role.SITE).isEmpty()) {
+      if (!roster.hasSite(siteId)) {
         throw new IllegalArgumentException("the roster has no site \"" + siteId + "\"");
       }
       return ControlRequest.newBuilder().setReadmitSite(siteId).build();

@@ -67,8 +67,7 @@ final class EnrolCommand {
       }
       Path file = generateKeys(Instant.now().plus(Duration.ofDays(days)));
       // The roster will pin these keys, so they must outlive a power loss.
-      DurableFiles.syncRecursively(file.toAbsolutePath().resolveSibling(""));
-      DurableFiles.syncDirectory(file.toAbsolutePath().resolveSibling(".."));
+      DurableFiles.syncCreated(file.toAbsolutePath().resolveSibling(""));
       PrintWriter out = spec.commandLine().getOut();
       out.printf("Send %s to the consortium. It holds no secret.%n", file);
       out.printf(
@@ -141,7 +140,7 @@ final class EnrolCommand {
     private NodePlan createPlan() {
       Role role = parseRole(roleName);
       boolean isSite = role == Role.SITE;
-      boolean isServer = role.isAggregator() || role == Role.KEY_HOLDER;
+      boolean isServer = role.isServer();
       requireOption("--region", regionId != null, isSite || role == Role.REGION);
       requireOption("--address", address != null, isServer);
       requireOption("--listen-host", listenHost != null, isServer && listenHost != null);

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
     name = "finetune",
     description = "Adapt a version to local records. The result must stay at the site.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-final class FinetuneCommand extends ModelCommand.Scoring {
+final class FinetuneCommand extends ScoringCommand {
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
@@ -33,7 +33,7 @@ final class FinetuneCommand extends ModelCommand.Scoring {
 
   @Override
   void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out) throws IOException {
-    ModelCommand.requireOutputFile(output);
+    requireOutputFile(output);
     if (Files.exists(output) && Files.isSameFile(output, csvFile)) {
       throw new IllegalArgumentException("--output " + output + " would replace the records");
     }

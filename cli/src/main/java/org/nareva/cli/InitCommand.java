@@ -1,19 +1,23 @@
 package org.nareva.cli;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Roster;
+import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @Command(name = "init", description = "Create a roster, keys and node files from one TOML file.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-final class InitCommand implements Runnable {
+final class InitCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Parameters(index = "0", paramLabel = "FILE", description = "The federation's TOML file.")
@@ -23,8 +27,9 @@ final class InitCommand implements Runnable {
   Path directory;
 
   @Override
-  public void run() {
+  public Integer call() throws IOException {
     FederationDirectory federation = Provisioner.create(FederationFile.load(file), directory);
+    DurableFiles.syncCreated(federation.path());
     Roster roster = federation.loadOperator().getRoster();
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
@@ -33,5 +38,6 @@ final class InitCommand implements Runnable {
     RosterCommand.printWarnings(out, roster);
     out.printf("Move %s offline; no node needs it.%n", federation.getRootKeyFile());
     out.printf("Start every node on this machine with: nareva up %s%n", directory);
+    return ExitCode.OK;
   }
 }

@@ -15,7 +15,6 @@ import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Header;
-import org.nareva.site.Ledger;
 import org.nareva.site.LedgerEntry;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -74,31 +73,23 @@ final class LedgerCommand implements Callable<Integer> {
   }
 
   private static Export readLedger(NodeConfig config) throws IOException {
-    List<LedgerEntry> entries;
+    LedgerSnapshot ledger;
     try {
-      entries = Ledger.readEntries(config.getDataDirectory());
+      ledger = LedgerSnapshot.read(config);
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException(
           e.getFile() + " does not exist: the site has never run here, or has lost its ledger", e);
     }
-    String siteId = config.getSelf().id();
-    long totalSpent = 0;
-    for (LedgerEntry entry : entries) {
-      Header header = entry.getHeader();
-      if (!header.getSiteId().equals(siteId)) {
-        throw new IllegalArgumentException(
-            "the ledger in %s belongs to site %s, not to %s"
-                .formatted(config.getDataDirectory(), header.getSiteId(), siteId));
-      }
-      totalSpent = Math.max(totalSpent, header.getTotalSpent());
-    }
     double delta = config.getPolicy().budget().delta();
     return new Export(
         config.getRoster().getFederation(),
-        siteId,
+        config.getSelf().id(),
         BudgetStatus.create(
-            config.getPolicy(), config.getRoster().getSettings(), totalSpent, Instant.now()),
-        entries.stream().map(entry -> createRelease(entry, delta)).toList());
+            config.getPolicy(),
+            config.getRoster().getSettings(),
+            ledger.computeTotalSpent(),
+            Instant.now()),
+        ledger.entries().stream().map(entry -> createRelease(entry, delta)).toList());
   }
 
   private static Release createRelease(LedgerEntry entry, double delta) {
@@ -148,11 +139,13 @@ final class LedgerCommand implements Callable<Integer> {
   private static void printText(PrintWriter out, Export export) {
     BudgetStatus budget = export.budget();
     List<Release> releases = export.releases();
+    // An adopted total includes releases that have no entry.
+    boolean hasAdopted = releases.stream().anyMatch(release -> release.origin().equals("adopted"));
     Output.printTable(
         out,
         List.of(
             List.of("Site", export.site() + " in " + export.federation()),
-            List.of("Releases", Integer.toString(releases.size())),
+            List.of("Releases", (hasAdopted ? "at least " : "") + releases.size()),
             List.of("Spent", budget.describeSpend()),
             List.of(
                 "Remaining",

@@ -19,15 +19,13 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.config.Settings;
-import org.nareva.protocol.config.SitePolicy;
 import org.nareva.site.SiteNode;
 import org.nareva.storage.DurableFiles;
 
 /** The doctor's checks of one machine. They are safe beside a running node, and cost no budget. */
 final class LocalChecks {
-  private static final Duration RENEWAL_NOTICE = Duration.ofDays(30);
-  private static final Duration SLOW_FSYNC = Duration.ofMillis(500);
+  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
+  private static final Duration FSYNC_WARNING_THRESHOLD = Duration.ofMillis(500);
   private static final int PROBE_SIZE = 1 << 20;
   private static final long MIB = 1 << 20;
 
@@ -76,7 +74,7 @@ final class LocalChecks {
     if (expiry.isBefore(now)) {
       return Diagnosis.fail("certificate", "expired at " + expiry + advice);
     }
-    return expiry.isBefore(now.plus(RENEWAL_NOTICE))
+    return expiry.isBefore(now.plus(EXPIRY_WARNING_PERIOD))
         ? Diagnosis.warn("certificate", "expires at " + expiry + advice)
         : Diagnosis.pass("certificate", "valid until " + expiry);
   }
@@ -101,16 +99,16 @@ final class LocalChecks {
           DurableFiles.writeTemporary(directory, output -> output.write(new byte[PROBE_SIZE])));
       DurableFiles.syncDirectory(directory);
       Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-      String facts =
+      String detail =
           "%s has %d MiB free; writing 1 MiB with fsync took %d ms"
               .formatted(directory, store.getUsableSpace() / MIB, elapsed.toMillis());
       if (Set.of("tmpfs", "ramfs").contains(store.type())) {
         return Diagnosis.warn(
-            "disk", facts + ", but it is in memory; set data_directory to a disk");
+            "disk", detail + ", but it is in memory; set data_directory to a disk");
       }
-      return elapsed.compareTo(SLOW_FSYNC) > 0
-          ? Diagnosis.warn("disk", facts + ", which delays rounds; use a faster or less busy disk")
-          : Diagnosis.pass("disk", facts);
+      return elapsed.compareTo(FSYNC_WARNING_THRESHOLD) > 0
+          ? Diagnosis.warn("disk", detail + ", which delays rounds; use a faster or less busy disk")
+          : Diagnosis.pass("disk", detail);
     } catch (IOException e) {
       return Diagnosis.fail(
           "disk",
@@ -134,22 +132,13 @@ final class LocalChecks {
   }
 
   private static Diagnosis checkPolicy(NodeConfig config) {
-    SitePolicy policy = config.getPolicy();
-    Settings settings = config.getRoster().getSettings();
-    if (policy.budget().getAllowance() < settings.budget().getAllowance()) {
-      return Diagnosis.warn(
-          "policy",
-          ("policy.toml allows less for a round than the roster's epsilon %s over %d rounds, so the"
-                  + " site may decline every round; agree on the terms with the consortium")
-              .formatted(settings.budget().epsilon(), settings.budget().plannedRounds()));
-    }
-    if (policy.minSites() > Math.max(Roster.MIN_REGION_SITES, settings.minSites())) {
-      return Diagnosis.warn(
-          "policy",
-          "min_sites is %d in policy.toml and %d in the roster, so the site declines small rounds"
-              .formatted(policy.minSites(), settings.minSites()));
-    }
-    return Diagnosis.pass("policy", "accepts the roster's terms");
+    return config
+        .getPolicy()
+        .findConflict(config.getRoster().getSettings())
+        .map(
+            conflict ->
+                Diagnosis.warn("policy", conflict + "; agree on the terms with the consortium"))
+        .orElse(Diagnosis.pass("policy", "accepts the roster's terms"));
   }
 
   private static Diagnosis checkTrainer(NodeConfig config) {

@@ -60,7 +60,7 @@ final class NetworkChecks {
     Roster roster = config.getRoster();
     List<Callable<Diagnosis>> checks = new ArrayList<>();
     List<Member> targets = new ArrayList<>();
-    if (self.role() == Role.KEY_HOLDER || self.role().isAggregator()) {
+    if (self.role().isServer()) {
       checks.add(() -> checkListener("api_listen", config.getApiListenAddress()));
     }
     if (self.role().isAggregator()) {

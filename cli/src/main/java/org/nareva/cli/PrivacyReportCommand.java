@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.site.Ledger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -26,7 +25,7 @@ final class PrivacyReportCommand implements Callable<Integer> {
     NodeConfig config = options.loadConfig();
     OptionalLong totalSpent;
     try {
-      totalSpent = OptionalLong.of(Ledger.readState(config.getDataDirectory()).totalSpent());
+      totalSpent = OptionalLong.of(LedgerSnapshot.read(config).computeTotalSpent());
     } catch (NoSuchFileException _) {
       totalSpent = OptionalLong.empty();
     }

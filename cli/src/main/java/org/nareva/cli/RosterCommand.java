@@ -58,7 +58,7 @@ final class RosterCommand {
     @Override
     public Integer call() throws IOException {
       RootKey root = RootKey.create(file);
-      DurableFiles.syncRecursively(file);
+      DurableFiles.syncCreated(file);
       spec.commandLine().getOut().println(Hashes.toHex(root.getPublicKey()));
       return ExitCode.OK;
     }

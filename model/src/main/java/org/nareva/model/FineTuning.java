@@ -25,7 +25,7 @@ public final class FineTuning {
       throws IOException {
     if (!(priorDeviation >= 1e-4 && priorDeviation <= 100)) {
       throw new IllegalArgumentException(
-          "priorDeviation must be in [0.0001, 100], got " + priorDeviation);
+          "the prior deviation must be in [0.0001, 100], got " + priorDeviation);
     }
     LogisticObjective objective =
         new LogisticObjective(

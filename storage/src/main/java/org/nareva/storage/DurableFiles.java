@@ -115,6 +115,12 @@ public final class DurableFiles {
     }
   }
 
+  /** Fsyncs a newly created file or directory tree, and its entry in the parent directory. */
+  public static void syncCreated(Path root) throws IOException {
+    syncRecursively(root);
+    syncDirectory(getParent(root.toAbsolutePath().normalize()));
+  }
+
   public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);

@@ -92,7 +92,7 @@ final class ValidationScores implements AutoCloseable {
         aucByVersion.put(number, computeAuc(validation, state, number));
       } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
         if (!failed) {
-          // The cause can quote a cell of the file, so it is logged and not served.
+          // The cause names local paths and columns, so it is logged and not served.
           LOGGER.warn(
               "cannot score version {} on the validation records: {}", number, e.toString());
           problem = "Version " + number + " cannot be scored; the cause is in this replica's log.";

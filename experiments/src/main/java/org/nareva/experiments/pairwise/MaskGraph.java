@@ -26,9 +26,9 @@ final class MaskGraph {
   MaskGraph(SortedSet<Integer> sites, int neighborCount, ByteString seed) {
     List<Integer> ring = new ArrayList<>(sites);
     Collections.shuffle(ring, Keystream.fromSeed(seed.toByteArray(), "nareva/pairwise/graph/v1"));
-    int reach = Math.min(neighborCount, ring.size()) / 2;
+    int maxDistance = Math.min(neighborCount, ring.size()) / 2;
     for (int index = 0; index < ring.size(); index++) {
-      for (int distance = 1; distance <= reach; distance++) {
+      for (int distance = 1; distance <= maxDistance; distance++) {
         graph.putEdge(ring.get(index), ring.get((index + distance) % ring.size()));
       }
     }

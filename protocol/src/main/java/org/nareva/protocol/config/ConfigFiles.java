@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Reads configuration files within a size limit, and creates files that only the owner reads. */
 final class ConfigFiles {
@@ -30,6 +31,16 @@ final class ConfigFiles {
       throw new ConfigException(file + ": permission denied", e);
     } catch (IOException e) {
       throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  static void requireEmpty(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      ConfigException.require(Files.isDirectory(directory), "%s is not a directory", directory);
+      try (Stream<Path> entries = Files.list(directory)) {
+        ConfigException.require(
+            entries.findAny().isEmpty(), "%s is not empty; name a new directory", directory);
+      }
     }
   }
 

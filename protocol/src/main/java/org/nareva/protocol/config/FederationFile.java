@@ -27,7 +27,6 @@ public record FederationFile(
   }
 
   public FederationFile {
-    ConfigException.require(!name.isBlank(), "name must not be blank");
     nodes = List.copyOf(nodes);
     Set<String> ids = new HashSet<>();
     for (NodePlan node : nodes) {

@@ -6,12 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-import org.nareva.model.ModelFile;
-import org.nareva.model.RecordSchema;
-import org.nareva.model.ServerOptimizer;
-import org.nareva.model.TrainingSettings;
-import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.NodePlan.Endpoint;
 
 /** Converts the tables of a federation's TOML file. See docs/configuration.md for the format. */
@@ -50,22 +44,15 @@ final class FederationReader {
     }
     nodes.add(NodePlan.createOperator());
     ConfigException.require(reader.siteCount > 0, "regions must hold at least one site");
-    String name = root.get("name").asString();
-    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, reader.siteCount));
-    Model model =
-        root.readTable("model", table -> readModel(table, reader.siteCount, privacy.budget()));
-    Settings settings = readSettings(root, privacy, model);
+    FederationTerms terms = FederationTerms.read(root, reader.siteCount);
     TrainerConfig trainer = TrainerConfig.find(root).orElse(null);
     // A misspelled table leaves defaults in place, which must not be blamed for a missing modulus.
     root.rejectUnknownKeys();
-    return new FederationFile(name, settings, nodes, model.initial(), trainer);
+    return new FederationFile(terms.name(), terms.settings(), nodes, terms.initialModel(), trainer);
   }
 
-  /** What a roster takes from a federation file besides its members. */
-  record Terms(String name, Settings settings, @Nullable InitialModel initialModel) {}
-
   /** Reads a federation file whose members come from signing requests, and ignores its nodes. */
-  static Terms readTerms(TomlTable root, int siteCount) {
+  static FederationTerms readTerms(TomlTable root, int siteCount) {
     List.of(
             "base_port",
             "synthetic_seed",
@@ -75,75 +62,7 @@ final class FederationReader {
             "regions",
             "trainer")
         .forEach(root::find);
-    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
-    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy.budget()));
-    return new Terms(
-        root.get("name").asString(), readSettings(root, privacy, model), model.initial());
-  }
-
-  private record Privacy(Budget budget, int minSites, double floorFraction) {}
-
-  private record Model(
-      int dimension, double clipNorm, double serverRate, @Nullable InitialModel initial) {}
-
-  private static Settings readSettings(TomlTable root, Privacy privacy, Model model) {
-    return new Settings(
-        model.dimension(),
-        privacy.budget(),
-        privacy.minSites(),
-        privacy.floorFraction(),
-        model.clipNorm(),
-        model.serverRate(),
-        root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
-        root.find("records").map(value -> value.bind(RecordSchema.class)).orElse(null),
-        root.readTable("schedule", FederationReader::readSchedule),
-        model.initial() == null ? null : model.initial().sha256());
-  }
-
-  private static Model readModel(TomlTable table, int siteCount, Budget budget) {
-    double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
-    ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
-    InitialModel initial =
-        table.find("initial").map(value -> InitialModel.read(value.asPath())).orElse(null);
-    int defaultDimension =
-        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().values().length;
-    int dimension = table.get("dimension", TomlValue::asInt, defaultDimension);
-    ConfigException.require(
-        initial == null || dimension == defaultDimension,
-        "dimension is %d, but the initial model has %d values; remove dimension",
-        dimension,
-        defaultDimension);
-    return new Model(
-        dimension,
-        clipNorm,
-        table.get(
-            "server_rate",
-            TomlValue::asDouble,
-            ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())),
-        initial);
-  }
-
-  private static Privacy readPrivacy(TomlTable table, int siteCount) {
-    Budget defaults = Settings.DEFAULT_BUDGET;
-    return new Privacy(
-        new Budget(
-            table.get("epsilon", TomlValue::asDouble, defaults.epsilon()),
-            table.get("delta", TomlValue::asDouble, defaults.delta()),
-            table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds())),
-        table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
-        table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION));
-  }
-
-  private static Schedule readSchedule(TomlTable table) {
-    Schedule defaults = Schedule.DEFAULT;
-    return new Schedule(
-        table.get("period", TomlValue::asDuration, defaults.period()),
-        table.get("deadline", TomlValue::asDuration, defaults.deadline()),
-        table.get("grace", TomlValue::asDuration, defaults.grace()),
-        table.get("check_in_window", TomlValue::asDuration, defaults.checkInWindow()),
-        table.get("site_timeout", TomlValue::asDuration, defaults.siteTimeout()),
-        table.get("max_rounds", TomlValue::asLong, defaults.maxRounds()),
-        table.get("start_paused", TomlValue::asBoolean, defaults.startPaused()));
+    return FederationTerms.read(root, siteCount);
   }
 
   private List<NodePlan> readRegion(TomlTable table) {

@@ -46,7 +46,15 @@ public record InitialModel(FloatTensors tensors, String sha256) {
     return rosterFile.resolveSibling("initial.safetensors");
   }
 
+  /** Never replaces {@code file}, which may be the user's original, with its integer tensors. */
   void write(Path file) throws IOException {
+    if (Files.exists(file)) {
+      ConfigException.require(
+          read(file).sha256.equals(sha256),
+          "%s holds another model; move it, or write the roster to another directory",
+          file);
+      return;
+    }
     try (OutputStream output = Files.newOutputStream(file)) {
       ModelFile.writeCanonical(output, tensors);
     }

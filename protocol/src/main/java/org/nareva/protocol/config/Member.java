@@ -50,8 +50,7 @@ public record Member(
         id,
         weight);
     ConfigException.require(
-        (apiAddress != null) == (role.isAggregator() || role == Role.KEY_HOLDER)
-            && (raftAddress != null) == role.isAggregator(),
+        (apiAddress != null) == role.isServer() && (raftAddress != null) == role.isAggregator(),
         "addresses of %s do not match role %s",
         id,
         role);

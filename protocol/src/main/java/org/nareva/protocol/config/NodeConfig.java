@@ -50,7 +50,7 @@ public final class NodeConfig {
     this.file = file.toAbsolutePath().normalize();
     directory = new NodeDirectory(this.file, table);
     Roster roster = directory.loadRoster();
-    Member self = table.get("id").convert(id -> requireMember(roster, id));
+    Member self = table.get("id").convert(roster::requireMember);
     identity = directory.loadIdentity(self);
     membership = new Membership(roster, self);
     apiListenAddress = readListenAddress(table, "api_listen", self.apiAddress());
@@ -79,7 +79,7 @@ public final class NodeConfig {
    * @throws ConfigException if the file, the roster, the keys or the policy cannot be used
    */
   public static NodeConfig load(Path path) {
-    Path file = Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
+    Path file = resolveFile(path);
     return TomlTable.read(file, table -> new NodeConfig(file, table));
   }
 
@@ -190,10 +190,8 @@ public final class NodeConfig {
     return value;
   }
 
-  private static Member requireMember(Roster roster, String id) {
-    return roster
-        .findMember(id)
-        .orElseThrow(() -> new ConfigException("\"" + id + "\" is not in the roster"));
+  static Path resolveFile(Path path) {
+    return Files.isDirectory(path) ? path.resolve(FILE_NAME) : path;
   }
 
   private static @Nullable Address readListenAddress(

@@ -6,7 +6,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import org.nareva.protocol.Hashes;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -42,7 +41,7 @@ public final class NodeDirectory {
 
   /** Opens a node's directory or its {@code node.toml}. */
   public static NodeDirectory open(Path path) {
-    Path file = Files.isDirectory(path) ? path.resolve(NodeConfig.FILE_NAME) : path;
+    Path file = NodeConfig.resolveFile(path);
     return TomlTable.read(
         file,
         table -> {
@@ -55,16 +54,10 @@ public final class NodeDirectory {
   /** Writes new keys, {@code node.toml} and a signing request into a new or empty directory. */
   public static Path create(Path path, NodePlan node, ByteString rootPublicKey, Instant expiry)
       throws IOException {
-    Provisioner.requireEmpty(path);
+    ConfigFiles.requireEmpty(path);
     Identity identity = Identity.generate(node.id(), expiry);
-    Member member = Provisioner.createMember(node, identity);
-    ObjectNode table =
-        Mappers.JSON
-            .createObjectNode()
-            .put("id", node.id())
-            .put("roster", ROSTER_FILE_NAME)
-            .put("root_public_key", Hashes.toHex(rootPublicKey));
-    Provisioner.addLocalKeys(table, node);
+    Member member = node.createMember(identity);
+    ObjectNode table = NodeToml.createTable(node, Path.of(ROSTER_FILE_NAME), rootPublicKey);
     Path requestFile = saveKeys(path, identity, member, rootPublicKey);
     ConfigFiles.createPrivate(
         path.resolve(NodeConfig.FILE_NAME), Mappers.TOML.writeValueAsString(table));
@@ -73,10 +66,7 @@ public final class NodeDirectory {
 
   /** Writes further keys and returns their signing request. The current keys stay in use. */
   public Path renewKeys(Instant expiry) throws IOException {
-    Member self =
-        loadRoster()
-            .findMember(id)
-            .orElseThrow(() -> new ConfigException("\"" + id + "\" is not in the roster"));
+    Member self = loadRoster().requireMember(id);
     int number = 2;
     while (Files.exists(path.resolve(KEY_DIRECTORY_PREFIX + number))) {
       number++;
@@ -112,9 +102,8 @@ public final class NodeDirectory {
     boolean hasRun =
         Files.exists(dataDirectory) && (Files.exists(rosterFile) || hasEntries(dataDirectory));
     if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
-      Settings settings = roster.getSettings();
-      ConfigFiles.createPrivate(
-          policyFile, new SitePolicy(settings.budget(), settings.minSites()).toToml());
+
+      ConfigFiles.createPrivate(policyFile, SitePolicy.create(roster.getSettings()).toToml());
     }
     writer.write(rosterFile, roster.toBytes().toByteArray());
     return roster;
@@ -124,10 +113,6 @@ public final class NodeDirectory {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
       return entries.iterator().hasNext();
     }
-  }
-
-  public Path getPath() {
-    return path;
   }
 
   public Path getRosterFile() {

@@ -1,5 +1,6 @@
 package org.nareva.protocol.config;
 
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,19 @@ public record NodePlan(
   public static NodePlan createOperator() {
     return new NodePlan(
         OPERATOR_ID, Role.OPERATOR, "", 0, null, null, null, Map.of(), Map.of(), null);
+  }
+
+  Member createMember(Identity identity) {
+    return new Member(
+        id,
+        role,
+        group,
+        weight,
+        api == null ? null : api.rosterAddress(),
+        raft == null ? null : raft.rosterAddress(),
+        Member.computeCertificateHash(identity.getCertificate()),
+        identity.getPublicSigningKey(),
+        List.of());
   }
 
   public NodePlan withEndpoints(@Nullable Endpoint newApi, @Nullable Endpoint newRaft) {

@@ -11,4 +11,9 @@ public enum Role {
   public boolean isAggregator() {
     return this == REGION || this == NATIONAL;
   }
+
+  /** Returns whether a node of this role has an API address that others dial. */
+  public boolean isServer() {
+    return isAggregator() || this == KEY_HOLDER;
+  }
 }

@@ -20,9 +20,13 @@ public final class RootKey {
   /** Generates a key into {@code file}, which must not exist. */
   public static RootKey create(Path file) throws IOException {
     ConfigException.require(!Files.exists(file), "%s exists; name a new file", file);
-    RootKey root = new RootKey(new Ed25519PrivateKeyParameters(new SecureRandom()));
-    PemFiles.writeSigningKey(file, root.key);
+    RootKey root = generate();
+    root.save(file);
     return root;
+  }
+
+  static RootKey generate() {
+    return new RootKey(new Ed25519PrivateKeyParameters(new SecureRandom()));
   }
 
   public static RootKey load(Path file) {
@@ -37,6 +41,10 @@ public final class RootKey {
 
   public ByteString getPublicKey() {
     return Signatures.getPublicKey(key);
+  }
+
+  void save(Path file) throws IOException {
+    PemFiles.writeSigningKey(file, key);
   }
 
   Roster signRoster(String federation, long version, Settings settings, List<Member> members) {

@@ -176,6 +176,15 @@ public final class Roster {
     return Optional.ofNullable(membersById.get(id));
   }
 
+  public boolean hasSite(String id) {
+    return findMember(id).filter(member -> member.role() == Role.SITE).isPresent();
+  }
+
+  Member requireMember(String id) {
+    return findMember(id)
+        .orElseThrow(() -> new ConfigException("\"" + id + "\" is not in the roster"));
+  }
+
   public Optional<Member> findCertificateOwner(X509Certificate certificate) {
     return Optional.ofNullable(
         certificateOwnerCache.computeIfAbsent(

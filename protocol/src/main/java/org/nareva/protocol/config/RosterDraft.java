@@ -76,7 +76,7 @@ public final class RosterDraft {
    */
   public Roster signRoster(Path output) throws IOException {
     ConfigException.require(!Files.exists(output), "%s exists; name a new file", output);
-    FederationReader.Terms terms = readTerms();
+    FederationTerms terms = readTerms();
     long version = previous == null ? 1 : previous.getVersion() + 1;
     Roster roster =
         root.signRoster(terms.name(), version, terms.settings(), List.copyOf(members.values()));
@@ -90,7 +90,7 @@ public final class RosterDraft {
     return roster;
   }
 
-  private FederationReader.Terms readTerms() {
+  private FederationTerms readTerms() {
     if (settingsFile != null) {
       int siteCount =
           (int) members.values().stream().filter(each -> each.role() == Role.SITE).count();
@@ -100,7 +100,7 @@ public final class RosterDraft {
     if (previous == null) {
       throw new ConfigException("give --from with the current roster, or --settings for the first");
     }
-    return new FederationReader.Terms(previous.getFederation(), previous.getSettings(), null);
+    return new FederationTerms(previous.getFederation(), previous.getSettings(), null);
   }
 
   private Member acceptRequest(EnrolmentRequest request) {

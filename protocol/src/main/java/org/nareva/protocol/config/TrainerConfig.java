@@ -30,6 +30,9 @@ public record TrainerConfig(
   private static final String TABLE_NAME = "trainer";
   private static final Duration DEFAULT_TRIAL_TIMEOUT = Duration.ofMinutes(10);
 
+  /** It is written in seconds, and {@link Durations} reads at most 6 digits. */
+  private static final Duration MAX_TRIAL_TIMEOUT = Duration.ofDays(7);
+
   /** How the command is isolated from the site's keys and the network. */
   public enum Sandbox {
     BUBBLEWRAP,
@@ -53,7 +56,10 @@ public record TrainerConfig(
     ConfigException.require(
         !command.isEmpty() && !command.getFirst().isBlank(),
         "command must name a program, as in [\"python3\", \"train.py\"]");
-    ConfigException.require(trialTimeout.isPositive(), "trial_timeout must be positive");
+    ConfigException.require(
+        trialTimeout.isPositive() && trialTimeout.compareTo(MAX_TRIAL_TIMEOUT) <= 0,
+        "trial_timeout must be positive and at most %d days",
+        MAX_TRIAL_TIMEOUT.toDays());
   }
 
   static Optional<TrainerConfig> find(TomlTable root) {

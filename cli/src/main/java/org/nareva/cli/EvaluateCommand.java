@@ -1,0 +1,53 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.nareva.model.CsvRecords;
+import org.nareva.model.Evaluation;
+import org.nareva.model.RecordSchema;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "evaluate",
+    description = "Print AUC, log loss and calibration on labelled records.")
+final class EvaluateCommand extends ScoringCommand {
+  @Option(names = "--json", description = "Print one JSON object.")
+  boolean json;
+
+  @Override
+  void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out) throws IOException {
+    Evaluation.Report report =
+        Evaluation.createReport(weights, new CsvRecords(csvFile, schema, weights.length));
+    if (Double.isNaN(report.auc())) {
+      throw new IllegalArgumentException(
+          "%s: AUC needs both labels, but %d of %d records are positive"
+              .formatted(csvFile, report.positiveCount(), report.recordCount()));
+    }
+    if (json) {
+      Output.printJson(out, report);
+      return;
+    }
+    out.printf(
+        Locale.ROOT,
+        "%d records, %d positive; AUC %.4f; log loss %.4f%n%n",
+        report.recordCount(),
+        report.positiveCount(),
+        report.auc(),
+        report.logLoss());
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("PREDICTION", "RECORDS", "MEAN", "OBSERVED"));
+    for (Evaluation.CalibrationBin bin : report.calibration()) {
+      rows.add(
+          List.of(
+              String.format(Locale.ROOT, "%.1f to %.1f", bin.lowerBound(), bin.upperBound()),
+              Integer.toString(bin.recordCount()),
+              String.format(Locale.ROOT, "%.4f", bin.meanPrediction()),
+              String.format(Locale.ROOT, "%.4f", bin.positiveRate())));
+    }
+    Output.printTable(out, rows);
+  }
+}

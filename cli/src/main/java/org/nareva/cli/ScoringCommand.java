@@ -1,0 +1,87 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelFile;
+import org.nareva.model.RecordSchema;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Reads a CSV file on this machine. No record is sent anywhere. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class ScoringCommand extends VersionCommand {
+  @Parameters(
+      index = "1",
+      paramLabel = "CSV",
+      description = "Records with the federation's columns.")
+  Path csvFile;
+
+  @Option(
+      names = "--model",
+      paramLabel = "FILE",
+      description = "Use this file instead of a download.")
+  @Nullable Path modelFile;
+
+  abstract void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
+      throws IOException;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig config = options.loadConfig();
+    RecordSchema schema = config.getRoster().getSettings().records();
+    if (schema == null) {
+      throw new ConfigException(
+          "the federation has no [records] table that describes CSV columns; this command scores only the built-in model, and 'nareva model get' downloads any other");
+    }
+    float[] weights = readWeights(config);
+    int dimension = config.getRoster().getSettings().dimension();
+    if (weights.length != dimension) {
+      throw new IllegalArgumentException(
+          "the model has %d weights, but the federation's dimension is %d"
+              .formatted(weights.length, dimension));
+    }
+
+    PrintWriter out = spec.commandLine().getOut();
+    scoreRecords(weights, schema, out);
+    if (out.checkError()) {
+      throw new IOException("cannot write to standard output");
+    }
+    return ExitCode.OK;
+  }
+
+  private static float[] readBuiltInModel(Path file) throws IOException {
+    FloatTensors model = ModelFile.readFinite(file);
+    if (!ModelFile.isBuiltIn(model)) {
+      throw new IllegalArgumentException(
+          "this command needs the built-in model, which is one vector called \"weights\"; score your own model with your own code");
+    }
+    return model.values();
+  }
+
+  private float[] readWeights(NodeConfig config) throws IOException, InterruptedException {
+    if (modelFile != null) {
+      if (versionNumber != null) {
+        throw new IllegalArgumentException("give --model or --version, not both");
+      }
+      return readBuiltInModel(modelFile);
+    }
+    Path directory = Files.createTempDirectory("nareva-model");
+    try {
+      Path file = directory.resolve("model.safetensors");
+      Version version = saveWeights(config, file);
+      spec.commandLine().getErr().println("Using version " + version.getNumber());
+      return readBuiltInModel(file);
+    } finally {
+      DurableFiles.deleteRecursively(directory);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.Version;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** A command that downloads a version. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class VersionCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions options;
+
+  @Option(names = "--version", paramLabel = "N", description = "Default: the latest version.")
+  @Nullable Long versionNumber;
+
+  Version saveWeights(NodeConfig config, Path target) throws IOException, InterruptedException {
+    if (versionNumber != null && versionNumber < 0) {
+      throw new IllegalArgumentException("--version must be 0 or more, not " + versionNumber);
+    }
+    OptionalLong number =
+        versionNumber == null ? OptionalLong.empty() : OptionalLong.of(versionNumber);
+    return ModelDownload.saveWeights(config, number, target, options.getTimeout());
+  }
+
+  static void requireOutputFile(Path output) throws NoSuchFileException {
+    Path directory = output.toAbsolutePath().resolveSibling("");
+    if (Files.isDirectory(output)) {
+      throw new IllegalArgumentException(
+          "--output must name a file, but " + output + " is a directory");
+    }
+    if (!Files.isDirectory(directory)) {
+      throw new NoSuchFileException(directory.toString());
+    }
+  }
+}
