@@ -169,3 +169,22 @@ def test_sends_the_token(replica: FakeReplica, state_file: Path) -> None:
 def test_constructor_refuses_an_endpoint_without_tls(url: str, state_file: Path) -> None:
     with pytest.raises(ValueError, match="https://"):
         nareva.ModelReader(url, state_file)
+
+
+def test_refuses_a_predecessor_from_another_history(replica: FakeReplica, state_file: Path) -> None:
+    reader = nareva.ModelReader(replica.url, state_file)
+    reader.get_version(2)
+    replica.publish_versions(2, federation="other")
+    with pytest.raises(nareva.ReadError, match="version 1 had another hash"):
+        reader.get_version(1)
+
+
+def test_accepts_a_token_from_a_file_and_never_quotes_one(
+    replica: FakeReplica, state_file: Path
+) -> None:
+    replica.token = "secret"
+    reader = nareva.ModelReader(replica.url, state_file, token="\ufeffsecret\r\n")
+    assert reader.get_version(0).number == 0
+    with pytest.raises(ValueError, match="one line") as failure:
+        nareva.ModelReader(replica.url, state_file, token="secret\nsecret")
+    assert "secret" not in str(failure.value)

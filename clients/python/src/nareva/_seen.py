@@ -38,14 +38,17 @@ class SeenVersions:
                 raise ConflictError(
                     f"the latest version is {number}, but {highest} was already seen"
                 )
-            for linked_number, linked_hash in ((number, version_hash), (number - 1, previous_hash)):
+            links = [(number, version_hash)]
+            if number > 0:
+                links.append((number - 1, previous_hash))
+            for linked_number, linked_hash in links:
                 query = "SELECT 1 FROM versions WHERE number = ? AND hash != ?"
                 if database.execute(query, (linked_number, linked_hash)).fetchone():
                     raise ConflictError(
                         f"version {linked_number} had another hash before; "
                         f"is {self._path} the state_file of another federation?"
                     )
-            database.execute("INSERT OR IGNORE INTO versions VALUES (?, ?)", (number, version_hash))
+            database.executemany("INSERT OR IGNORE INTO versions VALUES (?, ?)", links)
 
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:

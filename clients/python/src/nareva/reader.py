@@ -83,7 +83,7 @@ class ModelReader:
         if not urls:
             raise ValueError("endpoints is empty")
         self._endpoints = [_validate_endpoint(url) for url in urls]
-        self._token = token
+        self._token = None if token is None else _validate_token(token)
         self._timeout = timeout
         self._seen = SeenVersions(Path(state_file))
         # Plain HTTP goes to loopback only, so it is never proxied.
@@ -193,6 +193,14 @@ def _validate_endpoint(url: str) -> str:
         raise ValueError(f"endpoint {url!r} is not on loopback, so it needs https://")
     # `nareva up` prints the URL of the latest version.
     return url.rstrip("/").removesuffix("/latest").removesuffix("/v1/models")
+
+
+def _validate_token(token: str) -> str:
+    """Strip what a text file adds. http.client would quote an invalid token in its error."""
+    stripped = token.removeprefix("\ufeff").strip()
+    if not (stripped and stripped.isascii() and stripped.isprintable()):
+        raise ValueError("token must be one line of printable ASCII")
+    return stripped
 
 
 def _is_loopback(host: str) -> bool:
