@@ -1,21 +1,29 @@
 package org.nareva.cli;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Manifest;
 import org.nareva.site.LedgerEntry;
+import org.nareva.site.LedgerRestore;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -55,12 +63,23 @@ final class LedgerCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the budget and every release as one JSON object.")
   boolean json;
 
+  @Option(
+      names = "--adopt",
+      paramLabel = "MANIFEST",
+      description =
+          "First raise the spend to the site's total in a version's manifest. Stop the site for this.")
+  @Nullable Path manifestFile;
+
   @Override
   public Integer call() throws IOException {
     if (csv && json) {
       throw new ParameterException(spec.commandLine(), "Give at most one of --csv and --json");
     }
-    Export export = readLedger(options.loadConfig());
+    NodeConfig config = options.loadConfig();
+    if (manifestFile != null) {
+      adoptHeader(config, manifestFile);
+    }
+    Export export = readLedger(config);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       Output.printJson(out, export);
@@ -70,6 +89,22 @@ final class LedgerCommand implements Callable<Integer> {
       printText(out, export);
     }
     return ExitCode.OK;
+  }
+
+  private void adoptHeader(NodeConfig config, Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      boolean adopted = LedgerRestore.adoptHeader(config, Manifest.parseFrom(input));
+      spec.commandLine()
+          .getErr()
+          .println(
+              adopted
+                  ? "Adopted the manifest's total."
+                  : "The ledger is not behind this manifest.");
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException(file + ": expected /v1/models/VERSION/manifest", e);
+    } catch (RefusedException e) {
+      throw new IllegalArgumentException(file + ": " + e.getRefusal().getDetail(), e);
+    }
   }
 
   private static Export readLedger(NodeConfig config) throws IOException {
