@@ -8,9 +8,11 @@ import org.nareva.bench.workload.Dropout;
 import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.Workload;
 import org.nareva.bench.workload.WorkloadParser;
+import org.nareva.cli.HelpOption;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -21,7 +23,7 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs a benchmark workload with pairwise masking. Exits with 1 if a sum is wrong. */
-@Command(name = "pairwise", mixinStandardHelpOptions = true)
+@Command(name = "pairwise")
 @SuppressWarnings("NullAway.Init") // Picocli assigns the fields.
 public final class PairwiseMain implements Callable<Integer> {
   private static final JsonMapper MAPPER =
@@ -31,6 +33,7 @@ public final class PairwiseMain implements Callable<Integer> {
           .build();
 
   @Spec CommandSpec spec;
+  @Mixin HelpOption help;
 
   @Parameters(paramLabel = "WORKLOAD", description = "A benchmark workload with one region.")
   Path workloadFile;

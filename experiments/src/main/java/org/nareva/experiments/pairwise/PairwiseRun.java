@@ -141,11 +141,11 @@ final class PairwiseRun implements AutoCloseable {
   /** A roster must list a national replica and key holders, which are never started. */
   private void provisionFederation(Path directory) throws IOException {
     List<NodePlan> nodes = new ArrayList<>();
-    Endpoint api = allocateEndpoint();
+    Endpoint api = Endpoint.allocateLoopback();
     nodes.add(planReplica(SiteIndex.formatRegionId(0), api));
-    nodes.add(planReplica(Roster.NATIONAL_GROUP, allocateEndpoint()));
+    nodes.add(planReplica(Roster.NATIONAL_GROUP, Endpoint.allocateLoopback()));
     for (int index = 0; index < Roster.KEY_HOLDER_COUNT; index++) {
-      nodes.add(NodePlan.createKeyHolder(index, allocateEndpoint()));
+      nodes.add(NodePlan.createKeyHolder(index, Endpoint.allocateLoopback()));
     }
     SitePlan plan = new SitePlan(workload);
     for (SiteIndex site : workload.listSites()) {
@@ -166,11 +166,8 @@ final class PairwiseRun implements AutoCloseable {
   }
 
   private static NodePlan planReplica(String groupId, Endpoint api) {
-    return NodePlan.createReplica(groupId, 0, api, allocateEndpoint(), FreePorts.allocateAddress());
-  }
-
-  private static Endpoint allocateEndpoint() {
-    return new Endpoint(FreePorts.allocateAddress());
+    return NodePlan.createReplica(
+        groupId, 0, api, Endpoint.allocateLoopback(), FreePorts.allocateAddress());
   }
 
   private Process startChild(Role role, List<String> arguments) throws IOException {

@@ -62,7 +62,7 @@ public record FederationFile(
     List<NodePlan> nodes = new ArrayList<>();
     addLocalReplicas(nodes, Roster.NATIONAL_GROUP, nationalReplicas);
     for (int index = 0; index < Roster.KEY_HOLDER_COUNT; index++) {
-      nodes.add(NodePlan.createKeyHolder(index, allocateEndpoint()));
+      nodes.add(NodePlan.createKeyHolder(index, Endpoint.allocateLoopback()));
     }
     int hospitalIndex = 0;
     for (int regionIndex = 0; regionIndex < regionSizes.size(); regionIndex++) {
@@ -88,11 +88,11 @@ public record FederationFile(
     for (int index = 0; index < replicaCount; index++) {
       nodes.add(
           NodePlan.createReplica(
-              groupId, index, allocateEndpoint(), allocateEndpoint(), FreePorts.allocateAddress()));
+              groupId,
+              index,
+              Endpoint.allocateLoopback(),
+              Endpoint.allocateLoopback(),
+              FreePorts.allocateAddress()));
     }
-  }
-
-  private static Endpoint allocateEndpoint() {
-    return new Endpoint(FreePorts.allocateAddress());
   }
 }

@@ -28,6 +28,10 @@ public record NodePlan(
     public Endpoint(Address address) {
       this(address, address);
     }
+
+    public static Endpoint allocateLoopback() {
+      return new Endpoint(FreePorts.allocateAddress());
+    }
   }
 
   public NodePlan {
