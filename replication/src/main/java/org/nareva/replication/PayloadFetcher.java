@@ -139,8 +139,9 @@ final class PayloadFetcher {
   }
 
   /**
-   * Returns the peer with the longest prefix. All but the last 512 KiB of an upload is on a
-   * majority, so once a majority has answered, the other peers get only a short time.
+   * Returns the peer with the longest prefix. All but the last {@code maxMajorityLag} bytes of an
+   * upload is on a majority, so once a majority has answered, the other peers get only a short
+   * time.
    */
   static Optional<Answer> findLongestPrefix(BlobId id, List<PeerClient> peers, int majority)
       throws IOException {

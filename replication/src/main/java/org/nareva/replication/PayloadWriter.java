@@ -11,7 +11,7 @@ public interface PayloadWriter extends AutoCloseable {
 
   /**
    * Consumes {@code data} and streams it to the peers. Blocks while a majority lags by more than
-   * 512 KiB.
+   * {@link GroupConfig#maxMajorityLag}.
    *
    * @throws CorruptPayloadException if {@code data} extends past the payload's size
    * @throws NotLeaderException if no majority makes progress

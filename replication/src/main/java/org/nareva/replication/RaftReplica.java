@@ -102,8 +102,7 @@ final class RaftReplica implements ReplicaGroup {
     prober = new FenceProber(config, network.getPeers());
     QuorumTracker quorum = new QuorumTracker(config.getMajority());
     transport = new RatisTransport(config, network, this::allowsVote, quorum);
-    payloads =
-        new ReplicatedPayloads(store, network.getPeers(), config.getMajority(), this::isLeader);
+    payloads = new ReplicatedPayloads(store, network.getPeers(), config, this::isLeader);
     resources.push(payloads::close);
     state = new StateAdapter(application, store, this::handleFatalError, changeSignals::release);
     backlog = new PayloadBacklog(store, network.getPeers(), config.getMajority(), state);

@@ -22,21 +22,22 @@ import org.slf4j.LoggerFactory;
 /** The {@link Payloads} of one replica, and the payload step of a proposal. */
 final class ReplicatedPayloads implements Payloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedPayloads.class);
-  private static final long MAX_MAJORITY_LAG = 512 * 1024;
 
   private final BlobStore store;
   private final List<PeerClient> peers;
   private final int majority;
+  private final long maxMajorityLag;
   private final BooleanSupplier isLeader;
   private final Map<Blob, PayloadPush> pushes = new ConcurrentHashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   ReplicatedPayloads(
-      BlobStore store, List<PeerClient> peers, int majority, BooleanSupplier isLeader) {
+      BlobStore store, List<PeerClient> peers, GroupConfig config, BooleanSupplier isLeader) {
     this.store = store;
     this.peers = peers;
-    this.majority = majority;
+    this.majority = config.getMajority();
+    this.maxMajorityLag = config.maxMajorityLag();
     this.isLeader = isLeader;
   }
 
@@ -195,7 +196,7 @@ final class ReplicatedPayloads implements Payloads {
         if (blob.append(offset, data) < end) {
           throw new IOException("the prefix of " + blob.getId() + " was deleted during the upload");
         }
-        push.awaitMajority(status -> status.length() >= end - MAX_MAJORITY_LAG, isLeader);
+        push.awaitMajority(status -> status.length() >= end - maxMajorityLag, isLeader);
       } catch (CorruptPayloadException e) {
         mismatch = e;
       }

@@ -90,6 +90,7 @@ final class TestCluster implements AutoCloseable {
                   getDirectory(),
                   credentials.keyManager(),
                   credentials.trustManager(),
+                  512 << 10,
                   overrideFence),
               state);
       port = freePort;

@@ -8,7 +8,7 @@ import org.nareva.protocol.config.Role;
  * each server, so only the servers that sites cannot call accept large messages.
  */
 record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerConnection) {
-  /** Unread bytes that a client, a national replica or a key holder buffers for one call. */
+  /** Unread bytes that a client buffers for one call. */
   static final int FLOW_CONTROL_WINDOW = 1 << 20;
 
   /**
@@ -17,11 +17,14 @@ record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerCo
    */
   private static final int REGIONAL_FLOW_CONTROL_WINDOW = 512 << 10;
 
+  /** Summaries and key shares cross a wide-area link on a round's critical path. */
+  private static final int NATIONAL_FLOW_CONTROL_WINDOW = 4 << 20;
+
   /** Over all of one site's connections, including lost ones that keepalive has yet to close. */
   static final int MAX_CALLS_PER_SITE = 32;
 
   static int getFlowControlWindow(Role role) {
-    return role == Role.REGION ? REGIONAL_FLOW_CONTROL_WINDOW : FLOW_CONTROL_WINDOW;
+    return role == Role.REGION ? REGIONAL_FLOW_CONTROL_WINDOW : NATIONAL_FLOW_CONTROL_WINDOW;
   }
 
   static ServerLimits getForRole(Role role) {
