@@ -53,13 +53,14 @@ site's ledger. Three statements in `docs/recovery.md` were wrong:
 - For a site lost with its region, the page said to lower the policy's `epsilon` "by the releases that the ledger lacks". That takes two conversions,
   and the site's signed total then restarts from 0: the audit failed at the next version with `SPEND`, and can never pass it.
 
-The site's signed header is in each published manifest, so `ledger --adopt` takes it from there, and the policy stays as it is. Automatic adoption
+The site's signed header is in each published manifest, so `ledger --adopt` takes it from there, and the policy stays as it is. With that step,
+the same run counted all 6 releases and passed the audit. Automatic adoption
 from the national tier would need no manual step, but that tier would have to keep and serve each site's highest header. That was not built.
 
 ### Files as users save them
 
-A CSV file was rewritten in 72 ways (separators, encodings, number notations, title rows), the three kinds of TOML file in 79, and a signing request
-in 11. None was misread and none crashed the reader. Each rejection named the file and a line, a key or the cause.
+A CSV file was rewritten in 72 ways (separators, encodings, number notations, title rows), the three kinds of TOML file in 79, a workload in 24
+and a signing request in 11. None was misread and none crashed the reader. A workload's syntax errors gave a byte offset, and now give the line.
 
 ## Left
 

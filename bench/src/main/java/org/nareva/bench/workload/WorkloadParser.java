@@ -53,7 +53,9 @@ public final class WorkloadParser {
     try {
       tree = MAPPER.readTree(json);
     } catch (JacksonException e) {
-      throw new InvalidWorkloadException("not valid JSON: " + e.getMessage(), e);
+      int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
+      throw new InvalidWorkloadException(
+          "not valid JSON: " + (line > 0 ? "line " + line + ": " : "") + e.getOriginalMessage(), e);
     }
     Workload workload = parseWorkload(new Field("", tree).requireObject(FIELD_NAMES));
     WorkloadValidator.validate(workload);
