@@ -32,6 +32,8 @@ import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBatch;
+import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.UploadChunk;
@@ -138,6 +140,20 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     // With a handler, replying to a cancelled call is a no-op instead of an exception.
     ((ServerCallStreamObserver<Receipt>) response).setOnCancelHandler(() -> {});
     return uploads.openStream(childId, response);
+  }
+
+  @Override
+  public void forwardShares(ShareBatch batch, StreamObserver<ShareBatchReply> response) {
+    if (!(duties instanceof NationalDuties national)) {
+      throw new RefusedException(Reason.UNAUTHORIZED, "only the national tier relays key shares");
+    }
+    String regionId = requireChildAtLeader();
+    sendReply(
+        response,
+        () -> {
+          national.relayBatch(regionId, batch);
+          return ShareBatchReply.getDefaultInstance();
+        });
   }
 
   @Override

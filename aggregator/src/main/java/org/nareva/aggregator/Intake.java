@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
@@ -24,9 +25,11 @@ import org.nareva.storage.BlobId;
 
 /** Checks a child's offer and payload, and commits the reservation, acceptance or rejection. */
 final class Intake {
+  /** A summary's verification mostly waits for the key holders. */
+  private static final int NATIONAL_PERMIT_COUNT = 32;
+
   /** Bounds the buffers and share bundles in memory, whatever the number of children. */
-  private final Semaphore verificationPermits =
-      new Semaphore(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
+  private final Semaphore verificationPermits;
 
   private final Replica replica;
   private final TierDuties duties;
@@ -34,6 +37,11 @@ final class Intake {
   Intake(Replica replica, TierDuties duties) {
     this.replica = replica;
     this.duties = duties;
+    verificationPermits =
+        new Semaphore(
+            replica.tier == Tier.NATIONAL
+                ? NATIONAL_PERMIT_COUNT
+                : Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
   }
 
   Reservation reserveOffer(String childId, Offer offer) throws IOException, InterruptedException {

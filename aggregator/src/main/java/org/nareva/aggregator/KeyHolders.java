@@ -26,7 +26,6 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
-import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RoundKeyRequest;
@@ -121,15 +120,15 @@ final class KeyHolders implements AutoCloseable {
    * <p>A holder that does not answer gets the shares again before it approves. One that opens none
    * of a region's 8 or more sites is taken to be faulty itself, if 5 others opened some.
    */
-  Set<String> relayShares(RoundSpec spec, Offer offer, ShareBundle shares)
+  Set<String> relayShares(RoundSpec spec, List<Signed> headers, ShareBundle shares)
       throws InterruptedException {
     List<List<String>> replies =
         callAll(
             spec.getHolderKeys().size(),
             RELAY_LINGER,
-            index -> deliverShares(spec, index, offer, shares));
+            index -> deliverShares(spec, index, headers, shares));
     List<List<String>> credibleReplies =
-        replies.stream().filter(sites -> sites.size() < offer.getHeadersCount()).toList();
+        replies.stream().filter(sites -> sites.size() < headers.size()).toList();
     Set<String> unopenableSites = new TreeSet<>();
     (credibleReplies.size() >= Roster.KEY_THRESHOLD ? credibleReplies : replies)
         .forEach(unopenableSites::addAll);
@@ -139,9 +138,10 @@ final class KeyHolders implements AutoCloseable {
   /**
    * Sends the holder at {@code keyIndex} of the spec its shares, and returns what it cannot open.
    */
-  List<String> deliverShares(RoundSpec spec, int keyIndex, Offer offer, ShareBundle shares) {
+  List<String> deliverShares(
+      RoundSpec spec, int keyIndex, List<Signed> headers, ShareBundle shares) {
     ShareDelivery.Builder delivery =
-        ShareDelivery.newBuilder().setSpec(spec.getBytes()).addAllHeaders(offer.getHeadersList());
+        ShareDelivery.newBuilder().setSpec(spec.getBytes()).addAllHeaders(headers);
     shares.getSitesList().forEach(site -> delivery.addSealedShares(site.getSealedShares(keyIndex)));
     Member holder = spec.getHolderKeys().get(keyIndex).holder();
     List<String> reported =

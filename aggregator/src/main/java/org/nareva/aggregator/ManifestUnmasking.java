@@ -175,7 +175,7 @@ final class ManifestUnmasking implements AutoCloseable {
       }
       for (Child region : Rounds.getAcceptedChildren(round)) {
         keyHolders.deliverShares(
-            spec, keyIndex, region.getOffer(), replica.readShares(region, spec));
+            spec, keyIndex, region.getOffer().getHeadersList(), replica.readShares(region, spec));
       }
       approval = approve.run();
     }

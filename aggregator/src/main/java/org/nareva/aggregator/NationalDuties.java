@@ -16,6 +16,7 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
+import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -26,6 +27,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 
@@ -61,8 +63,21 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
-    List<Header> headers =
-        SiteHeader.verifyRegion(childId, offer.getHeadersList(), spec, replica.getRoster());
+    return verifyHeaders(childId, offer.getHeadersList(), spec);
+  }
+
+  /** Shares that cannot be opened are reported again, and acted on, with the summary. */
+  void relayBatch(String regionId, ShareBatch batch) throws InterruptedException {
+    Round round = replica.getRound();
+    Rounds.requireCollecting(round, batch.getRound());
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    PayloadFormat.verifyShares(
+        batch.getShares(), spec, verifyHeaders(regionId, batch.getHeadersList(), spec));
+    keyHolders.relayShares(spec, batch.getHeadersList(), batch.getShares());
+  }
+
+  private List<Header> verifyHeaders(String regionId, List<Signed> documents, RoundSpec spec) {
+    List<Header> headers = SiteHeader.verifyRegion(regionId, documents, spec, replica.getRoster());
     for (Header header : headers) {
       if (replica.getRound().getBarredSitesList().contains(header.getSiteId())) {
         throw new RefusedException(Reason.SITE_BARRED, header.getSiteId() + " is barred");
@@ -74,7 +89,7 @@ final class NationalDuties implements TierDuties {
   @Override
   public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)
       throws InterruptedException {
-    Set<String> unopenableSites = keyHolders.relayShares(spec, offer, shares);
+    Set<String> unopenableSites = keyHolders.relayShares(spec, offer.getHeadersList(), shares);
     for (String siteId : unopenableSites) {
       replica.commit(Commands.forRound(spec.getRound()).setBarSite(siteId).build());
     }

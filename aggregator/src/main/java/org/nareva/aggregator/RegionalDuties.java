@@ -124,6 +124,8 @@ final class RegionalDuties implements TierDuties {
     switch ((Action.Regional) action) {
       case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch.open());
       case Action.Report report -> sendReport(report.request());
+      case Action.ForwardShares forwarding ->
+          new ShareForwarder(replica, national, forwarding.round()).run();
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round());
     }
   }

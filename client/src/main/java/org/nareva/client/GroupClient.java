@@ -38,6 +38,7 @@ import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.VersionRequest;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
@@ -126,6 +127,11 @@ public final class GroupClient implements Upstream {
   public CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
     return callLeader(
         AggregatorGrpc.getCheckInMethod(), request, Duration.ZERO, Operation.NO_TIMEOUT);
+  }
+
+  /** Returns once the national leader has offered {@code batch} to the key holders. */
+  public void forwardShares(ShareBatch batch) throws InterruptedException {
+    callLeader(AggregatorGrpc.getForwardSharesMethod(), batch, Duration.ZERO, Operation.NO_TIMEOUT);
   }
 
   @Override

@@ -60,6 +60,7 @@ final class RegionalLeader extends Leader {
           task.callWithRetry(
               name + " Report",
               () -> world.national.discoverLeader().handleCheckIn(group.id, report.request()));
+      case Action.ForwardShares _ -> CompletableFuture.completedFuture(null); // It commits nothing.
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round(), task);
     };
   }

@@ -27,6 +27,9 @@ public sealed interface Action {
   /** Sends the region's counts or its refusal to the national tier. */
   record Report(CheckInRequest request) implements Regional {}
 
+  /** Keeps sending the accepted sites' key shares ahead of the summary. Changes no state. */
+  record ForwardShares(long round) implements Regional {}
+
   /** Uploads the sealed round's summary, then commits the outcome. */
   record DeliverSummary(long round) implements Regional {}
 

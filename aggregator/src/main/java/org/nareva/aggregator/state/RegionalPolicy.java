@@ -39,6 +39,9 @@ public final class RegionalPolicy {
           decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
       case PHASE_COLLECTING -> {
         actions.add(new Action.Accumulate(number));
+        if (Rounds.countAcceptedSites(round) >= Roster.MIN_REGION_SITES) {
+          actions.add(new Action.ForwardShares(number));
+        }
         decideCommand(round, inputs).map(Action.Propose::new).ifPresent(actions::add);
       }
       case PHASE_SEALED -> {

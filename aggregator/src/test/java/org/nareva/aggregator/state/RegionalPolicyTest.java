@@ -108,7 +108,8 @@ class RegionalPolicyTest {
     deliverEightOfNine();
     RoundView.Builder collecting = createView(Phase.PHASE_COLLECTING);
 
-    assertThat(decideActions(collecting)).containsExactly(new Action.Accumulate(1));
+    assertThat(decideActions(collecting))
+        .containsExactly(new Action.Accumulate(1), new Action.ForwardShares(1));
     assertThat(getProposals(decideActions(collecting, "c8")))
         .containsExactly(Commands.createSeal(1));
     assertThat(getProposals(decideActions(createView(Phase.PHASE_DEADLINE_PASSED))))

@@ -50,6 +50,8 @@ class AuthorizationTest {
   void everyMethodAdmitsExactlyItsCallers() throws Exception {
     Set<String> operatorMethods = new TreeSet<>(READ_METHODS);
     operatorMethods.addAll(List.of("Control", "PublishModel"));
+    Set<String> regionMethods = new TreeSet<>(CHILD_METHODS);
+    regionMethods.add("ForwardShares");
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
@@ -57,8 +59,8 @@ class AuthorizationTest {
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID), Set.of("GetStatus"),
             List.of("national-0", "national-0"), Set.of("GetStatus", "GetRoster"),
-            List.of(REGION_ID, "national-0"), CHILD_METHODS,
-            List.of("region-1-replica-0", "national-0"), CHILD_METHODS,
+            List.of(REGION_ID, "national-0"), regionMethods,
+            List.of("region-1-replica-0", "national-0"), regionMethods,
             List.of("operator", "national-0"), operatorMethods);
     try (var federation = new InProcessFederation(directory, List.of(8, 8), 1, 1)) {
       federation.startNode("national-0");

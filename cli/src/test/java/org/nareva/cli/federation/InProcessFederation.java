@@ -18,6 +18,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.client.GroupClient;
+import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
@@ -48,6 +49,7 @@ final class InProcessFederation implements AutoCloseable {
   final Map<Long, Map<String, int[]>> releases = new ConcurrentHashMap<>();
 
   volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
+  volatile BiConsumer<String, KeyHolderEvent> keyHolderListener = (_, _) -> {};
 
   /** A running node that has been revoked can no longer load its configuration. */
   private final Map<String, NodeConfig> startedConfigs = new ConcurrentHashMap<>();
@@ -107,7 +109,8 @@ final class InProcessFederation implements AutoCloseable {
         id,
         switch (config.getSelf().role()) {
           case SITE -> startSite(config);
-          case KEY_HOLDER -> KeyHolderNode.start(config, List.of(), _ -> {});
+          case KEY_HOLDER ->
+              KeyHolderNode.start(config, List.of(), event -> keyHolderListener.accept(id, event));
           default ->
               AggregatorNode.start(
                   config,
