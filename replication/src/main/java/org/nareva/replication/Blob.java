@@ -14,13 +14,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.nareva.replication.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
@@ -60,8 +60,13 @@ final class Blob {
   /** Set after a hash mismatch: the peers' prefixes came from the same bytes. */
   private volatile boolean peerPrefixSuspect;
 
-  /** The hash of the prefix; null if the prefix file predates this process. */
-  private @Nullable MessageDigest digest;
+  private PrefixVerifier verifier;
+
+  /** The origin of the first {@link #length} bytes. It is written before that field. */
+  private volatile Origin origin = Origin.UNKNOWN;
+
+  /** The prefix file, which stays open from an append until it is sealed or deleted. */
+  private @Nullable FileChannel appendChannel;
 
   /** The complete file's modification time when it last matched its hash. */
   private volatile @Nullable FileTime verifiedTime;
@@ -75,6 +80,7 @@ final class Blob {
     // An old prefix of the full size loses its last byte, whose append then checks the hash.
     length =
         complete ? id.size() : Math.min(prefixFile.toFile().length(), Math.max(0, id.size() - 1));
+    verifier = new PrefixVerifier(prefixFile, length);
   }
 
   BlobId getId() {
@@ -101,13 +107,17 @@ final class Blob {
     return peerPrefixSuspect;
   }
 
+  long append(long offset, ByteBuffer data) throws IOException {
+    return append(offset, data, Origin.UNKNOWN);
+  }
+
   /**
    * Appends the part of {@code data} that lies past the prefix; nothing if {@code offset} leaves a
    * gap. Returns the prefix's length. Does not move {@code data}'s position.
    *
    * @throws CorruptPayloadException if the content does not match the id; the prefix is deleted
    */
-  synchronized long append(long offset, ByteBuffer data) throws IOException {
+  synchronized long append(long offset, ByteBuffer data, Origin source) throws IOException {
     long end = offset + data.remaining();
     if (offset < 0 || end > id.size()) {
       throw new CorruptPayloadException("bytes " + offset + " to " + end + " lie outside " + id);
@@ -116,26 +126,21 @@ final class Blob {
       return length;
     }
     ByteBuffer newData = data.duplicate().position(data.position() + (int) (length - offset));
-    MessageDigest prefixDigest;
-    try (FileChannel channel = FileChannel.open(prefixFile, CREATE, WRITE)) {
-      if (channel.size() < length) {
+    try {
+      if (!writePrefix(newData.duplicate())) {
         deletePrefix();
         return 0;
       }
-      prefixDigest = digest != null ? digest : hashPrefix(channel);
-      channel.position(length);
-      for (ByteBuffer remaining = newData.duplicate(); remaining.hasRemaining(); ) {
-        channel.write(remaining);
-      }
+      verifier.update(newData, source);
     } catch (IOException e) {
       writeFailureHandler.accept(e);
+      closeAppendChannel();
       throw e;
     }
-    prefixDigest.update(newData);
-    digest = prefixDigest;
     if (end == id.size()) {
-      checkHash(prefixDigest);
+      checkHash();
     }
+    origin = verifier.getOrigin();
     length = end;
     lastAppendNanos = System.nanoTime();
     if (end >= awaitedLength) {
@@ -145,15 +150,31 @@ final class Blob {
     return end;
   }
 
-  private MessageDigest hashPrefix(FileChannel channel) throws IOException {
-    channel.truncate(length);
-    MessageDigest prefixDigest = BlobId.createDigest();
-    BlobId.updateDigest(prefixDigest, prefixFile);
-    return prefixDigest;
+  /** Returns false if the file has lost a part of the prefix. */
+  private boolean writePrefix(ByteBuffer data) throws IOException {
+    if (appendChannel == null) {
+      appendChannel = FileChannel.open(prefixFile, CREATE, WRITE);
+      appendChannel.truncate(length);
+    }
+    if (appendChannel.size() < length) {
+      return false;
+    }
+    for (long position = length; data.hasRemaining(); ) {
+      position += appendChannel.write(data, position);
+    }
+    return true;
   }
 
-  private void checkHash(MessageDigest contentDigest) throws IOException {
-    if (!MessageDigest.isEqual(contentDigest.digest(), id.getHashBytes())) {
+  private synchronized void closeAppendChannel() throws IOException {
+    FileChannel channel = appendChannel;
+    appendChannel = null;
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private synchronized void checkHash() throws IOException {
+    if (!verifier.finish(id)) {
       rejectPrefix();
       throw new CorruptPayloadException("the content does not match " + id);
     }
@@ -166,7 +187,7 @@ final class Blob {
         return complete;
       }
       if (id.size() == 0) {
-        checkHash(BlobId.createDigest());
+        checkHash();
       }
       try (FileChannel channel = FileChannel.open(prefixFile, CREATE, WRITE)) {
         if (channel.size() != id.size()) {
@@ -203,8 +224,11 @@ final class Blob {
       DurableFiles.move(file, completeFile);
       synchronized (this) {
         Files.deleteIfExists(prefixFile);
+        closeAppendChannel();
         verifiedTime = modified;
-        digest = null;
+        if (!file.equals(prefixFile)) {
+          origin = Origin.UNKNOWN;
+        }
         length = id.size();
         complete = true;
         notifyAll();
@@ -241,16 +265,23 @@ final class Blob {
     }
   }
 
-  /** Fills {@code target} from {@code offset}, which the caller has checked against the length. */
-  void read(long offset, ByteBuffer target) throws IOException {
+  /**
+   * Fills {@code target} from {@code offset}, which the caller has checked against the length, and
+   * returns the origin of those bytes.
+   */
+  Origin read(long offset, ByteBuffer target) throws IOException {
+    Origin before = origin;
+    long position = offset;
     try (FileChannel channel = openForReading()) {
-      channel.position(offset);
       while (target.hasRemaining()) {
-        if (channel.read(target) < 0) {
-          throw new EOFException(id + " ends at offset " + channel.position());
+        int count = channel.read(target, position);
+        if (count < 0) {
+          throw new EOFException(id + " ends at offset " + position);
         }
+        position += count;
       }
     }
+    return origin.id() == before.id() ? before : Origin.UNKNOWN;
   }
 
   private FileChannel openForReading() throws IOException {
@@ -288,8 +319,10 @@ final class Blob {
   }
 
   private synchronized void deletePrefix() throws IOException {
+    origin = Origin.UNKNOWN;
     length = 0;
-    digest = null;
+    verifier = new PrefixVerifier(prefixFile, 0);
+    closeAppendChannel();
     Files.deleteIfExists(prefixFile);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
 
 class BlobStoreTest {
@@ -56,6 +58,70 @@ class BlobStoreTest {
       }
       assertThat(blob.getFile()).hasBinaryContent(content);
     }
+  }
+
+  @Test
+  void acceptsCopyOfOneOriginAndRelaysThatOrigin() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Origin origin = storeOriginal(content);
+    Blob copy = createBlob("copy", content);
+
+    copy.append(0, ByteBuffer.wrap(content, 0, 500), new Origin(origin.id(), -1));
+    copy.append(500, ByteBuffer.wrap(content, 500, 500), origin);
+
+    assertThat(copy.seal()).isTrue();
+    assertThat(copy.read(0, ByteBuffer.allocate(1))).isEqualTo(origin);
+  }
+
+  @Test
+  void rejectsDamagedCopyOfOneOrigin() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Origin origin = storeOriginal(content);
+    Blob copy = createBlob("copy", content);
+    content[7] = (byte) ~content[7];
+
+    assertThatThrownBy(() -> copy.append(0, ByteBuffer.wrap(content), origin))
+        .isInstanceOf(CorruptPayloadException.class);
+  }
+
+  @Test
+  void rejectsForgedChecksumInPrefixOfAnotherOrigin() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Origin origin = storeOriginal(content);
+    byte[] forged = content.clone();
+    // Adding the generator polynomial leaves a CRC unchanged.
+    ByteBuffer words = ByteBuffer.wrap(forged).order(ByteOrder.LITTLE_ENDIAN);
+    words.putLong(0, words.getLong(0) ^ 0x105EC76F1L);
+    assertThat(storeOriginal(forged).checksum()).isEqualTo(origin.checksum());
+    Blob copy = createBlob("copy", content);
+    copy.append(0, ByteBuffer.wrap(forged, 0, 500), new Origin(origin.id() + 1, -1));
+
+    assertThatThrownBy(() -> copy.append(500, ByteBuffer.wrap(content, 500, 500), origin))
+        .isInstanceOf(CorruptPayloadException.class);
+  }
+
+  @Test
+  void changesOriginWhenPrefixRestarts() throws IOException {
+    Blob blob = createBlob("original", new byte[2]);
+    blob.append(0, ByteBuffer.allocate(1));
+    Origin first = blob.read(0, ByteBuffer.allocate(1));
+
+    blob.rejectPrefix();
+    blob.append(0, ByteBuffer.allocate(1));
+
+    assertThat(blob.read(0, ByteBuffer.allocate(1)).id()).isNotEqualTo(first.id());
+  }
+
+  private Origin storeOriginal(byte[] content) throws IOException {
+    Blob blob = createBlob("original", content);
+    blob.append(0, ByteBuffer.wrap(content));
+    return blob.read(0, ByteBuffer.allocate(1));
+  }
+
+  private Blob createBlob(String replicaName, byte[] content) throws IOException {
+    return new BlobStore(directory.resolve(replicaName), writeFailures::add)
+        .acquirePin(BlobId.compute(content))
+        .getBlob();
   }
 
   @Test
