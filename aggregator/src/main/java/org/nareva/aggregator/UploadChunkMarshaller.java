@@ -4,6 +4,7 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.BindableService;
+import io.grpc.Context;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
@@ -12,16 +13,24 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.UploadChunk;
 
 /**
- * Parses an upload's chunks with one allocation and one copy. gRPC's marshaller needs two of each,
- * because its thread-local buffer is new on every virtual thread.
+ * Parses a call's chunks with one copy, into one array: a chunk's data is valid only until the next
+ * chunk is parsed. gRPC's marshaller allocates and copies each chunk twice.
  */
 final class UploadChunkMarshaller implements MethodDescriptor.Marshaller<UploadChunk> {
+  /** A later chunk of the same length is larger by at most this. */
+  private static final int MAX_OFFSET_FIELD_SIZE = 11;
+
   private static final MethodDescriptor.Marshaller<UploadChunk> COPYING =
       AggregatorGrpc.getUploadMethod().getRequestMarshaller();
+
+  /** gRPC parses a call's messages in that call's context, which it cancels at the end. */
+  private final Map<Context, byte[]> buffersByCall = new ConcurrentHashMap<>();
 
   /** Returns {@code service} with this marshaller for its uploads. */
   static BindableService install(AggregatorGrpc.AggregatorImplBase service) {
@@ -49,13 +58,26 @@ final class UploadChunkMarshaller implements MethodDescriptor.Marshaller<UploadC
       return COPYING.parse(stream);
     }
     try {
-      byte[] message = new byte[stream.available()];
-      ByteStreams.readFully(stream, message);
-      CodedInputStream input = UnsafeByteOperations.unsafeWrap(message).newCodedInput();
+      int size = stream.available();
+      byte[] buffer = getBuffer(size);
+      ByteStreams.readFully(stream, buffer, 0, size);
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(buffer, 0, size).newCodedInput();
       input.enableAliasing(true);
       return UploadChunk.parseFrom(input);
     } catch (IOException e) {
       throw Status.INTERNAL.withDescription("invalid chunk").withCause(e).asRuntimeException();
     }
+  }
+
+  private byte[] getBuffer(int size) {
+    Context call = Context.current();
+    byte[] buffer = buffersByCall.get(call);
+    if (buffer == null || buffer.length < size) {
+      buffer = new byte[size + MAX_OFFSET_FIELD_SIZE];
+      if (buffersByCall.put(call, buffer) == null) {
+        call.addListener(_ -> buffersByCall.remove(call), Runnable::run);
+      }
+    }
+    return buffer;
   }
 }

@@ -1,9 +1,13 @@
 package org.nareva.transport;
 
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.buffer.CompositeByteBuf;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.WriteBufferWaterMark;
+import io.grpc.netty.shaded.io.netty.handler.codec.ByteToMessageDecoder;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
 
@@ -14,6 +18,7 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
  */
 final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
   static final int MAX_FRAME_SIZE = 256 << 10;
+  private static final int MAX_RECORD_COUNT = 64;
 
   private FrameSizeHandler() {}
 
@@ -37,6 +42,7 @@ final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
           .channel()
           .config()
           .setWriteBufferWaterMark(new WriteBufferWaterMark(MAX_FRAME_SIZE / 2, MAX_FRAME_SIZE));
+      ((Http2ConnectionHandler) http2.handler()).setCumulator(FrameSizeHandler::appendRecord);
       Http2Settings settings = new Http2Settings().maxFrameSize(MAX_FRAME_SIZE);
       // A failed write closes the connection, which gRPC reports.
       var _ =
@@ -45,5 +51,16 @@ final class FrameSizeHandler extends ChannelInboundHandlerAdapter {
               .writeSettings(http2, settings, http2.newPromise());
       http2.flush();
     }
+  }
+
+  /** Assembles a frame from decrypted TLS records without copying them, unless they are small. */
+  private static ByteBuf appendRecord(ByteBufAllocator allocator, ByteBuf frame, ByteBuf record) {
+    boolean isFragmented =
+        frame instanceof CompositeByteBuf parts && parts.numComponents() >= MAX_RECORD_COUNT;
+    var cumulator =
+        isFragmented
+            ? ByteToMessageDecoder.MERGE_CUMULATOR
+            : ByteToMessageDecoder.COMPOSITE_CUMULATOR;
+    return cumulator.cumulate(allocator, frame, record);
   }
 }
