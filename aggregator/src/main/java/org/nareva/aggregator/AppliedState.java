@@ -11,6 +11,7 @@ import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.BatchResult;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
@@ -65,6 +66,17 @@ final class AppliedState implements ReplicatedState {
   @Override
   public byte[] apply(byte[] bytes) {
     Command command = Rounds.parseCommitted(Command.parser(), ByteString.copyFrom(bytes));
+    if (command.getBatchCount() == 0) {
+      return applyCommand(command);
+    }
+    BatchResult.Builder result = BatchResult.newBuilder();
+    command
+        .getBatchList()
+        .forEach(part -> result.addResults(ByteString.copyFrom(applyCommand(part))));
+    return result.build().toByteArray();
+  }
+
+  private byte[] applyCommand(Command command) {
     GroupState before = current.state();
     GroupState after;
     try {

@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +47,18 @@ final class Replica implements AutoCloseable {
   /** National replicas are far apart, and a region's link sends this much again quickly. */
   private static final long NATIONAL_MAJORITY_LAG = 8 << 20;
 
+  private static final long BATCH_INTERVAL_MILLIS = 100;
+
   final NodeConfig config;
   final Tier tier;
   final AppliedState applied;
   final ReplicaGroup group;
   final Consumer<AggregatorEvent> listener;
+
+  private final CommandBatcher batcher;
+
+  /** Separate, so that no check-in or reservation waits for the replication of a payload. */
+  private final CommandBatcher payloadBatcher;
 
   private volatile @Nullable RoundSpec verifiedSpec;
   private volatile boolean hadAllPayloads;
@@ -65,6 +74,11 @@ final class Replica implements AutoCloseable {
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
+    Executor afterInterval =
+        CompletableFuture.delayedExecutor(
+            BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+    batcher = new CommandBatcher(group::propose, afterInterval);
+    payloadBatcher = new CommandBatcher(group::propose, afterInterval);
   }
 
   Roster getRoster() {
@@ -158,7 +172,11 @@ final class Replica implements AutoCloseable {
    */
   void commit(Command command, List<BlobId> payloads) throws InterruptedException {
     Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
-    byte[] result = awaitResult(group.propose(stamped.toByteArray(), payloads));
+    byte[] result =
+        awaitResult(
+            tier == Tier.REGIONAL && !command.getChildId().isEmpty()
+                ? (payloads.isEmpty() ? batcher : payloadBatcher).propose(stamped, payloads)
+                : group.propose(stamped.toByteArray(), payloads));
     if (result.length > 0) {
       throw new RefusedException(
           Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
