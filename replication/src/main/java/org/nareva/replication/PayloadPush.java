@@ -2,6 +2,8 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,31 +17,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends one payload to every peer as it grows. Each peer has its own virtual thread, which reads
- * from the local file, so a slow or dead peer holds no buffer and delays nobody.
+ * Sends one payload, as it grows, to just enough peers for a majority. Each of these targets relays
+ * it to one of the other peers, and is replaced by one if it is slow or fails. A target has its own
+ * virtual thread, which reads from the local file, so a dead peer delays nobody else.
  */
 final class PayloadPush {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadPush.class);
-  private static final Duration PARTIAL_CHUNK_DELAY = Duration.ofMillis(100);
+  private static final Duration PARTIAL_CHUNK_DELAY = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Blob blob;
-  private final List<PeerClient> peers;
   private final int requiredPeerCount;
   private final Runnable idleListener;
 
-  // Guarded by this object's monitor.
+  // Guarded by this object's monitor. The first requiredPeerCount peers are the targets.
+  private final List<PeerClient> peers;
   private final Map<PeerClient, PayloadStatus> statuses = new HashMap<>();
   private final Set<PeerClient> activePeers = new HashSet<>();
+
+  /** Peers that were down during a part of the push, so a switch to one would repeat that part. */
+  private final Set<PeerClient> skippedPeers = new HashSet<>();
+
   private int userCount;
   private long progressCount;
   private long corruptionCount;
 
   PayloadPush(Blob blob, List<PeerClient> peers, int majority, Runnable idleListener) {
     this.blob = blob;
-    this.peers = peers;
+    this.peers = new ArrayList<>(peers);
     this.requiredPeerCount = majority - 1;
     this.idleListener = idleListener;
   }
@@ -51,12 +58,49 @@ final class PayloadPush {
   /** Failed peers are retried until each user has called {@link #removeUser}. */
   synchronized void addUser() {
     userCount++;
-    for (PeerClient peer : peers) {
-      if (activePeers.add(peer)) {
-        statuses.remove(peer); // The peer may have lost its copy since it reported it.
+    updateTargets();
+  }
+
+  private synchronized void updateTargets() {
+    for (int other = requiredPeerCount; other < peers.size(); other++) {
+      for (int target = 0; target < requiredPeerCount; target++) {
+        if (shouldReplace(peers.get(target), peers.get(other))) {
+          Collections.swap(peers, target, other);
+        }
+      }
+    }
+    for (PeerClient peer : peers.subList(0, requiredPeerCount)) {
+      if (!hasCompleted(peer) && activePeers.add(peer)) {
         Thread.startVirtualThread(() -> runPush(peer));
       }
     }
+  }
+
+  private boolean shouldReplace(PeerClient target, PeerClient other) {
+    PeerLoad.Estimate current = target.estimateLoad();
+    return !hasCompleted(target)
+        && other.estimateLoad().isBetterThan(current)
+        && !(current.available() && skippedPeers.contains(other));
+  }
+
+  private boolean hasCompleted(PeerClient peer) {
+    PayloadStatus status = statuses.get(peer);
+    return status != null && status.complete();
+  }
+
+  /** Returns the peer to which {@code target} should relay the bytes before {@code end}. */
+  private synchronized @Nullable PeerClient selectRelayTarget(PeerClient target, long end) {
+    int index = peers.indexOf(target) + requiredPeerCount;
+    if (index >= peers.size()) {
+      return null;
+    }
+    PeerClient other = peers.get(index);
+    if (!other.isResponsive()) {
+      skippedPeers.add(other);
+      return null;
+    }
+    PayloadStatus status = statuses.get(other);
+    return status == null || status.length() < end ? other : null;
   }
 
   void removeUser() {
@@ -84,6 +128,7 @@ final class PayloadPush {
     long lastProgressNanos = System.nanoTime();
     try {
       while (!Monitors.waitUntil(this, reached, POLL_INTERVAL)) {
+        updateTargets();
         if (seenCorruptions != corruptionCount) {
           throw new IOException("the local copy of " + blob.getId() + " was corrupt");
         }
@@ -102,12 +147,15 @@ final class PayloadPush {
   }
 
   private void runPush(PeerClient peer) {
-    PayloadStatus status = null;
+    // Up to one chunk, asking for the peer's length would cost as much as it can save.
+    PayloadStatus status =
+        blob.getLength() < PayloadService.CHUNK_SIZE ? new PayloadStatus(0, false) : null;
+    ChunkPipeline pipeline = new ChunkPipeline(peer, blob, 0);
     long longestLength = 0;
     try {
       do {
         try {
-          status = pushNextChunk(peer, status);
+          status = pushNextChunk(peer, pipeline, status);
           // Bytes that a peer rejected and receives again are not progress.
           recordStatus(peer, status, status.length() > longestLength);
           longestLength = Math.max(longestLength, status.length());
@@ -117,6 +165,7 @@ final class PayloadPush {
             checkLocalCopy();
           }
           status = null;
+          pipeline = new ChunkPipeline(peer, blob, 0);
           Thread.sleep(RETRY_DELAY);
         }
       } while (continueOrStop(peer, status));
@@ -139,18 +188,21 @@ final class PayloadPush {
     }
   }
 
-  private PayloadStatus pushNextChunk(PeerClient peer, @Nullable PayloadStatus status)
+  private PayloadStatus pushNextChunk(
+      PeerClient peer, ChunkPipeline pipeline, @Nullable PayloadStatus status)
       throws IOException, InterruptedException {
     if (status == null) {
-      return PayloadService.pushChunk(peer, blob, 0, 0);
+      return pipeline.sendChunks(0, null); // An empty chunk returns the peer's length.
     }
     long size = blob.getId().size();
-    long chunkEnd = Math.min(size, status.length() + PayloadService.CHUNK_SIZE);
-    blob.awaitLength(chunkEnd, PARTIAL_CHUNK_DELAY);
-    if (blob.getLength() <= status.length() && status.length() < size) {
-      return status;
+    if (pipeline.isEmpty()) {
+      blob.awaitLength(pipeline.getChunkEnd(), PARTIAL_CHUNK_DELAY);
+      if (blob.getLength() <= status.length() && status.length() < size) {
+        return status;
+      }
     }
-    return PayloadService.pushChunk(peer, blob, status.length(), PayloadService.CHUNK_SIZE);
+    long length = blob.getLength();
+    return pipeline.sendChunks(length, selectRelayTarget(peer, length));
   }
 
   private synchronized void recordStatus(PeerClient peer, PayloadStatus status, boolean progress) {
@@ -161,10 +213,14 @@ final class PayloadPush {
 
   /** Without users, a push goes on only while the peer answers and lacks local bytes. */
   private synchronized boolean continueOrStop(PeerClient peer, @Nullable PayloadStatus status) {
-    boolean proceed =
+    if (userCount > 0) {
+      updateTargets();
+    }
+    boolean unfinished =
         status == null
             ? userCount > 0
             : !status.complete() && (userCount > 0 || status.length() < blob.getLength());
+    boolean proceed = unfinished && peers.indexOf(peer) < requiredPeerCount;
     if (!proceed) {
       activePeers.remove(peer);
     }

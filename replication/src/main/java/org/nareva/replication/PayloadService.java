@@ -1,20 +1,27 @@
 package org.nareva.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.nareva.storage.BlobId;
 
-/** Both ends of the three payload calls. Each request is a payload id, an offset and any data. */
+/**
+ * Both ends of the three payload calls. Each request starts with a payload id and an offset. A push
+ * continues with a flag for a pipelined chunk, a relay target's id with its length, and the data.
+ */
 final class PayloadService {
   /** Whole pages that, with the header, fit a pooled buffer of 512 KiB. */
   static final int CHUNK_SIZE = 508 * 1024;
 
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
+  private static final Duration REORDER_TIMEOUT = Duration.ofSeconds(2);
   private static final int HEADER_SIZE = EntryFormat.BLOB_ID_SIZE + Long.BYTES;
 
   /** How much of a payload a replica has. Complete means verified and fsynced. */
@@ -33,9 +40,13 @@ final class PayloadService {
   }
 
   private final BlobStore store;
+  private final PeerNetwork network;
+  private final PayloadRelays relays;
 
-  PayloadService(BlobStore store) {
+  PayloadService(BlobStore store, PeerNetwork network) {
     this.store = store;
+    this.network = network;
+    relays = new PayloadRelays(store);
   }
 
   static CompletableFuture<PayloadStatus> requestStatus(PeerClient peer, BlobId id) {
@@ -50,23 +61,39 @@ final class PayloadService {
     }
   }
 
-  /** Sends up to {@code maxSize} local bytes from {@code offset}. The last chunk is fsynced. */
-  static PayloadStatus pushChunk(PeerClient peer, Blob blob, long offset, int maxSize)
+  /**
+   * Sends {@code size} local bytes from {@code offset}. The last chunk is fsynced.
+   *
+   * @param pipelined whether the preceding chunk is still in flight, so the peer should wait for it
+   * @param relayTarget the replica to which the peer should forward the bytes
+   */
+  static CompletableFuture<PayloadStatus> pushChunk(
+      PeerClient peer,
+      Blob blob,
+      long offset,
+      int size,
+      boolean pipelined,
+      @Nullable PeerClient relayTarget)
       throws IOException {
-    return PayloadStatus.decode(
-        peer.callBulk(PeerMethod.PUSH_PAYLOAD, () -> createPushRequest(blob, offset, maxSize)));
+    byte[] targetId = (relayTarget == null ? "" : relayTarget.getId()).getBytes(UTF_8);
+    ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE + 1 + Short.BYTES + targetId.length);
+    header.put(createHeader(blob.getId(), offset)).put((byte) (pipelined ? 1 : 0));
+    header.putShort((short) targetId.length).put(targetId);
+    return peer.startBulkCall(
+            PeerMethod.PUSH_PAYLOAD, () -> createPushRequest(header.array(), blob, offset, size))
+        .thenApply(PayloadStatus::decode);
   }
 
   /** Reads the file straight into the buffer that TLS encrypts. */
-  private static ByteBuf createPushRequest(Blob blob, long offset, int maxSize) throws IOException {
-    int size = Math.clamp(blob.getLength() - offset, 0, maxSize);
-    ByteBuf request = Frame.ALLOCATOR.directBuffer(HEADER_SIZE + size);
+  private static ByteBuf createPushRequest(byte[] header, Blob blob, long offset, int size)
+      throws IOException {
+    ByteBuf request = Frame.ALLOCATOR.directBuffer(header.length + size);
     try {
-      request.writeBytes(createHeader(blob.getId(), offset));
+      request.writeBytes(header);
       if (size > 0) {
-        blob.read(offset, request.nioBuffer(HEADER_SIZE, size));
+        blob.read(offset, request.nioBuffer(header.length, size));
       }
-      return request.writerIndex(HEADER_SIZE + size);
+      return request.writerIndex(header.length + size);
     } catch (IOException | RuntimeException e) {
       request.release();
       throw e;
@@ -80,9 +107,21 @@ final class PayloadService {
         return new PayloadStatus(blob.getLength(), true).encode();
       }
       pin.extendLease(BlobStore.TRANSFER_LEASE);
-      blob.append(buffer.getLong(), buffer);
+      long offset = buffer.getLong();
+      boolean pipelined = buffer.get() != 0;
+      byte[] targetId = new byte[buffer.getShort()];
+      buffer.get(targetId);
+      if (pipelined) {
+        blob.awaitLength(offset, REORDER_TIMEOUT);
+      }
+      long end = offset + buffer.remaining();
+      if (blob.append(offset, buffer) >= end && end > offset && targetId.length > 0) {
+        relays.relayRange(blob.getId(), offset, end, network.getPeer(new String(targetId, UTF_8)));
+      }
       boolean complete = blob.seal();
       return new PayloadStatus(blob.getLength(), complete).encode();
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
     }
   }
 

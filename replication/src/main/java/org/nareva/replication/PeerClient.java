@@ -6,26 +6,41 @@ import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.function.CheckedSupplier;
 
-/** Calls to one peer, over one control connection and one bulk connection. Never retries. */
+/** Calls to one peer, over one control connection and several bulk connections. Never retries. */
 final class PeerClient {
-  private static final int MAX_BULK_CALLS = 16;
+  /**
+   * Many networks limit the rate of a single TCP connection, or route it over one of many paths.
+   */
+  static final int BULK_CONNECTION_COUNT = 4;
+
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
   private static final long RESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private record BulkConnection(PeerConnection connection, AtomicInteger callCount) {}
+
   private final String id;
   private final PeerConnection control;
-  private final PeerConnection bulk;
-  private final Semaphore bulkPermits = new Semaphore(MAX_BULK_CALLS, true);
+  private final List<BulkConnection> bulkConnections;
+  private final PeerLoad load = new PeerLoad();
+  private final Semaphore bulkPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
 
-  PeerClient(String id, PeerConnection control, PeerConnection bulk) {
+  PeerClient(String id, PeerConnection control, List<PeerConnection> bulk) {
     this.id = id;
     this.control = control;
-    this.bulk = bulk;
+    bulkConnections =
+        bulk.stream()
+            .map(connection -> new BulkConnection(connection, new AtomicInteger()))
+            .toList();
   }
 
   String getId() {
@@ -37,9 +52,13 @@ final class PeerClient {
     return System.nanoTime() - control.getLastReplyNanos() < RESPONSIVE_NANOS;
   }
 
+  PeerLoad.Estimate estimateLoad() {
+    return load.getEstimate(System.nanoTime(), isResponsive());
+  }
+
   /** Starts a call. The future completes on an event loop, so its callbacks must not block. */
   CompletableFuture<byte[]> startCall(PeerMethod method, byte[] request, Duration timeout) {
-    return (method.isBulk() ? bulk : control)
+    return (method.isBulk() ? bulkConnections.getFirst().connection : control)
         .startCall(method, Unpooled.wrappedBuffer(request), timeout);
   }
 
@@ -47,29 +66,59 @@ final class PeerClient {
     return Futures.await(startCall(method, request, timeout), timeout.multipliedBy(2));
   }
 
-  /**
-   * Builds the request only once a permit is free, which bounds the memory for one peer, and
-   * releases it once it is sent.
-   */
   byte[] callBulk(PeerMethod method, CheckedSupplier<ByteBuf, IOException> request)
+      throws IOException {
+    return awaitBulkCall(startBulkCall(method, request));
+  }
+
+  static <T> T awaitBulkCall(Future<T> reply) throws IOException {
+    return Futures.await(reply, BULK_TIMEOUT.multipliedBy(2));
+  }
+
+  /** Builds the request only once a permit is free, which bounds the memory for one peer. */
+  CompletableFuture<byte[]> startBulkCall(
+      PeerMethod method, CheckedSupplier<ByteBuf, IOException> request) throws IOException {
+    long startNanos = System.nanoTime();
+    load.recordStart(startNanos);
+    ByteBuf body;
+    try {
+      body = buildWithPermit(request);
+    } catch (IOException | RuntimeException e) {
+      load.recordEnd(startNanos, System.nanoTime(), false);
+      throw e;
+    }
+    BulkConnection bulk =
+        Collections.min(bulkConnections, Comparator.comparingInt(entry -> entry.callCount.get()));
+    bulk.callCount.incrementAndGet();
+    return bulk.connection
+        .startCall(method, body, BULK_TIMEOUT)
+        .whenComplete(
+            (_, failure) -> {
+              bulk.callCount.decrementAndGet();
+              load.recordEnd(startNanos, System.nanoTime(), failure == null);
+              bulkPermits.release();
+            });
+  }
+
+  private ByteBuf buildWithPermit(CheckedSupplier<ByteBuf, IOException> request)
       throws IOException {
     try {
       if (!bulkPermits.tryAcquire(BULK_TIMEOUT.toNanos(), NANOSECONDS)) {
-        throw new IOException("peer " + id + " has " + MAX_BULK_CALLS + " unanswered calls");
+        throw new IOException("peer " + id + " has " + PeerLoad.MAX_CALLS + " unanswered calls");
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
     }
     try {
-      return Futures.await(
-          bulk.startCall(method, request.get(), BULK_TIMEOUT), BULK_TIMEOUT.multipliedBy(2));
-    } finally {
+      return request.get();
+    } catch (IOException | RuntimeException e) {
       bulkPermits.release();
+      throw e;
     }
   }
 
   void close() {
     control.close();
-    bulk.close();
+    bulkConnections.forEach(bulk -> bulk.connection.close());
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's mutual TLS 1.3 server and its clients, which exchange {@link Frame}s. */
@@ -47,7 +48,10 @@ final class PeerNetwork implements AutoCloseable {
     ThreadFactory threads = createThreadFactory("client");
     for (String id : config.getOtherIds()) {
       var control = new PeerConnection(id, config, tls, threads, timer);
-      var bulk = new PeerConnection(id, config, tls, threads, timer);
+      List<PeerConnection> bulk =
+          Stream.generate(() -> new PeerConnection(id, config, tls, threads, timer))
+              .limit(PeerClient.BULK_CONNECTION_COUNT)
+              .toList();
       peers.put(id, new PeerClient(id, control, bulk));
     }
   }

@@ -134,7 +134,7 @@ final class RaftReplica implements ReplicaGroup {
             this::allowsVote,
             new AppendAdmission(store, network.getPeers()),
             this::handleFatalError);
-    PayloadService payloadService = new PayloadService(store);
+    PayloadService payloadService = new PayloadService(store, network);
     network.startServer(
         Map.of(
             PeerMethod.REQUEST_VOTE, receiver::handleVote,

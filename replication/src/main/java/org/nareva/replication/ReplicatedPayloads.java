@@ -6,11 +6,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.PayloadService.PayloadStatus;
@@ -30,6 +32,7 @@ final class ReplicatedPayloads implements Payloads {
   private final BooleanSupplier isLeader;
   private final Map<Blob, PayloadPush> pushes = new ConcurrentHashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
+  private final AtomicInteger pushCount = new AtomicInteger();
   private volatile boolean closed;
 
   ReplicatedPayloads(
@@ -144,10 +147,17 @@ final class ReplicatedPayloads implements Payloads {
           PayloadPush push =
               existing != null
                   ? existing
-                  : new PayloadPush(blob, peers, majority, () -> removeIdlePush(blob));
+                  : new PayloadPush(blob, rotatePeers(), majority, () -> removeIdlePush(blob));
           push.addUser();
           return push;
         });
+  }
+
+  /** Starts with another peer each time, so that the pushes use all links. */
+  private List<PeerClient> rotatePeers() {
+    List<PeerClient> order = new ArrayList<>(peers);
+    Collections.rotate(order, pushCount.getAndIncrement());
+    return order;
   }
 
   private void removeIdlePush(Blob blob) {

@@ -17,6 +17,7 @@ final class TestLink implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private boolean cut;
   private long bytesUntilCut = Long.MAX_VALUE;
+  private long forwardedByteCount;
 
   TestLink(IntSupplier targetPort) throws IOException {
     this.targetPort = targetPort;
@@ -35,6 +36,10 @@ final class TestLink implements AutoCloseable {
   /** Cuts the link once {@code byteCount} more bytes have passed, in both directions together. */
   synchronized void cutAfter(long byteCount) {
     bytesUntilCut = byteCount;
+  }
+
+  synchronized long getForwardedByteCount() {
+    return forwardedByteCount;
   }
 
   private void acceptConnections() {
@@ -81,6 +86,7 @@ final class TestLink implements AutoCloseable {
   }
 
   private synchronized void awaitHealed(int byteCount) throws InterruptedException {
+    forwardedByteCount += byteCount;
     bytesUntilCut -= byteCount;
     if (bytesUntilCut < 0) {
       bytesUntilCut = Long.MAX_VALUE;
