@@ -21,6 +21,7 @@ final class LeaderLoop implements AutoCloseable {
   private final TierDuties duties;
   private final RunningSum sum;
   private final Uploads uploads;
+  private final WarmUp warmUp;
   private final ActionRunner runner;
   private final Thread thread;
 
@@ -29,6 +30,7 @@ final class LeaderLoop implements AutoCloseable {
     this.duties = duties;
     this.sum = sum;
     this.uploads = uploads;
+    warmUp = new WarmUp(replica);
     runner = new ActionRunner(this::perform, replica.listener);
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
@@ -93,7 +95,10 @@ final class LeaderLoop implements AutoCloseable {
         }
         replica.commit(propose.command());
       }
-      case Action.Accumulate accumulate -> sum.accumulate(accumulate.round());
+      case Action.Accumulate accumulate -> {
+        warmUp.startOnce();
+        sum.accumulate(accumulate.round());
+      }
       case Action.Regional _, Action.National _ -> duties.perform(action);
     }
   }
