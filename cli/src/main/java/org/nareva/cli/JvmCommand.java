@@ -20,6 +20,7 @@ import org.nareva.transport.EventLoops;
 public final class JvmCommand {
   private static final long MIB = 1 << 20;
   private static final int MAX_REGIONAL_CARRIER_COUNT = 2;
+  private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
   private static final int MAX_SITE_CARRIER_COUNT = 4;
   private static final int NODES_PER_IO_THREAD = 20;
   private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
@@ -48,6 +49,27 @@ public final class JvmCommand {
           "org/nareva/client/*",
           "org/nareva/protocol/*",
           "sun/nio/*");
+
+  /** The same for a national replica, which verifies every site's signature. */
+  private static final List<String> NATIONAL_C1_CLASSES =
+      List.of(
+          "io/*",
+          "com/google/*",
+          "java/lang/VirtualThread*",
+          "java/lang/invoke/*",
+          "java/math/*",
+          "java/util/concurrent/*",
+          "java/util/stream/*",
+          "jdk/internal/classfile/*",
+          "kotlin/*",
+          "org/apache/*",
+          "org/eclipse/*",
+          "org/nareva/aggregator/*",
+          "org/nareva/protocol/*",
+          "org/nareva/replication/*",
+          "org/nareva/transport/*",
+          "sun/nio/*",
+          "tools/*");
 
   private JvmCommand() {}
 
@@ -101,11 +123,7 @@ public final class JvmCommand {
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
     options.add("-XX:+ExitOnOutOfMemoryError");
-    // A serial collection would stop every node of a shared process while one core does the work.
-    options.addAll(
-        nodeCount == 1
-            ? List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2")
-            : List.of("-XX:+UseG1GC"));
+    options.addAll(createCollectorOptions(role, nodeCount));
     options.add("-Xms48m");
     options.add("-Xmx" + computeHeapSize(role, dimension, nodeCount, busyNodeCount) / MIB + "m");
     options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
@@ -130,9 +148,49 @@ public final class JvmCommand {
       // Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second.
       options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
       options.addAll(restrictC2(REGIONAL_C2_CLASSES));
+    } else if (role == Role.NATIONAL) {
+      options.addAll(createNationalOptions(coreCount));
     } else if (role == Role.SITE) {
       options.addAll(createSiteOptions(Math.clamp(ioThreadCount, 2, MAX_SITE_CARRIER_COUNT)));
     }
+    return options;
+  }
+
+  private static List<String> createCollectorOptions(Role role, int nodeCount) {
+    if (nodeCount > 1) {
+      // A serial collection would stop every node of a shared process while one core does the work.
+      return List.of("-XX:+UseG1GC");
+    }
+    if (role != Role.NATIONAL) {
+      return List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2");
+    }
+    // The serial collector fills the heap to its limit, which is sized for the largest roster. G1
+    // frees a round's vectors at its next collection. journal/round-time.md has the gain.
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:CICompilerCount=2",
+        "-XX:ParallelGCThreads=2",
+        "-XX:MaxNewSize=32m",
+        "-XX:GCTimeRatio=4");
+  }
+
+  private static List<String> createNationalOptions(int coreCount) {
+    List<String> options = new ArrayList<>();
+    options.add(
+        "-Djdk.virtualThreadScheduler.parallelism="
+            + Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:TrimNativeHeapInterval=2000");
+    }
+    options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
+    options.addAll(excludeFromC2(NATIONAL_C1_CLASSES));
+    return options;
+  }
+
+  private static List<String> excludeFromC2(List<String> classPatterns) {
+    List<String> options = new ArrayList<>(List.of("-XX:CompileCommand=quiet"));
+    classPatterns.forEach(
+        pattern -> options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ".*,1"));
     return options;
   }
 
@@ -145,9 +203,7 @@ public final class JvmCommand {
     }
     // A heap that shrinks between rounds takes page faults in each of them.
     options.add("-XX:MaxHeapFreeRatio=100");
-    options.add("-XX:CompileCommand=quiet");
-    SITE_C1_CLASSES.forEach(
-        pattern -> options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ".*,1"));
+    options.addAll(excludeFromC2(SITE_C1_CLASSES));
     return options;
   }
 
