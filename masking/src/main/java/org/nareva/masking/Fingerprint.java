@@ -1,5 +1,6 @@
 package org.nareva.masking;
 
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -17,17 +18,19 @@ public final class Fingerprint {
   private static final int LIMB_BITS = 21;
 
   private final Modulus modulus;
-  private final byte[] specHash;
+  private final Keystream blockStream;
 
   /** The coefficients of each limb, form and index, from the most significant limb. */
   private final int[][][] indexLimbs;
 
-  /** A prefix of one deterministic sequence, {@code LENGTH} entries a block; guarded by this. */
+  /**
+   * The residues of {@code blockStream} so far, {@code LENGTH} entries a block; guarded by this.
+   */
   private int[] blockCoefficients = new int[0];
 
   public Fingerprint(Modulus modulus, byte[] specHash) {
     this.modulus = modulus;
-    this.specHash = specHash.clone();
+    blockStream = Keystream.fromSeed(specHash, "nareva/fingerprint/block/v1");
     Keystream stream = Keystream.fromSeed(specHash, "nareva/fingerprint/index/v1");
     int limbCount = Math.ceilDiv(modulus.getBitWidth(), LIMB_BITS);
     indexLimbs = new int[limbCount][LENGTH][Ring.DEGREE];
@@ -107,9 +110,9 @@ public final class Fingerprint {
   private synchronized int[] getBlockCoefficients(int blockCount) {
     if (blockCoefficients.length < blockCount * LENGTH) {
       int capacity = Math.min(2 * blockCount, MAX_BLOCK_COUNT);
-      blockCoefficients =
-          Keystream.fromSeed(specHash, "nareva/fingerprint/block/v1")
-              .sampleResidues(modulus, capacity * LENGTH);
+      int length = blockCoefficients.length;
+      blockCoefficients = Arrays.copyOf(blockCoefficients, capacity * LENGTH);
+      blockStream.fillResidues(modulus, blockCoefficients, length, capacity * LENGTH - length);
     }
     return blockCoefficients;
   }

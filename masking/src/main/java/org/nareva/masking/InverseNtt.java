@@ -15,6 +15,9 @@ final class InverseNtt {
   static final int LANE_COUNT = 8;
   static final int GROUP_LENGTH = LANE_COUNT * Ring.DEGREE;
 
+  /** The values of two adjacent entries. */
+  private static final int PAIR_LENGTH = 2 * LANE_COUNT;
+
   /** Adding this to a magnitude below 2^51 rounds it to an integer. */
   private static final double ROUNDING_BIAS = 0x1.8p52;
 
@@ -28,6 +31,9 @@ final class InverseNtt {
   private final double reciprocal;
   private final int inverseDegree;
 
+  /** Whether the product of a residue and a magnitude of at most 2^32 fits a double. */
+  private final boolean hasExactProducts;
+
   /** {@code twiddles[i]} is psi to the power of minus the bit reversal of {@code i}. */
   private final double[] twiddles = new double[Ring.DEGREE];
 
@@ -35,6 +41,7 @@ final class InverseNtt {
     this.modulus = modulus;
     q = modulus.getValue();
     reciprocal = 1 / q;
+    hasExactProducts = modulus.getBitWidth() <= Double.PRECISION - Integer.SIZE;
     inverseDegree = modulus.computePower(Ring.DEGREE, -1);
     int inverseRoot = modulus.computePower(findRoot(modulus), -1);
     int power = 1;
@@ -75,15 +82,20 @@ final class InverseNtt {
   private void applyFirstLevel(double[] data, int start, double[] factors) {
     double q = this.q;
     double reciprocal = this.reciprocal;
-    for (int n = start / 2; n < (start + TILE_LENGTH) / 2; n += DOUBLES.length()) {
-      int index = n + (n & -LANE_COUNT);
-      int pair = n / LANE_COUNT;
-      DoubleVector x = multiplyModulo(load(data, index), factors[2 * pair], q, reciprocal);
-      DoubleVector y =
-          multiplyModulo(load(data, index + LANE_COUNT), factors[2 * pair + 1], q, reciprocal);
-      x.add(y).intoArray(data, index);
-      multiplyModulo(x.sub(y), twiddles[Ring.DEGREE / 2 + pair], q, reciprocal)
-          .intoArray(data, index + LANE_COUNT);
+    boolean exact = hasExactProducts;
+    double[] twiddles = this.twiddles;
+    for (int pair = start / PAIR_LENGTH; pair < (start + TILE_LENGTH) / PAIR_LENGTH; pair++) {
+      double xFactor = factors[2 * pair];
+      double yFactor = factors[2 * pair + 1];
+      double twiddle = twiddles[Ring.DEGREE / 2 + pair];
+      for (int lane = 0; lane < LANE_COUNT; lane += DOUBLES.length()) {
+        int index = pair * PAIR_LENGTH + lane;
+        DoubleVector x = multiplyModulo(load(data, index), xFactor, q, reciprocal, exact);
+        DoubleVector y =
+            multiplyModulo(load(data, index + LANE_COUNT), yFactor, q, reciprocal, exact);
+        x.add(y).intoArray(data, index);
+        multiplyModulo(x.sub(y), twiddle, q, reciprocal, exact).intoArray(data, index + LANE_COUNT);
+      }
     }
   }
 
@@ -94,23 +106,33 @@ final class InverseNtt {
   private void applyTwoLevels(double[] data, int distance, int first) {
     double q = this.q;
     double reciprocal = this.reciprocal;
+    boolean exact = hasExactProducts;
     int distanceBits = Integer.numberOfTrailingZeros(distance);
-    for (int n = first; n < first + TILE_LENGTH / 4; n += DOUBLES.length()) {
-      int index = n + 3 * (n & -distance);
+    double[] twiddles = this.twiddles;
+    for (int n = first; n < first + TILE_LENGTH / 4; n += PAIR_LENGTH) {
+      int start = n + 3 * (n & -distance);
       int node = (GROUP_LENGTH / 4 + n) >>> distanceBits;
-      DoubleVector x0 = load(data, index);
-      DoubleVector x1 = load(data, index + distance);
-      DoubleVector x2 = load(data, index + 2 * distance);
-      DoubleVector x3 = load(data, index + 3 * distance);
-      DoubleVector y0 = x0.add(x1);
-      DoubleVector y1 = multiplyModulo(x0.sub(x1), twiddles[2 * node], q, reciprocal);
-      DoubleVector y2 = x2.add(x3);
-      DoubleVector y3 = multiplyModulo(x2.sub(x3), twiddles[2 * node + 1], q, reciprocal);
       double twiddle = twiddles[node];
-      y0.add(y2).intoArray(data, index);
-      y1.add(y3).intoArray(data, index + distance);
-      multiplyModulo(y0.sub(y2), twiddle, q, reciprocal).intoArray(data, index + 2 * distance);
-      multiplyModulo(y1.sub(y3), twiddle, q, reciprocal).intoArray(data, index + 3 * distance);
+      double leftTwiddle = twiddles[2 * node];
+      double rightTwiddle = twiddles[2 * node + 1];
+      // Scalar instructions limit this loop, so two entries share their twiddles and range checks.
+      for (int offset = 0; offset < PAIR_LENGTH; offset += DOUBLES.length()) {
+        int index = start + offset;
+        DoubleVector x0 = load(data, index);
+        DoubleVector x1 = load(data, index + distance);
+        DoubleVector x2 = load(data, index + 2 * distance);
+        DoubleVector x3 = load(data, index + 3 * distance);
+        DoubleVector y0 = x0.add(x1);
+        DoubleVector y1 = multiplyModulo(x0.sub(x1), leftTwiddle, q, reciprocal, exact);
+        DoubleVector y2 = x2.add(x3);
+        DoubleVector y3 = multiplyModulo(x2.sub(x3), rightTwiddle, q, reciprocal, exact);
+        y0.add(y2).intoArray(data, index);
+        y1.add(y3).intoArray(data, index + distance);
+        multiplyModulo(y0.sub(y2), twiddle, q, reciprocal, exact)
+            .intoArray(data, index + 2 * distance);
+        multiplyModulo(y1.sub(y3), twiddle, q, reciprocal, exact)
+            .intoArray(data, index + 3 * distance);
+      }
     }
   }
 
@@ -118,13 +140,15 @@ final class InverseNtt {
     return DoubleVector.fromArray(DOUBLES, data, index);
   }
 
-  /** One FMA recovers the rounding error of the product; another subtracts a multiple of q. */
+  /** One FMA subtracts a multiple of q; another recovers the product's rounding error, if any. */
   private static DoubleVector multiplyModulo(
-      DoubleVector x, double factor, double q, double reciprocal) {
-    DoubleVector product = x.mul(-factor);
-    DoubleVector roundingError = x.fma(DoubleVector.broadcast(DOUBLES, factor), product);
+      DoubleVector x, double factor, double q, double reciprocal, boolean exact) {
+    DoubleVector product = x.mul(factor);
     DoubleVector quotient = product.fma(reciprocal, ROUNDING_BIAS).sub(ROUNDING_BIAS);
-    return roundingError.sub(quotient.fma(DoubleVector.broadcast(DOUBLES, -q), product));
+    DoubleVector remainder = quotient.fma(DoubleVector.broadcast(DOUBLES, -q), product);
+    return exact
+        ? remainder
+        : remainder.sub(x.fma(DoubleVector.broadcast(DOUBLES, -factor), product));
   }
 
   /** Returns psi, the 4096th root of unity derived from the smallest quadratic non-residue. */

@@ -1,6 +1,7 @@
 package org.nareva.masking;
 
 import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
@@ -14,6 +15,8 @@ final class Lanes {
 
   static final VectorSpecies<Integer> INTS =
       IntVector.SPECIES_128.withShape(VectorShape.forBitSize(BIT_SIZE));
+  static final VectorSpecies<Float> FLOATS =
+      FloatVector.SPECIES_128.withShape(VectorShape.forBitSize(BIT_SIZE));
   static final VectorSpecies<Double> DOUBLES =
       DoubleVector.SPECIES_128.withShape(VectorShape.forBitSize(BIT_SIZE));
 

@@ -1,10 +1,13 @@
 package org.nareva.masking;
 
+import static jdk.incubator.vector.VectorOperators.ADD;
 import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.GT;
+import static org.nareva.masking.Lanes.FLOATS;
 import static org.nareva.masking.Lanes.INTS;
 
 import java.util.Objects;
+import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 
 /**
@@ -40,22 +43,27 @@ public final class Vectors {
 
   /** Returns whether no value is NaN or infinite. */
   public static boolean isFinite(float[] values) {
-    float max = 0;
     for (int start = 0; start < values.length; start += Ring.DEGREE) {
-      max =
-          Math.max(
-              max, findMaxMagnitude(values, start, Math.min(Ring.DEGREE, values.length - start)));
+      if (!isRangeFinite(values, start, Math.min(start + Ring.DEGREE, values.length))) {
+        return false;
+      }
     }
-    return Float.isFinite(max);
+    return true;
   }
 
-  /** {@code Math.max} propagates NaN, and C2 vectorizes it. */
-  private static float findMaxMagnitude(float[] values, int start, int count) {
-    float max = 0;
-    for (int i = start; i < start + count; i++) {
-      max = Math.max(max, Math.abs(values[i]));
+  /** {@code x - x} is zero for a finite x, and NaN otherwise. */
+  private static boolean isRangeFinite(float[] values, int start, int end) {
+    FloatVector sums = FloatVector.zero(FLOATS);
+    int i = start;
+    for (; i <= end - FLOATS.length(); i += FLOATS.length()) {
+      FloatVector vector = FloatVector.fromArray(FLOATS, values, i);
+      sums = sums.add(vector.sub(vector));
     }
-    return max;
+    boolean finite = sums.reduceLanes(ADD) == 0;
+    for (; i < end; i++) {
+      finite &= Float.isFinite(values[i]);
+    }
+    return finite;
   }
 
   private static void combineRanges(

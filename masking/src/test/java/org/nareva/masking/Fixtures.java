@@ -14,9 +14,17 @@ final class Fixtures {
 
   private Fixtures() {}
 
-  /** The third modulus rejects a third of the keystream's words, the most possible. */
+  /**
+   * The second modulus is close to 2^21, the limit of the shorter arithmetic. The fourth rejects a
+   * third of the keystream's words, the most possible.
+   */
   static Stream<Modulus> listEdgeModuli() {
-    return Stream.of(SMALLEST, findModulus(1 << 24), findModulus((1L << 32) / 3), LARGEST);
+    return Stream.of(
+        SMALLEST,
+        findModulus(2_050_000),
+        findModulus(1 << 24),
+        findModulus((1L << 32) / 3),
+        LARGEST);
   }
 
   static Stream<Modulus> listModuliOfAllWidths() {
