@@ -12,6 +12,7 @@ import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 import org.bouncycastle.crypto.InvalidCipherTextException;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
+import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Shamir;
@@ -175,15 +176,22 @@ public final class ShareSealing {
         || sealedShare.size() == getMaxSealedSize(spec);
   }
 
-  /** Encapsulates once, so that a dishonest holder's key cannot make every site fail to seal. */
+  /**
+   * Keeps a dishonest holder's key from making every site fail to seal. Decoding rejects unreduced
+   * ML-KEM coefficients, and an X25519 agreement with any scalar rejects a point of low order.
+   */
   static boolean isValidPublicKey(ByteString publicKey) {
     if (publicKey.size() != PUBLIC_KEY_SIZE) {
       return false;
     }
     try {
-      createSender(publicKey, new byte[ENCAPSULATION_SEED_SIZE]);
-      return true;
-    } catch (IllegalArgumentException | IllegalStateException e) {
+      byte[] bytes = publicKey.toByteArray();
+      createHpke().deserializePublicKey(bytes);
+      byte[] scalar = new byte[X25519.SCALAR_SIZE];
+      int pointOffset = PUBLIC_KEY_SIZE - X25519.POINT_SIZE;
+      return X25519.calculateAgreement(
+          scalar, 0, bytes, pointOffset, new byte[X25519.POINT_SIZE], 0);
+    } catch (IllegalArgumentException e) {
       return false;
     }
   }

@@ -118,10 +118,13 @@ class ShareSealingTest {
   void refusesSignedPublicKeysThatNoSiteCouldSealTo() {
     byte[] lowOrderPoint = KEY_PAIR.getPublicKey().toByteArray();
     Arrays.fill(lowOrderPoint, 1184, 1216, (byte) 0);
+    byte[] orderFourPoint = lowOrderPoint.clone();
+    orderFourPoint[1184] = 1;
     byte[] unreducedCoefficients = KEY_PAIR.getPublicKey().toByteArray();
     Arrays.fill(unreducedCoefficients, 0, 12, (byte) 0xff);
 
-    for (byte[] publicKey : List.of(lowOrderPoint, unreducedCoefficients, new byte[32])) {
+    for (byte[] publicKey :
+        List.of(lowOrderPoint, orderFourPoint, unreducedCoefficients, new byte[32])) {
       Signed signed =
           RoundKeys.sign(
               federation.getHolder(0), federation.getRoster(), 1, ByteString.copyFrom(publicKey));
