@@ -1,9 +1,9 @@
 package org.nareva.model;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,8 +24,13 @@ public final class TrainingCopy {
   private static final byte[] MAGIC = "NAREVAC1".getBytes(StandardCharsets.US_ASCII);
   private static final int HEADER_SIZE = MAGIC.length + Integer.BYTES;
 
+  /** The values of this many words, at most 128 KiB, are decoded in the cache. */
+  private static final int CHUNK_WORD_COUNT = 1024;
+
   /** Larger weights would round to infinity. */
   private static final float MAX_MAGNITUDE = Float.intBitsToFloat(0x7f7f_0000);
+
+  private static final float[] ZEROS = new float[Long.SIZE];
 
   private TrainingCopy() {}
 
@@ -44,7 +49,7 @@ public final class TrainingCopy {
       long magnitude = Float.floatToRawIntBits(weights[index]) & Integer.MAX_VALUE;
       words[index / Long.SIZE] |= (-magnitude >>> 63) << index;
     }
-    int nonzeroCount = countBits(words);
+    int nonzeroCount = countBits(words, 0, words.length);
     if (nonzeroCount > weights.length / 2) {
       return Optional.empty();
     }
@@ -68,28 +73,65 @@ public final class TrainingCopy {
    * be NaN or infinite.
    */
   public static FloatTensors read(Path file, int dimension) throws IOException {
+    return read(file, new float[dimension]);
+  }
+
+  /** As {@link #read(Path, int)}, but a training copy overwrites all of {@code weights}. */
+  public static FloatTensors read(Path file, float[] weights) throws IOException {
+    int dimension = weights.length;
     long size = Files.size(file);
-    try (InputStream input = Files.newInputStream(file)) {
-      if (!Arrays.equals(input.readNBytes(MAGIC.length), MAGIC)) {
+    try (FileChannel input = FileChannel.open(file)) {
+      ByteBuffer buffer =
+          ByteBuffer.allocate(CHUNK_WORD_COUNT * Long.SIZE * Short.BYTES)
+              .order(ByteOrder.LITTLE_ENDIAN);
+      if (size < MAGIC.length
+          || !readBytes(input, buffer, MAGIC.length).equals(ByteBuffer.wrap(MAGIC))) {
         return Safetensors.readFloats(file);
       }
+      int wordCount = Math.ceilDiv(dimension, Long.SIZE);
+      require(
+          size >= computeSize(wordCount, 0) && size <= computeSize(wordCount, dimension), "size");
+      require(readBytes(input, buffer, Integer.BYTES).getInt() == dimension, "dimension");
+      long[] words = new long[wordCount];
+      for (int start = 0; start < wordCount; start += CHUNK_WORD_COUNT) {
+        int count = Math.min(CHUNK_WORD_COUNT, wordCount - start);
+        readBytes(input, buffer, count * Long.BYTES).asLongBuffer().get(words, start, count);
+      }
+      require(size == computeSize(wordCount, countBits(words, 0, wordCount)), "value count");
+      require(dimension % Long.SIZE == 0 || words[wordCount - 1] >>> dimension == 0, "last word");
+      short[] values = new short[CHUNK_WORD_COUNT * Long.SIZE];
+      for (int start = 0; start < wordCount; start += CHUNK_WORD_COUNT) {
+        int end = Math.min(start + CHUNK_WORD_COUNT, wordCount);
+        int count = countBits(words, start, end);
+        readBytes(input, buffer, count * Short.BYTES).asShortBuffer().get(values, 0, count);
+        expandWords(words, start, end, values, weights);
+      }
+      return ModelFile.createTensors(weights);
     }
-    int wordCount = Math.ceilDiv(dimension, Long.SIZE);
-    require(size >= computeSize(wordCount, 0) && size <= computeSize(wordCount, dimension), "size");
-    ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(file)).order(ByteOrder.LITTLE_ENDIAN);
-    require(input.position(MAGIC.length).getInt() == dimension, "dimension");
-    long[] words = new long[wordCount];
-    Arrays.setAll(words, _ -> input.getLong());
-    require(input.remaining() == (long) Short.BYTES * countBits(words), "value count");
-    require(dimension % Long.SIZE == 0 || words[wordCount - 1] >>> dimension == 0, "last word");
-    float[] weights = new float[dimension];
-    for (int wordIndex = 0; wordIndex < wordCount; wordIndex++) {
+  }
+
+  /** Stores the weights of {@code words[start, end)}, whose nonzero ones are {@code values}. */
+  private static void expandWords(
+      long[] words, int start, int end, short[] values, float[] weights) {
+    int valueIndex = 0;
+    for (int wordIndex = start; wordIndex < end; wordIndex++) {
+      int offset = wordIndex * Long.SIZE;
+      System.arraycopy(ZEROS, 0, weights, offset, Math.min(Long.SIZE, weights.length - offset));
       for (long word = words[wordIndex]; word != 0; word &= word - 1) {
-        weights[wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word)] =
-            Float.intBitsToFloat(input.getShort() << Short.SIZE);
+        weights[offset + Long.numberOfTrailingZeros(word)] =
+            Float.intBitsToFloat(values[valueIndex++] << Short.SIZE);
       }
     }
-    return ModelFile.createTensors(weights);
+  }
+
+  /** Returns {@code buffer}, holding exactly the next {@code size} bytes of {@code input}. */
+  private static ByteBuffer readBytes(FileChannel input, ByteBuffer buffer, int size)
+      throws IOException {
+    buffer.clear().limit(size);
+    while (buffer.hasRemaining()) {
+      require(input.read(buffer) >= 0, "size");
+    }
+    return buffer.flip();
   }
 
   /** Rounds to nearest, ties to even. */
@@ -98,8 +140,12 @@ public final class TrainingCopy {
     return (short) ((bits + 0x7fff + ((bits >>> Short.SIZE) & 1)) >>> Short.SIZE);
   }
 
-  private static int countBits(long[] words) {
-    return Arrays.stream(words).mapToInt(Long::bitCount).sum();
+  private static int countBits(long[] words, int start, int end) {
+    int count = 0;
+    for (int index = start; index < end; index++) {
+      count += Long.bitCount(words[index]);
+    }
+    return count;
   }
 
   private static long computeSize(int wordCount, int nonzeroCount) {

@@ -20,7 +20,7 @@ class TrainingCopyTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 63, 64, 65, 10_000})
+  @ValueSource(ints = {1, 63, 64, 65, 10_000, 140_000})
   void keepsZerosAndEightSignificantBits(int dimension) throws IOException {
     float[] weights = createSparseWeights(dimension);
     float[] decoded = read(encode(weights), dimension);
@@ -87,6 +87,9 @@ class TrainingCopyTest {
   }
 
   private float[] read(byte[] content, int dimension) throws IOException {
-    return TrainingCopy.read(Files.write(directory.resolve("copy"), content), dimension).values();
+    float[] staleWeights = new float[dimension];
+    Arrays.fill(staleWeights, 7);
+    return TrainingCopy.read(Files.write(directory.resolve("copy"), content), staleWeights)
+        .values();
   }
 }
