@@ -24,7 +24,7 @@ import org.nareva.protocol.v1.UploadChunk;
 
 /** Single attempts at streaming a file to or from one replica, in bounded memory. */
 final class Transfers {
-  private static final int CHUNK_SIZE = 128 * 1024;
+  private static final int CHUNK_SIZE = 256 * 1024;
 
   /** A transfer that is still progressing at this deadline resumes in a new call. */
   private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(30);

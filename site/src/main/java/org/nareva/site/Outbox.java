@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import com.google.protobuf.ByteString;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -22,7 +21,6 @@ import org.nareva.storage.DurableFiles;
  */
 final class Outbox {
   private static final String SUFFIX = ".payload";
-  private static final int BUFFER_SIZE = 64 * 1024;
 
   private final Path directory;
 
@@ -38,9 +36,7 @@ final class Outbox {
   /** Writes a payload, which is durable only after {@link #syncPayload}. */
   BlobRef writePayload(long round, DurableFiles.Writer writer) throws IOException {
     MessageDigest digest = BlobId.createDigest();
-    try (var output =
-        new BufferedOutputStream(
-            new DigestOutputStream(Files.newOutputStream(getPath(round)), digest), BUFFER_SIZE)) {
+    try (var output = new DigestOutputStream(new BlockOutputStream(getPath(round)), digest)) {
       writer.writeTo(output);
     }
     return BlobRef.newBuilder()
