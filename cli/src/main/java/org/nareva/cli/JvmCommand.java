@@ -36,21 +36,34 @@ public final class JvmCommand {
           "com/sun/crypto/provider/*",
           "java/lang/StringLatin1");
 
-  /** Code that runs once for a message: C2 takes longer to compile it than that saves. */
-  private static final List<String> SITE_C1_CLASSES =
+  /** The classes that loop over vectors or records. Elsewhere C2 costs more than it saves. */
+  private static final List<String> SITE_C2_CLASSES =
       List.of(
-          "io/grpc/*",
-          "com/google/*",
-          "java/lang/VirtualThread*",
-          "java/math/*",
-          "java/util/concurrent/*",
-          "org/bouncycastle/crypto/*",
-          "org/bouncycastle/pqc/*",
-          "org/nareva/client/*",
-          "org/nareva/protocol/*",
-          "sun/nio/*");
+          "org/nareva/masking/*",
+          "org/nareva/privacy/*",
+          "org/nareva/model/*",
+          "org/nareva/bench/node/RandomTrainer",
+          "org/nareva/bench/history/SecretFingerprint",
+          "de/siegmar/fastcsv/*",
+          "java/lang/FdLibm*",
+          "java/lang/String*",
+          "java/util/regex/*",
+          "jdk/internal/math/*",
+          "jdk/internal/util/ArraysSupport",
+          "sun/security/provider/*",
+          "com/sun/crypto/provider/CounterMode",
+          "org/bouncycastle/crypto/digests/KeccakDigest",
+          "org/bouncycastle/crypto/kems/mlkem/Ntt",
+          "org/bouncycastle/math/ec/rfc7748/X25519Field");
 
-  /** The same for a national replica, which verifies every site's signature. */
+  /** Vector API code, which is so slow before C2 that it is cheaper to wait for the compiler. */
+  private static final List<String> VECTOR_CLASSES =
+      List.of(
+          "org/nareva/masking/InverseNtt",
+          "org/nareva/masking/Packing",
+          "org/nareva/masking/Vectors");
+
+  /** Code that runs once for a message: C2 takes longer to compile it than that saves. */
   private static final List<String> NATIONAL_C1_CLASSES =
       List.of(
           "io/*",
@@ -148,6 +161,7 @@ public final class JvmCommand {
       // Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second.
       options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
       options.addAll(restrictC2(REGIONAL_C2_CLASSES));
+      options.addAll(disableProfiles());
     } else if (role == Role.NATIONAL) {
       options.addAll(createNationalOptions(coreCount));
     } else if (role == Role.SITE) {
@@ -203,7 +217,11 @@ public final class JvmCommand {
     }
     // A heap that shrinks between rounds takes page faults in each of them.
     options.add("-XX:MaxHeapFreeRatio=100");
-    options.addAll(excludeFromC2(SITE_C1_CLASSES));
+    options.addAll(restrictC2(SITE_C2_CLASSES));
+    for (String name : VECTOR_CLASSES) {
+      options.add("-XX:CompileCommand=BackgroundCompilation," + name + ".*,false");
+      options.add("-XX:CompileCommand=CompileThresholdScaling," + name + ".*,0.2");
+    }
     return options;
   }
 
@@ -215,9 +233,12 @@ public final class JvmCommand {
     List<String> commands = new ArrayList<>(List.of("quiet", "MaxNodeLimit,*.*,1"));
     classPatterns.forEach(
         pattern -> commands.add("MaxNodeLimit," + pattern + ".*," + DEFAULT_C2_NODE_LIMIT));
+    return commands.stream().map(command -> "-XX:CompileCommand=" + command).toList();
+  }
+
+  /** Only C2 reads these profiles, and it compiles plain loops well without them. */
+  private static List<String> disableProfiles() {
     List<String> options = new ArrayList<>(List.of("-XX:+UnlockDiagnosticVMOptions"));
-    commands.forEach(command -> options.add("-XX:CompileCommand=" + command));
-    // Only C2 reads these profiles, and it compiles plain loops well without them.
     Stream.of("Calls", "VirtualCalls", "InlinedCalls", "Branches", "Checkcasts")
         .forEach(profile -> options.add("-XX:-C1Profile" + profile));
     options.add("-XX:TypeProfileLevel=0");
@@ -228,10 +249,10 @@ public final class JvmCommand {
   static long computeHeapSize(Role role, int dimension, int nodeCount, int busyNodeCount) {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
-      case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 12L * vectorSize;
+      case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 13L * vectorSize;
       case REGION -> nodeCount * (128 * MIB + 2 * vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
-      case KEY_HOLDER -> nodeCount * 512L * MIB;
+      case KEY_HOLDER -> nodeCount * 513L * MIB;
     };
   }
 }
