@@ -2,6 +2,8 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -63,11 +65,13 @@ final class PayloadBacklog {
    * Fetches each missing payload that an answering peer has. It needs no leader, and does not wait
    * for a payload that none of them has, so it cannot block an election forever.
    *
+   * @return the number of payloads that no answering peer has
    * @throws IOException if a fetch fails, or if this replica and the answering peers are a minority
    */
-  void fetchMissing(int parallelism) throws IOException, InterruptedException {
+  long fetchMissing(int parallelism) throws IOException, InterruptedException {
     long appliedIndex = state.getAppliedIndex();
-    List<BlobId> ids = findMissing();
+    List<BlobId> ids = new ArrayList<>(findMissing());
+    Collections.shuffle(ids); // A fetch that always fails must not hold up the same others.
     if (!ids.isEmpty()) {
       List<PeerClient> sources = PayloadFetcher.findAnsweringPeers(ids.getFirst(), peers);
       fetchAll(ids, sources, parallelism);
@@ -76,6 +80,7 @@ final class PayloadBacklog {
       }
     }
     fetchedIndex = appliedIndex;
+    return ids.stream().filter(id -> isMissing(id) && !store.contains(id)).count();
   }
 
   private void fetchAll(List<BlobId> ids, List<PeerClient> sources, int parallelism)

@@ -185,8 +185,12 @@ final class RaftReplica implements ReplicaGroup {
     while (!ready) {
       boolean markApplied = hasAppliedMark();
       try {
-        backlog.fetchMissing(MAX_PARALLEL_FETCHES);
+        long absentCount = backlog.fetchMissing(MAX_PARALLEL_FETCHES);
         if (markApplied) {
+          if (absentCount > 0) {
+            LOGGER.warn(
+                "{}: {} payloads in use are on no answering peer", config.selfId(), absentCount);
+          }
           ready = true;
           changeSignals.release();
         }

@@ -59,6 +59,18 @@ class FailureTest {
   }
 
   @Test
+  void stepDownPassesLeadershipToAnotherReplica() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      leader.group.stepDown();
+      cluster.awaitLeader(leader);
+      cluster.commit("later");
+      leader.awaitCommand("later");
+      assertThat(leader.group.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
   void tornLogEntryIsCutOffAndFetchedAgain() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node follower = cluster.getOthers(cluster.commit("saved")).getFirst();

@@ -18,22 +18,32 @@ class PayloadRelayTest {
 
   @TempDir Path directory;
 
-  /** No command names the payload, so no replica fetches it. */
+  /** No command names the payloads, so no replica fetches them. */
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void followersRelayAnUploadToEachOther(int size) throws Exception {
+  void followersRelayUploadsToEachOther(int size) throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, size)) {
       Node leader = cluster.awaitLeader();
-      try (PayloadWriter writer = leader.getPayloads().openWriter(ID)) {
-        writer.write(ByteBuffer.wrap(CONTENT));
-        writer.finish();
-        waitUntil(
-            () ->
-                cluster.getOthers(leader).stream()
-                    .flatMap(follower -> follower.links.values().stream())
-                    .anyMatch(link -> link.getForwardedByteCount() > PayloadService.CHUNK_SIZE));
+      // A relay is left out while its target misses heartbeats, so one upload may not suffice.
+      for (int seed = 0; countBytesBetweenFollowers(cluster, leader) < CONTENT.length; seed++) {
+        assertThat(seed).isLessThan(50);
+        byte[] content = TestCluster.createContent(seed, CONTENT.length);
+        try (PayloadWriter writer = leader.getPayloads().openWriter(BlobId.compute(content))) {
+          writer.write(ByteBuffer.wrap(content));
+          writer.finish();
+        }
       }
     }
+  }
+
+  private static long countBytesBetweenFollowers(TestCluster cluster, Node leader) {
+    return cluster.getOthers(leader).stream()
+        .flatMap(
+            source ->
+                cluster.getOthers(leader, source).stream()
+                    .map(target -> source.links.get(target.id)))
+        .mapToLong(TestLink::getForwardedByteCount)
+        .sum();
   }
 
   @Test

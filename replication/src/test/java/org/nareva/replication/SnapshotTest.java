@@ -8,6 +8,7 @@ import static org.nareva.replication.TestCluster.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -52,13 +53,18 @@ class SnapshotTest {
   @Test
   void wipedReplicaInstallsSnapshotFetchesPayloadsAndRestartsFromIt() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      BlobId id = cluster.commitPayload(TestCluster.createContent(1, 1_000_000));
+      List<BlobId> ids = new ArrayList<>();
+      for (int seed = 0; seed < Integer.getInteger("nareva.payloadCount", 20); seed++) {
+        ids.add(
+            cluster.commitPayload(TestCluster.createContent(seed, seed == 0 ? 1_000_000 : 1000)));
+        cluster.commit("x".repeat(1000)); // Only a full log segment is purged.
+      }
       commitUntilPurged(cluster);
       Node wiped = cluster.getOthers(cluster.awaitLeader()).getFirst();
       wiped.wipeDisk();
       wiped.start();
       waitUntil(wiped.group::isReady);
-      assertThat(wiped.getPayloads().contains(id)).isTrue();
+      assertThat(ids).allMatch(wiped.getPayloads()::contains);
       assertSameState(cluster, wiped, "installed");
       assertThat(wiped.state.restoreCount).hasValue(1);
 
