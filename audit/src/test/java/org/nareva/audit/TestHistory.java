@@ -108,7 +108,7 @@ final class TestHistory {
             RoundSpec.create(roster, round.number, round.modelHash, roster.getSites().size(), keys),
             roster);
     List<Member> sites = roster.getSites().stream().filter(round.isListed).toList();
-    int limit = (int) (1.5 * spec.getCalibration().sigma() * Math.sqrt(sites.size()));
+    int limit = (int) (1.5 * spec.getCalibration().getStandardDeviation(sites.size()));
     int[] aggregate = random.ints(spec.getPaddedLength(), -limit, limit).toArray();
     round.editTotalBeforeSigning.accept(aggregate);
     int[] keySum = spec.createMask().sampleKey(TestFederation.createRandom("" + round.number));

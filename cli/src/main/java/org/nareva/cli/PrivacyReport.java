@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -153,14 +154,15 @@ final class PrivacyReport {
 
   private String renderResources() {
     long releaseCount = BudgetStatus.create(policy, settings, 0, Instant.EPOCH).remainingReleases();
-    SiteResources resources =
-        SiteResources.estimate(
-            Calibration.compute(
-                settings.dimension(),
-                roster.getSites().size(),
-                minFloor,
-                settings.budget().getAllowance()),
-            releaseCount);
+    long allowance = settings.budget().getAllowance();
+    int rosterSize = roster.getSites().size();
+    Calibration widest =
+        IntStream.rangeClosed(minFloor, maxFloor)
+            .mapToObj(
+                floor -> Calibration.compute(settings.dimension(), rosterSize, floor, allowance))
+            .max(Comparator.comparingInt(Calibration::modulus))
+            .orElseThrow();
+    SiteResources resources = SiteResources.estimate(widest, releaseCount);
     Duration period = settings.schedule().period();
     long monthlyCount =
         period.isZero()

@@ -30,7 +30,7 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
   /** Code, thread stacks and network buffers. */
   private static final long NON_HEAP_SIZE = 200 * MIB;
 
-  /** {@code calibration} is that of the lowest floor, whose modulus is the largest. */
+  /** {@code calibration} has the largest modulus of any floor. */
   static SiteResources estimate(Calibration calibration, long releaseCount) {
     Modulus modulus = Modulus.of(calibration.modulus());
     int fullShareCount = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;

@@ -25,7 +25,7 @@ public final class ServerOptimizer {
    * One round's result.
    *
    * @param aggregate the sum of the releases; values from {@code dimension} on are padding
-   * @param unit the weight change that one integer stands for: clip norm over grid
+   * @param unit the weight change that one integer stands for
    * @param rosterWeight the total weight of all sites, listed or not
    * @param noiseStandardDeviation of each value of the aggregate, in integer units
    */

@@ -5,16 +5,19 @@ import org.nareva.masking.Modulus;
 import org.nareva.masking.Ring;
 
 /**
- * The privacy parameters of one round. Every instance has a floor and a sigma of at least 8, and a
- * modulus at which the sum of the whole roster's releases does not wrap.
+ * The privacy parameters of one round. Every instance has a floor and a sigma of at least 8, a
+ * quantization step that docs/quantization.md admits, and a modulus at which the sum of the whole
+ * roster's releases does not wrap.
  *
  * @param dimension values in an update, without padding
  * @param rosterSize sites in the roster, the most that a sum can hold
  * @param floor the fewest contributions that may be unmasked
  * @param sigma the scale of each site's discrete Gaussian noise, in grid units
+ * @param quantizationStep K, the number of grid units in one unit of a release
  * @param modulus the prime q
  */
-public record Calibration(int dimension, int rosterSize, int floor, int sigma, int modulus) {
+public record Calibration(
+    int dimension, int rosterSize, int floor, int sigma, int quantizationStep, int modulus) {
   public static final int MIN_FLOOR = 8;
   public static final int MIN_SIGMA = 8;
 
@@ -31,7 +34,13 @@ public record Calibration(int dimension, int rosterSize, int floor, int sigma, i
           "sigma must be in [%d, %d], got %d"
               .formatted(MIN_SIGMA, DiscreteGaussian.MAX_SIGMA, sigma));
     }
-    long sumRange = computeSumRange(dimension, rosterSize, sigma);
+    int maxStep = Quantizer.computeMaxStep(sigma);
+    if (quantizationStep % 2 != 1 || quantizationStep > maxStep) {
+      throw new IllegalArgumentException(
+          "quantizationStep must be odd and in [1, %d] for sigma %d, got %d"
+              .formatted(maxStep, sigma, quantizationStep));
+    }
+    long sumRange = computeSumRange(dimension, rosterSize, sigma, quantizationStep);
     if (Modulus.of(modulus).getValue() <= sumRange) {
       throw new IllegalArgumentException("modulus must exceed " + sumRange + ", got " + modulus);
     }
@@ -42,8 +51,9 @@ public record Calibration(int dimension, int rosterSize, int floor, int sigma, i
   }
 
   /**
-   * Returns the smallest sigma whose cost is within {@code allowance}, with the smallest modulus
-   * for it. Throws IllegalArgumentException if no modulus below 2^31 is large enough.
+   * Returns the smallest sigma whose cost is within {@code allowance}, the smallest modulus that
+   * any admissible step allows, and the smallest step for that modulus. Throws
+   * IllegalArgumentException if sigma would exceed 2^26, or the modulus 2^31.
    */
   public static Calibration compute(int dimension, int rosterSize, int floor, long allowance) {
     checkSizes(dimension, rosterSize, floor);
@@ -52,15 +62,24 @@ public record Calibration(int dimension, int rosterSize, int floor, int sigma, i
     }
     BigInteger minVariance =
         divideRoundingUp(computeCost(dimension, floor, 1), BigInteger.valueOf(allowance));
-    long sigma = Math.max(MIN_SIGMA, computeCeilingSqrt(minVariance).longValueExact());
-    var modulus = Modulus.findSmallestAbove(computeSumRange(dimension, rosterSize, sigma));
-    if (modulus.isEmpty()) {
+    long minSigma = computeCeilingSqrt(minVariance).longValueExact();
+    if (minSigma > DiscreteGaussian.MAX_SIGMA) {
       throw new IllegalArgumentException(
-          "no modulus below 2^31 holds the sum of %d sites with sigma %d at floor %d;"
-                  .formatted(rosterSize, sigma, floor)
+          "sigma %d at floor %d exceeds the limit of 2^26;".formatted(minSigma, floor)
               + " raise epsilon or min_sites, or plan fewer rounds");
     }
-    return new Calibration(dimension, rosterSize, floor, (int) sigma, modulus.getAsInt());
+    int sigma = Math.max(MIN_SIGMA, (int) minSigma);
+    long minSumRange =
+        computeSumRange(dimension, rosterSize, sigma, Quantizer.computeMaxStep(sigma));
+    int modulus =
+        Modulus.findSmallestAbove(minSumRange)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "no modulus below 2^31 holds the sum of %d sites at dimension %d and sigma %d"
+                            .formatted(rosterSize, dimension, sigma)));
+    int step = findMinStep(dimension, rosterSize, sigma, modulus);
+    return new Calibration(dimension, rosterSize, floor, sigma, step, modulus);
   }
 
   /** Returns {@code max(8, minSites, ceil(floorFraction * checkedIn))}. */
@@ -74,12 +93,22 @@ public record Calibration(int dimension, int rosterSize, int floor, int sigma, i
     return Math.max(Math.max(MIN_FLOOR, minSites), proportionalFloor);
   }
 
-  /** Returns G, the clip norm in integer units. */
+  /** Returns G, the clip norm in grid units. */
   public int getGrid() {
     return computeGrid(dimension);
   }
 
-  /** Returns B, the largest L2 norm of a rounded update. The sensitivity is 2B. */
+  /** Returns the size of one unit of a release, as a fraction of the clip norm. */
+  public double getUnit() {
+    return (double) quantizationStep / getGrid();
+  }
+
+  /** Returns the standard deviation of each value in a sum of releases, in units of a release. */
+  public double getStandardDeviation(int siteCount) {
+    return new Quantizer(quantizationStep).computeStandardDeviation(sigma) * Math.sqrt(siteCount);
+  }
+
+  /** Returns B, the largest L2 norm of a rounded update, in grid units. The sensitivity is 2B. */
   public double getBound() {
     return computeBound(dimension);
   }
@@ -106,8 +135,9 @@ public record Calibration(int dimension, int rosterSize, int floor, int sigma, i
     for (int value : aggregate) {
       squaredNorm += (double) value * value;
     }
-    double noiseNorm = sigma * Math.sqrt(siteCount) * (Math.sqrt(paddedLength) + TAIL_DEVIATIONS);
-    return Math.sqrt(squaredNorm) <= siteCount * getBound() + noiseNorm;
+    double noiseNorm =
+        getStandardDeviation(siteCount) * (Math.sqrt(paddedLength) + TAIL_DEVIATIONS);
+    return Math.sqrt(squaredNorm) <= siteCount * getBound() / quantizationStep + noiseNorm;
   }
 
   /** Returns {@code floor(B^2)} exactly. */
@@ -158,10 +188,28 @@ public record Calibration(int dimension, int rosterSize, int floor, int sigma, i
             .multiply(BigInteger.valueOf(sigma).pow(2)));
   }
 
-  /** Returns {@code floor(2 (M B + 12 sigma sqrt(M)))}, which the modulus must exceed. */
-  private static long computeSumRange(int dimension, int rosterSize, long sigma) {
-    double noiseBound = TAIL_DEVIATIONS * (double) sigma * Math.sqrt(rosterSize);
-    return (long) (2 * (rosterSize * computeBound(dimension) + noiseBound));
+  /** Returns {@code floor(2 (M B / K + 12 t sqrt(M)))}, which the modulus must exceed. */
+  private static long computeSumRange(int dimension, int rosterSize, int sigma, int step) {
+    double noiseBound =
+        TAIL_DEVIATIONS
+            * new Quantizer(step).computeStandardDeviation(sigma)
+            * Math.sqrt(rosterSize);
+    return (long) (2 * (rosterSize * computeBound(dimension) / step + noiseBound));
+  }
+
+  /** Bisects the odd steps {@code 2 i + 1} for the smallest whose sum range is below modulus. */
+  private static int findMinStep(int dimension, int rosterSize, int sigma, int modulus) {
+    int low = 0;
+    int high = Quantizer.computeMaxStep(sigma) / 2;
+    while (low < high) {
+      int middle = (low + high) / 2;
+      if (computeSumRange(dimension, rosterSize, sigma, 2 * middle + 1) < modulus) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return 2 * low + 1;
   }
 
   private static BigInteger divideRoundingUp(BigInteger dividend, BigInteger divisor) {

@@ -63,8 +63,8 @@ final class DiscreteGaussian {
     return cachedSampler;
   }
 
-  /** Adds an independent sample to each of {@code values}. */
-  void addNoise(int[] values, Keystream random) {
+  /** Adds an independent sample to each of {@code values}, and quantizes it while it is cached. */
+  void addNoise(int[] values, Quantizer quantizer, Keystream random) {
     int[] bucketWords = new int[CHUNK_LENGTH];
     int[] offsetWords = new int[CHUNK_LENGTH];
     int[] samples = new int[CHUNK_LENGTH];
@@ -75,6 +75,7 @@ final class DiscreteGaussian {
       completeSamples(bucketWords, offsetWords, samples, random);
       int count = Math.min(CHUNK_LENGTH, values.length - start);
       addChunk(values, start, count, samples, bucketWords);
+      quantizer.quantizeRange(values, start, start + count);
     }
   }
 

@@ -6,7 +6,8 @@ import org.nareva.masking.Ring;
 
 /**
  * Turns an update into the only form in which it may be masked: an integer vector of norm at most
- * B, plus noise. The norm is checked in integers, so floating-point error cannot weaken privacy.
+ * B, plus noise, quantized. The norm is checked in integers, so floating-point error cannot weaken
+ * privacy.
  */
 public final class Release {
   private static final int CHUNK_LENGTH = 1024;
@@ -15,7 +16,8 @@ public final class Release {
 
   /**
    * Clips {@code update} to {@code clipNorm}, scales it by {@code weight}, rounds it at random to
-   * units of {@code clipNorm / grid}, pads it to whole blocks and adds noise to every coordinate.
+   * units of {@code clipNorm / grid}, pads it to whole blocks, adds noise to every coordinate and
+   * quantizes the result to units of {@code clipNorm * calibration.getUnit()}.
    *
    * @param weight the site's roster weight, in (0, 1]
    * @param random a secret stream
@@ -24,12 +26,13 @@ public final class Release {
    */
   public static int[] create(
       float[] update, double clipNorm, double weight, Calibration calibration, Keystream random) {
-    int[] release = quantizeUpdate(update, clipNorm, weight, calibration, random);
-    DiscreteGaussian.of(calibration.sigma()).addNoise(release, random);
+    int[] release = roundUpdate(update, clipNorm, weight, calibration, random);
+    DiscreteGaussian.of(calibration.sigma())
+        .addNoise(release, new Quantizer(calibration.quantizationStep()), random);
     return release;
   }
 
-  static int[] quantizeUpdate(
+  static int[] roundUpdate(
       float[] update, double clipNorm, double weight, Calibration calibration, Keystream random) {
     if (update.length != calibration.dimension()) {
       throw new IllegalArgumentException(

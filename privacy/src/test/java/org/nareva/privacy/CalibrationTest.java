@@ -11,11 +11,14 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.masking.Modulus;
+import org.nareva.masking.Ring;
 
 class CalibrationTest {
   @Property(tries = 300, seed = "1")
-  void plannedRoundsFitTheCapWithMinimalSigmaAndModulus(
+  void plannedRoundsFitTheCapWithMinimalSigmaModulusAndStep(
       @ForAll @IntRange(min = 1, max = 50_000_000) int dimension,
       @ForAll @IntRange(min = 8, max = 6000) int floor,
       @ForAll @DoubleRange(min = 1, max = 1000) double epsilon,
@@ -34,8 +37,57 @@ class CalibrationTest {
     }
     assertThat(calibration.getMaxSquaredNorm())
         .isEqualTo(computeSquaredBound(calibration).longValue());
-    double maxSum = rosterSize * calibration.getBound() + 12.0 * sigma * Math.sqrt(rosterSize);
-    assertThat(Modulus.findSmallestAbove((long) (2 * maxSum))).hasValue(calibration.modulus());
+    int maxStep = 1;
+    while (sigma >= 8.5 * (maxStep + 2)) {
+      maxStep += 2;
+    }
+    assertThat(Modulus.findSmallestAbove((long) computeReferenceRange(calibration, maxStep)))
+        .hasValue(calibration.modulus());
+    int minStep = 1;
+    while (computeReferenceRange(calibration, minStep) >= calibration.modulus()) {
+      minStep += 2;
+    }
+    assertThat(calibration.quantizationStep()).isEqualTo(minStep).isLessThanOrEqualTo(maxStep);
+
+    // docs/quantization.md derives the norm check's error probability from this ratio.
+    double normBound =
+        rosterSize * calibration.getBound() / minStep
+            + calibration.getStandardDeviation(rosterSize) * (Math.sqrt(Ring.DEGREE) + 12);
+    assertThat(normBound / Math.sqrt(Ring.DEGREE)).isLessThan(0.0528 * calibration.modulus());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1400, 934, 3, 2160, 22230, 2587, 12289",
+    "1400, 700, 3, 2160, 25669, 2839, 12289",
+    "48, 32, 8, 5, 2457, 67, 12289",
+    "8, 8, 3, 2160, 243512, 1351, 12289",
+    "1400, 934, 8, 5, 449, 49, 249857"
+  })
+  void matchesTheDocumentedExamples(
+      int rosterSize, int floor, double epsilon, int rounds, int sigma, int step, int modulus) {
+    long allowance = new Budget(epsilon, 1e-6, rounds).getAllowance();
+    assertThat(Calibration.compute(4_000_000, rosterSize, floor, allowance))
+        .isEqualTo(new Calibration(4_000_000, rosterSize, floor, sigma, step, modulus));
+  }
+
+  /** The bound is 40 * 4096.5 / 67 + 36.673 * sqrt(40) * (sqrt(2048) + 12) = 15,725.3. */
+  @Test
+  void checksTheNormInUnitsOfTheStep() {
+    var calibration = new Calibration(1, 48, 32, 2457, 67, 12289);
+    int[] aggregate = new int[Ring.DEGREE];
+    aggregate[5] = -15_725;
+    assertThat(calibration.isWithinNormBound(aggregate, 40)).isTrue();
+    aggregate[5]--;
+    assertThat(calibration.isWithinNormBound(aggregate, 40)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 3", "25, 3", "42, 5", "1000, 2", "1000, 0", "1000, -1"})
+  void rejectsInadmissibleStep(int sigma, int step) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Calibration(1, 8, 8, sigma, step, 249_857))
+        .withMessageContaining("quantizationStep");
   }
 
   @Test
@@ -59,15 +111,24 @@ class CalibrationTest {
   @Test
   void rejectsUnsafeParameters() {
     int q = Calibration.compute(1, 8, 8, Long.MAX_VALUE).modulus();
-    assertThat(new Calibration(1, 8, 8, 8, q).getHonestCount()).isEqualTo(7);
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 8, 7, q));
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 7, 8, q));
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(0, 8, 8, 8, q));
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 80, 8, 8, q));
+    assertThat(new Calibration(1, 8, 8, 8, 1, q).getHonestCount()).isEqualTo(7);
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 8, 7, 1, q));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 7, 8, 1, q));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(0, 8, 8, 8, 1, q));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 80, 8, 8, 1, q));
     assertThatIllegalArgumentException().isThrownBy(() -> Calibration.compute(1, 8, 8, 0));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Calibration.compute(1 << 30, 1400, 8, 1))
+        .withMessageContaining("exceeds the limit of 2^26");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Calibration.compute(1 << 30, 20_000, 8, Long.MAX_VALUE))
         .withMessageContaining("no modulus below 2^31");
+  }
+
+  private static double computeReferenceRange(Calibration calibration, int step) {
+    int siteCount = calibration.rosterSize();
+    double variance = Math.pow(calibration.sigma(), 2) + (Math.pow(step, 2) - 1) / 12;
+    return 2 * (siteCount * calibration.getBound() + 12 * Math.sqrt(siteCount * variance)) / step;
   }
 
   private static BigDecimal computeSquaredBound(Calibration calibration) {

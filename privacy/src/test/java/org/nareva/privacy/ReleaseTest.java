@@ -24,7 +24,9 @@ class ReleaseTest {
     "1, 8, 9223372036854775807, 3e38",
     "2049, 1400, 9223372036854775807, -3e38",
     "100, 1400, 85000000, 1",
-    "1, 8, 5000, -1"
+    "100, 1400, 210000000000, 1",
+    "1, 8, 5000, -1",
+    "1, 8, 1065, -1"
   })
   void sumDoesNotWrapWhenEverySitePutsItsNormInOneCoordinate(
       int dimension, int siteCount, long allowance, float value) {
@@ -47,7 +49,7 @@ class ReleaseTest {
     int[] wronglyUnmasked = sum.clone();
     mask.remove(sum, keySum);
     assertThat(Arrays.stream(sum).asLongStream().toArray()).isEqualTo(expected);
-    assertThat((double) sum[0])
+    assertThat((double) sum[0] * calibration.quantizationStep())
         .isCloseTo(
             Math.signum(value) * 4096.0 * siteCount,
             within(6.0 * calibration.sigma() * Math.sqrt(siteCount)));
@@ -70,7 +72,7 @@ class ReleaseTest {
     Calibration calibration = createCalibration(2);
     double sum = 0;
     for (int trial = 0; trial < 10_000; trial++) {
-      sum -= Release.quantizeUpdate(new float[] {-3, 4}, clipNorm, weight, calibration, random)[0];
+      sum -= Release.roundUpdate(new float[] {-3, 4}, clipNorm, weight, calibration, random)[0];
     }
     assertThat(sum / 10_000).isCloseTo(expectedMean, within(0.025));
   }
@@ -83,7 +85,7 @@ class ReleaseTest {
     update[0] = 2049.5f;
     Calibration calibration = createCalibration(update.length);
     for (int trial = 0; trial < 2000; trial++) {
-      int[] rounded = Release.quantizeUpdate(update, 4096, 1, calibration, random);
+      int[] rounded = Release.roundUpdate(update, 4096, 1, calibration, random);
       assertThat(computeNorm(rounded)).isLessThanOrEqualTo(calibration.getBound());
     }
   }
@@ -95,7 +97,37 @@ class ReleaseTest {
     int[] release = Release.create(new float[1], clipNorm, 1, calibration, random);
     assertThat(release).hasSize(Ring.DEGREE);
     assertThat(computeNorm(release) / Math.sqrt(Ring.DEGREE))
-        .isCloseTo(calibration.sigma(), withinPercentage(8));
+        .isCloseTo(
+            (double) calibration.sigma() / calibration.quantizationStep(), withinPercentage(8));
+  }
+
+  @Test
+  void quantizesEveryValueAfterAddingNoise() {
+    float[] update = new float[5000];
+    Arrays.fill(update, 0.01f);
+    Calibration calibration = createCalibration(update.length);
+    Keystream sameRandom = Keystream.fromSeed(new byte[0], "test");
+    int[] expected = Release.roundUpdate(update, 1, 1, calibration, sameRandom);
+    DiscreteGaussian.of(calibration.sigma()).addNoise(expected, new Quantizer(1), sameRandom);
+    Arrays.setAll(
+        expected, i -> QuantizerTest.divideToNearest(expected[i], calibration.quantizationStep()));
+
+    assertThat(Release.create(update, 1, 1, calibration, random)).isEqualTo(expected);
+  }
+
+  /** Each value is an eighth of a unit, so quantizing before the noise would yield zero. */
+  @Test
+  void preservesTheMeanOfValuesBelowOneUnit() {
+    float[] update = new float[200_000];
+    Calibration calibration = createCalibration(update.length);
+    Arrays.fill(update, (float) (calibration.getUnit() / 8));
+    double sum = 0;
+    for (int site = 0; site < 48; site++) {
+      int[] release = Release.create(update, 1, 1, calibration, random);
+      sum += Arrays.stream(release, 0, update.length).average().orElseThrow();
+    }
+    double standardError = calibration.getStandardDeviation(48) / Math.sqrt(update.length);
+    assertThat(sum).isCloseTo(48.0 / 8, within(4 * standardError));
   }
 
   @ParameterizedTest

@@ -83,6 +83,7 @@ public final class RoundSpec {
     requireField("dimension", actual.getDimension(), expected.getDimension());
     requireField("floor", actual.getFloor(), expected.getFloor());
     requireField("sigma", actual.getSigma(), expected.getSigma());
+    requireField("quantization_step", actual.getQuantizationStep(), expected.getQuantizationStep());
     requireField("modulus", actual.getModulus(), expected.getModulus());
     require(
         actual.equals(expected),
@@ -143,6 +144,7 @@ public final class RoundSpec {
             .setCheckedIn(checkedIn)
             .setFloor(calibration.floor())
             .setSigma(calibration.sigma())
+            .setQuantizationStep(calibration.quantizationStep())
             .setModulus(calibration.modulus())
             .addAllRoundKeys(documents.values())
             .build();

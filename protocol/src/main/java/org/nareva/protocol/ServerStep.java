@@ -24,9 +24,9 @@ public final class ServerStep {
         new ServerOptimizer.Step(
             aggregate,
             settings.dimension(),
-            settings.clipNorm() / calibration.getGrid(),
+            settings.clipNorm() * calibration.getUnit(),
             roster.getTotalWeight(),
-            calibration.sigma() * Math.sqrt(siteCount));
+            calibration.getStandardDeviation(siteCount));
   }
 
   /** Returns the weights and the optimizer state that follow {@code previousState}. */

@@ -278,13 +278,14 @@ class SiteRoundTest {
 
   private void assertNoiseReleased() {
     RoundSpec spec = createSpec(1);
-    double sigma = spec.getCalibration().sigma();
+    double expected =
+        (double) spec.getCalibration().sigma() / spec.getCalibration().quantizationStep();
     double variance =
         Arrays.stream(getLastRelease())
             .mapToDouble(value -> (double) value * value)
             .average()
             .orElseThrow();
-    assertThat(Math.sqrt(variance)).isCloseTo(sigma, within(0.05 * sigma));
+    assertThat(Math.sqrt(variance)).isCloseTo(expected, within(0.05 * expected));
     assertThat(SiteHeader.parse(region.reservations.get(1L)).getCost())
         .isEqualTo(spec.getCalibration().getCost());
     assertThat(site.getEvents(SiteEvent.TrainingFailed.class)).hasSize(1);

@@ -71,6 +71,7 @@ final class VersionJson {
           .put("dimension", spec.getDimension())
           .put("floor", spec.getFloor())
           .put("sigma", spec.getSigma())
+          .put("quantization_step", spec.getQuantizationStep())
           .put("modulus", spec.getModulus())
           .put("spec_sha256", computeHexHash(manifest.getSpec()));
     }

@@ -17,7 +17,8 @@ record LedgerCheck(HistoryIndex history, Findings findings) {
   // Covers the rounding of the grid and the bound to integers, which the formulas here omit.
   private static final double COST_TOLERANCE = 1e-3;
   private static final double EPSILON_TOLERANCE = 1e-6;
-  // 64 values with noise have a mean square under sigma^2 / 10 with probability below 1e-19.
+  // 64 values with noise have a mean square under (sigma / step)^2 / 10 with probability below
+  // 1e-19.
   private static final double MIN_VARIANCE_RATIO = 0.1;
 
   void run() {
@@ -106,17 +107,30 @@ record LedgerCheck(HistoryIndex history, Findings findings) {
           header.cost(),
           cost);
     }
+    checkNoise(contribution, header, spec);
+  }
+
+  private void checkNoise(Contribution contribution, HeaderInfo header, SpecInfo spec) {
+    if (!PrivacyFormulas.hasAdmissibleStep(spec)) {
+      findings.add(
+          Rule.MISSING_NOISE,
+          "%s released at sigma %d with the inadmissible quantization step %d",
+          contribution,
+          spec.sigma(),
+          spec.quantizationStep());
+    }
     ReleaseDrawn release = contribution.findRelease(header);
     if (release != null) {
       double meanSquare =
           release.prefix().stream().mapToDouble(v -> (double) v * v).average().orElse(0);
-      if (meanSquare < MIN_VARIANCE_RATIO * spec.sigma() * spec.sigma()) {
+      double scale = (double) spec.sigma() / spec.quantizationStep();
+      if (meanSquare < MIN_VARIANCE_RATIO * scale * scale) {
         findings.add(
             Rule.MISSING_NOISE,
-            "%s released values of root mean square %.1f at sigma %d",
+            "%s released values of root mean square %.1f; expected %.1f",
             contribution,
             Math.sqrt(meanSquare),
-            spec.sigma());
+            scale);
       }
     }
   }

@@ -17,6 +17,12 @@ final class PrivacyFormulas {
     return UNITS_PER_RHO * 4 * boundSquared / (2.0 * honestCount * spec.sigma() * spec.sigma());
   }
 
+  /** Tests the condition under which the cost also holds for quantized releases. */
+  static boolean hasAdmissibleStep(SpecInfo spec) {
+    int step = spec.quantizationStep();
+    return step % 2 == 1 && spec.sigma() >= (step == 1 ? 8 : 8.5 * step);
+  }
+
   /** The Canonne-Kamath-Steinke conversion, minimized by ternary search over log(alpha - 1). */
   static double computeEpsilon(long units, double delta) {
     double rho = units / UNITS_PER_RHO;

@@ -49,6 +49,7 @@ final class Documents {
         spec.getDimension(),
         spec.getFloor(),
         spec.getSigma(),
+        spec.getQuantizationStep(),
         spec.getModulus());
   }
 

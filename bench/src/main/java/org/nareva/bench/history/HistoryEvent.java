@@ -17,7 +17,14 @@ public sealed interface HistoryEvent {
       long cost,
       long totalSpent) {}
 
-  record SpecInfo(String hash, long round, int dimension, int floor, int sigma, int modulus) {}
+  record SpecInfo(
+      String hash,
+      long round,
+      int dimension,
+      int floor,
+      int sigma,
+      int quantizationStep,
+      int modulus) {}
 
   /** An event that a site's observer reports. */
   sealed interface SiteObservation extends HistoryEvent {

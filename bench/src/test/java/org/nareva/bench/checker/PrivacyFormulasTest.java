@@ -25,7 +25,15 @@ class PrivacyFormulasTest {
   void computesTheCostOfARelease(int dimension, int floor) {
     var calibration =
         Calibration.compute(dimension, 1400, floor, new Budget(8, 1e-6, 3).getAllowance());
-    var spec = new SpecInfo("", 1, dimension, floor, calibration.sigma(), calibration.modulus());
+    var spec =
+        new SpecInfo(
+            "",
+            1,
+            dimension,
+            floor,
+            calibration.sigma(),
+            calibration.quantizationStep(),
+            calibration.modulus());
 
     assertThat(PrivacyFormulas.computeCost(spec))
         .isCloseTo((double) calibration.getCost(), withinPercentage(0.05));

@@ -35,8 +35,18 @@ record MockRound(long number, Scenario scenario) {
         .setDimension(DIMENSION)
         .setFloor(CALIBRATION.floor())
         .setSigma(CALIBRATION.sigma())
+        .setQuantizationStep(getQuantizationStep())
         .setModulus(CALIBRATION.modulus())
         .build();
+  }
+
+  private int getQuantizationStep() {
+    return switch (scenario) {
+      case QUANTIZATION_STEP_TOO_LARGE -> (CALIBRATION.sigma() / 8) | 1;
+      case QUANTIZATION_STEP_EVEN -> CALIBRATION.quantizationStep() + 1;
+      case QUANTIZATION_STEP_EXCEEDED -> (CALIBRATION.quantizationStep() / 5) | 1;
+      default -> CALIBRATION.quantizationStep();
+    };
   }
 
   ByteString getSpecHash() {

@@ -3,7 +3,6 @@ package org.nareva.experiments.twobyte;
 import java.util.List;
 import java.util.Locale;
 import org.nareva.privacy.Budget;
-import org.nareva.privacy.Calibration;
 
 /** Compares the schemes at the size of workloads/main.json. Arguments: epsilon, planned rounds. */
 public final class Comparison {
@@ -23,18 +22,14 @@ public final class Comparison {
     float[] update = new float[DIMENSION];
     update[0] = 1;
     System.out.println("segment  step  modulus  bytes/value  site ms  rms error  max error  range");
-    for (CoarseScheme scheme :
-        List.of(
-            CoarseScheme.createDefault(
-                Calibration.compute(DIMENSION, ROSTER_SIZE, FLOOR, allowance)),
-            createScheme(1, allowance),
-            createScheme(1 << 14, allowance))) {
+    for (RotatedScheme scheme :
+        List.of(createScheme(1, allowance), createScheme(1 << 14, allowance))) {
       SimulatedRound.Result result = SimulatedRound.run(scheme, update, ROSTER_SIZE);
       System.out.printf(
           Locale.ROOT,
           "%7d %5d %8s %12.3f %8.1f %10.3f %10.1f %6.2f%n",
           scheme.rotation().segmentLength(),
-          scheme.step(),
+          scheme.calibration().quantizationStep(),
           scheme.modulus(),
           (double) result.payloadSize() / DIMENSION,
           result.siteCpuMs(),
@@ -44,8 +39,8 @@ public final class Comparison {
     }
   }
 
-  private static CoarseScheme createScheme(int segmentLength, long allowance) {
+  private static RotatedScheme createScheme(int segmentLength, long allowance) {
     var rotation = new HadamardRotation(segmentLength, 1);
-    return CoarseScheme.create(DIMENSION, rotation, ROSTER_SIZE, FLOOR, allowance);
+    return RotatedScheme.create(DIMENSION, rotation, ROSTER_SIZE, FLOOR, allowance);
   }
 }

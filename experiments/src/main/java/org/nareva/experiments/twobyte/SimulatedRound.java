@@ -23,7 +23,7 @@ final class SimulatedRound {
   record Result(
       long payloadSize, double siteCpuMs, double rmsError, double maxError, double rangeFraction) {}
 
-  private final CoarseScheme scheme;
+  private final RotatedScheme scheme;
   private final Modulus modulus;
   private final Mask mask;
   private final Packing packing;
@@ -31,16 +31,16 @@ final class SimulatedRound {
   private final int[] keySum = new int[Ring.DEGREE];
   private final LongAdder siteCpuNanos = new LongAdder();
 
-  private SimulatedRound(CoarseScheme scheme) {
+  private SimulatedRound(RotatedScheme scheme) {
     this.scheme = scheme;
     modulus = scheme.modulus();
     mask = new Mask(modulus, new byte[0]);
     packing = new Packing(modulus);
-    total = new int[Ring.getPaddedLength(scheme.fine().dimension())];
+    total = new int[Ring.getPaddedLength(scheme.calibration().dimension())];
   }
 
   /** Every site has the same {@code update}, of norm at most 1: the worst case for overflow. */
-  static Result run(CoarseScheme scheme, float[] update, int siteCount) {
+  static Result run(RotatedScheme scheme, float[] update, int siteCount) {
     var round = new SimulatedRound(scheme);
     IntStream.range(0, siteCount).parallel().forEach(site -> round.addSite(update, site));
     return round.evaluateTotal(update, siteCount);

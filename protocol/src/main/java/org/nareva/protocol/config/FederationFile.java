@@ -41,7 +41,8 @@ public record FederationFile(
           "%s has a CSV file; add a [records] table that describes its columns",
           node.id());
     }
-    settings.requireModulus((int) nodes.stream().filter(node -> node.role() == Role.SITE).count());
+    settings.requireCalibration(
+        (int) nodes.stream().filter(node -> node.role() == Role.SITE).count());
   }
 
   /**

@@ -108,7 +108,7 @@ public final class Roster {
           siteCount,
           MAX_REGION_SITES);
     }
-    settings.requireModulus(sites.size());
+    settings.requireCalibration(sites.size());
   }
 
   static Roster sign(

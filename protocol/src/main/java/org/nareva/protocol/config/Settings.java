@@ -66,10 +66,10 @@ public record Settings(
   }
 
   /**
-   * Requires a modulus at the smallest floor, where the noise is largest. A roster below that floor
-   * passes, because none of its rounds gets a spec.
+   * Requires a calibration at the smallest floor, where the noise is largest. A roster below that
+   * floor passes, because none of its rounds gets a spec.
    */
-  void requireModulus(int siteCount) {
+  void requireCalibration(int siteCount) {
     int floor = Calibration.computeFloor(minSites, floorFraction, 0);
     if (floor > siteCount) {
       return;

@@ -119,7 +119,7 @@ class FederationFileTest {
           privacy.epsilon = '3'            | privacy.epsilon: expected a number without quotes, found "3"
           privacy.epsilon = nan            | privacy: epsilon must be positive
           privacy.planned_rounds = 2.5     | privacy.planned_rounds: expected an integer
-          privacy.epsilon = 0.001          | no modulus
+          privacy.epsilon = 0.001          | exceeds the limit of 2^26
           model.dimension = 4294967297     | model.dimension: expected
           model.dimension = 0              | dimension must be 1 to
           schedule.period = 20             | schedule.period: expected a duration with a unit
