@@ -19,7 +19,10 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
 
   private static final long MIB = 1 << 20;
 
-  /** Bounds a key encapsulation or a round key, with its hash, signature and field tags. */
+  /** Bounds a sealed share's key encapsulation, authentication tag, seed and field tags. */
+  private static final long SHARE_OVERHEAD = 1200;
+
+  /** Bounds a round key, with its signature and field tags. */
   private static final long KEY_OVERHEAD = 1536;
 
   private static final long LEDGER_ROW_SIZE = 2048;
@@ -37,7 +40,7 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
     long uploadSize =
         modulus.getPackedSize(Ring.getPaddedLength(calibration.dimension()))
             + fullShareCount * modulus.getPackedSize(Ring.DEGREE)
-            + Roster.KEY_HOLDER_COUNT * KEY_OVERHEAD;
+            + Roster.KEY_HOLDER_COUNT * SHARE_OVERHEAD;
     long modelSize = (long) Float.BYTES * calibration.dimension();
     // The data directory holds the model, an update that waits for the spec, and the release.
     long diskSize = 2 * modelSize + uploadSize + releaseCount * LEDGER_ROW_SIZE + LEDGER_LOG_SIZE;

@@ -170,7 +170,7 @@ final class MockFederation implements AutoCloseable {
       draftsByRegion.put(region, new ArrayList<>());
       for (MockSite site : sites) {
         draftsByRegion.get(region).add(site.contribute(siteRound));
-        siteRound = new MockRound(round.number(), Scenario.NO_FAULT);
+        siteRound = new MockRound(round.number(), Scenario.NO_FAULT, round.quantizationStep());
       }
     }
     return draftsByRegion;

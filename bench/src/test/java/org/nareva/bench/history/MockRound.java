@@ -16,13 +16,17 @@ import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.UploadChunk;
 
 /** A round of the {@link MockFederation}, with the product's own calibration, mask and packing. */
-record MockRound(long number, Scenario scenario) {
+record MockRound(long number, Scenario scenario, int quantizationStep) {
   static final int DIMENSION = 4096;
   static final Budget BUDGET = new Budget(8, 1e-6, 3);
   static final Calibration CALIBRATION =
       Calibration.compute(DIMENSION, 17, 8, BUDGET.getAllowance());
   static final int CHUNK_SIZE = 256 * 1024;
   private static final Modulus MODULUS = Modulus.of(CALIBRATION.modulus());
+
+  MockRound(long number, Scenario scenario) {
+    this(number, scenario, selectQuantizationStep(scenario));
+  }
 
   static BlobRef createRef(ByteString bytes) {
     byte[] hash = Documents.createDigest().digest(bytes.toByteArray());
@@ -35,12 +39,13 @@ record MockRound(long number, Scenario scenario) {
         .setDimension(DIMENSION)
         .setFloor(CALIBRATION.floor())
         .setSigma(CALIBRATION.sigma())
-        .setQuantizationStep(getQuantizationStep())
+        .setQuantizationStep(quantizationStep)
         .setModulus(CALIBRATION.modulus())
         .build();
   }
 
-  private int getQuantizationStep() {
+  /** Returns the step that the spec states. Sites always use that of {@link #CALIBRATION}. */
+  private static int selectQuantizationStep(Scenario scenario) {
     return switch (scenario) {
       case QUANTIZATION_STEP_TOO_LARGE -> (CALIBRATION.sigma() / 8) | 1;
       case QUANTIZATION_STEP_EVEN -> CALIBRATION.quantizationStep() + 1;
