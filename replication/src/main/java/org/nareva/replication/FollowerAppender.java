@@ -43,6 +43,7 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long PAYLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long METADATA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
   private static final int MAX_BATCH_SIZE = 256 * 1024;
   private static final long NO_INDEX = RaftLog.INVALID_LOG_INDEX;
 
@@ -60,6 +61,7 @@ final class FollowerAppender extends LogAppenderBase {
   private @Nullable CompletableFuture<Long> snapshotTransfer;
   private long nextHeartbeatNanos = System.nanoTime();
   private long nextAppendNanos = System.nanoTime();
+  private long nextMetadataNanos = System.nanoTime();
   private long announcedCommitIndex = NO_INDEX;
 
   /** The entry whose payload the follower lacks. Its commit ends the delay of the next append. */
@@ -102,7 +104,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private long getIdleNanos(long now) {
     long untilHeartbeat = nextHeartbeatNanos - now;
-    long untilAppend = nextAppendNanos - now;
+    long untilAppend = (nextAppendNanos - now > 0 ? nextAppendNanos : nextMetadataNanos) - now;
     return Math.min(
         untilHeartbeat > 0 ? untilHeartbeat : RETRY_DELAY_NANOS,
         untilAppend > 0 ? untilAppend : Long.MAX_VALUE);
@@ -167,6 +169,13 @@ final class FollowerAppender extends LogAppenderBase {
       entries.add(entry);
       batchSize += entry.getSerializedSize();
     }
+    long now = System.nanoTime();
+    // Ratis logs each new commit index. No client waits for such an entry, so it joins the next
+    // one.
+    if (now - nextMetadataNanos < 0 && entries.stream().allMatch(LogEntryProto::hasMetadataEntry)) {
+      return;
+    }
+    nextMetadataNanos = now + METADATA_DELAY_NANOS;
     append = startCall(previous, entries, APPEND_TIMEOUT);
   }
 
