@@ -107,6 +107,12 @@ final class Blob {
     return peerPrefixSuspect;
   }
 
+  /** Returns whether such bytes would extend the prefix without a new hash of its file. */
+  boolean isContinuedBy(long offset, Origin source) {
+    return offset == length
+        && (offset == 0 || (source.id() == origin.id() && !source.equals(Origin.UNKNOWN)));
+  }
+
   long append(long offset, ByteBuffer data) throws IOException {
     return append(offset, data, Origin.UNKNOWN);
   }
@@ -195,7 +201,7 @@ final class Blob {
           return false;
         }
         forceFile(channel);
-        adoptFile(prefixFile);
+        adoptFile(prefixFile, origin);
         return true;
       } catch (ClosedByInterruptException e) {
         throw e;
@@ -218,7 +224,7 @@ final class Blob {
   }
 
   /** Takes over an fsynced file whose hash the caller has computed. */
-  void adoptFile(Path file) throws IOException {
+  void adoptFile(Path file, Origin fileOrigin) throws IOException {
     synchronized (fileLock) {
       FileTime modified = Files.getLastModifiedTime(file);
       DurableFiles.move(file, completeFile);
@@ -226,9 +232,7 @@ final class Blob {
         Files.deleteIfExists(prefixFile);
         closeAppendChannel();
         verifiedTime = modified;
-        if (!file.equals(prefixFile)) {
-          origin = Origin.UNKNOWN;
-        }
+        origin = fileOrigin;
         length = id.size();
         complete = true;
         notifyAll();

@@ -16,6 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -159,7 +161,8 @@ final class BlobStore {
       Path temporary = DurableFiles.writeTemporary(uploadDirectory, content);
       try (Pin pin = acquirePin(BlobId.of(content.digest.digest(), Files.size(temporary)))) {
         pin.extendLease(PUT_LEASE);
-        pin.getBlob().adoptFile(temporary);
+        pin.getBlob()
+            .adoptFile(temporary, PrefixVerifier.Origin.create(content.checksum.getValue()));
         return pin.getBlob().getId();
       } finally {
         Files.deleteIfExists(temporary);
@@ -175,6 +178,7 @@ final class BlobStore {
   /** Hashes a caller's output, and tells the caller's own exceptions from those of the disk. */
   private static final class HashingWriter implements DurableFiles.Writer {
     final MessageDigest digest = BlobId.createDigest();
+    final CRC32C checksum = new CRC32C();
     private final DurableFiles.Writer writer;
     boolean inCallerCode;
 
@@ -186,7 +190,7 @@ final class BlobStore {
     public void writeTo(OutputStream file) throws IOException {
       inCallerCode = true;
       writer.writeTo(
-          new DigestOutputStream(file, digest) {
+          new DigestOutputStream(new CheckedOutputStream(file, checksum), digest) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
               inCallerCode = false;

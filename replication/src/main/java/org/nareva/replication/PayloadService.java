@@ -9,15 +9,17 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nareva.replication.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
 
 /**
  * Both ends of the three payload calls. Each request starts with a payload id and an offset. A push
- * continues with a flag for a pipelined chunk, a relay target's id with its length, and the data.
+ * continues with a flag for a pipelined chunk, a relay target's id with its length, the origin, and
+ * the data. As a handler, this class answers pushes.
  */
-final class PayloadService {
-  /** Whole pages that, with the header, fit a pooled buffer of 512 KiB. */
-  static final int CHUNK_SIZE = 508 * 1024;
+final class PayloadService implements PeerNetwork.Handler {
+  /** A power of two, so that the page cache stores a chunk in one large page. */
+  static final int CHUNK_SIZE = 512 << 10;
 
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
@@ -36,6 +38,28 @@ final class PayloadService {
     private static PayloadStatus decode(byte[] message) {
       ByteBuffer buffer = ByteBuffer.wrap(message);
       return new PayloadStatus(buffer.getLong(), buffer.get() != 0);
+    }
+  }
+
+  private record Push(
+      BlobId id,
+      long offset,
+      boolean pipelined,
+      String relayTargetId,
+      Origin origin,
+      ByteBuffer data) {
+    static Push decode(ByteBuffer request) {
+      BlobId id = EntryFormat.readBlobId(request);
+      long offset = request.getLong();
+      boolean pipelined = request.get() != 0;
+      byte[] targetId = new byte[request.getShort()];
+      request.get(targetId);
+      return new Push(
+          id, offset, pipelined, new String(targetId, UTF_8), Origin.read(request), request);
+    }
+
+    long getEnd() {
+      return offset + data.remaining();
     }
   }
 
@@ -87,42 +111,59 @@ final class PayloadService {
   /** Reads the file straight into the buffer that TLS encrypts. */
   private static ByteBuf createPushRequest(byte[] header, Blob blob, long offset, int size)
       throws IOException {
-    ByteBuf request = Frame.ALLOCATOR.directBuffer(header.length + size);
+    int dataIndex = header.length + Origin.SIZE;
+    ByteBuf request = Frame.ALLOCATOR.directBuffer(dataIndex + size);
     try {
-      request.writeBytes(header);
-      if (size > 0) {
-        blob.read(offset, request.nioBuffer(header.length, size));
-      }
-      return request.writerIndex(header.length + size);
+      Origin origin =
+          size > 0 ? blob.read(offset, request.nioBuffer(dataIndex, size)) : Origin.UNKNOWN;
+      origin.write(request.nioBuffer(0, dataIndex).put(header));
+      return request.writerIndex(dataIndex + size);
     } catch (IOException | RuntimeException e) {
       request.release();
       throw e;
     }
   }
 
-  byte[] handlePush(ByteBuffer buffer) throws IOException {
-    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(buffer))) {
+  /** Stores a chunk while it is in this core's cache, unless that needs a wait or an fsync. */
+  @Override
+  public byte @Nullable [] handleInOrder(ByteBuffer request) throws IOException {
+    Push push = Push.decode(request);
+    try (BlobStore.Pin pin = store.acquirePin(push.id)) {
+      if (push.getEnd() >= push.id.size()
+          || !pin.getBlob().isContinuedBy(push.offset, push.origin)) {
+        return null;
+      }
+      return new PayloadStatus(storeChunk(pin, push), false).encode();
+    }
+  }
+
+  @Override
+  public byte[] handle(ByteBuffer request) throws IOException {
+    Push push = Push.decode(request);
+    try (BlobStore.Pin pin = store.acquirePin(push.id)) {
       Blob blob = pin.getBlob();
       if (blob.verify(false)) {
         return new PayloadStatus(blob.getLength(), true).encode();
       }
-      pin.extendLease(BlobStore.TRANSFER_LEASE);
-      long offset = buffer.getLong();
-      boolean pipelined = buffer.get() != 0;
-      byte[] targetId = new byte[buffer.getShort()];
-      buffer.get(targetId);
-      if (pipelined) {
-        blob.awaitLength(offset, REORDER_TIMEOUT);
+      if (push.pipelined) {
+        blob.awaitLength(push.offset, REORDER_TIMEOUT);
       }
-      long end = offset + buffer.remaining();
-      if (blob.append(offset, buffer) >= end && end > offset && targetId.length > 0) {
-        relays.relayRange(blob.getId(), offset, end, network.getPeer(new String(targetId, UTF_8)));
-      }
+      storeChunk(pin, push);
       boolean complete = blob.seal();
       return new PayloadStatus(blob.getLength(), complete).encode();
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
     }
+  }
+
+  /** Appends and relays a chunk, and returns the prefix's length. */
+  private long storeChunk(BlobStore.Pin pin, Push push) throws IOException {
+    pin.extendLease(BlobStore.TRANSFER_LEASE);
+    long length = pin.getBlob().append(push.offset, push.data, push.origin);
+    if (length >= push.getEnd() && push.data.hasRemaining() && !push.relayTargetId.isEmpty()) {
+      relays.relayRange(push.id, push.offset, push.getEnd(), network.getPeer(push.relayTargetId));
+    }
+    return length;
   }
 
   /**

@@ -56,7 +56,7 @@ final class PeerClient {
     return load.getEstimate(System.nanoTime(), isResponsive());
   }
 
-  /** Starts a call. The future completes on an event loop, so its callbacks must not block. */
+  /** Starts a call. The future completes on a network thread, so its callbacks must not block. */
   CompletableFuture<byte[]> startCall(PeerMethod method, byte[] request, Duration timeout) {
     return (method.isBulk() ? bulkConnections.getFirst().connection : control)
         .startCall(method, Unpooled.wrappedBuffer(request), timeout);

@@ -28,6 +28,10 @@ final class PrefixVerifier {
     static final int SIZE = 2 * Long.BYTES;
     static final Origin UNKNOWN = new Origin(0, -1);
 
+    static Origin create(long checksum) {
+      return new Origin(UUID.randomUUID().getLeastSignificantBits(), checksum);
+    }
+
     static Origin read(ByteBuffer source) {
       return new Origin(source.getLong(), source.getLong());
     }
@@ -98,7 +102,7 @@ final class PrefixVerifier {
         }
       }
     }
-    origin = new Origin(UUID.randomUUID().getLeastSignificantBits(), -1);
+    origin = Origin.create(-1);
     digest = fileDigest;
     return fileDigest;
   }

@@ -137,18 +137,26 @@ final class RaftReplica implements ReplicaGroup {
     PayloadService payloadService = new PayloadService(store, network);
     network.startServer(
         Map.of(
-            PeerMethod.REQUEST_VOTE, receiver::handleVote,
-            PeerMethod.APPEND_ENTRIES, receiver::handleAppend,
-            PeerMethod.INSTALL_SNAPSHOT, receiver::handleSnapshot,
+            PeerMethod.REQUEST_VOTE,
+            receiver::handleVote,
+            PeerMethod.APPEND_ENTRIES,
+            receiver::handleAppend,
+            PeerMethod.INSTALL_SNAPSHOT,
+            receiver::handleSnapshot,
             PeerMethod.GET_LOG_POSITION,
-                request -> prober.answerRequest(request, receiver::getLogPosition),
+            request -> prober.answerRequest(request, receiver::getLogPosition),
             PeerMethod.COMMIT_START_ENTRY,
-                request -> prober.answerRequest(request, calls::commitStartEntry),
-            PeerMethod.GET_READ_INDEX, request -> calls.handleReadIndex(),
-            PeerMethod.GET_FAILOVER_STATUS, request -> getFailoverStatus(receiver).encode(),
-            PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus,
-            PeerMethod.PUSH_PAYLOAD, payloadService::handlePush,
-            PeerMethod.READ_PAYLOAD, payloadService::handleRead));
+            request -> prober.answerRequest(request, calls::commitStartEntry),
+            PeerMethod.GET_READ_INDEX,
+            request -> calls.handleReadIndex(),
+            PeerMethod.GET_FAILOVER_STATUS,
+            request -> getFailoverStatus(receiver).encode(),
+            PeerMethod.GET_PAYLOAD_STATUS,
+            payloadService::handleStatus,
+            PeerMethod.PUSH_PAYLOAD,
+            payloadService,
+            PeerMethod.READ_PAYLOAD,
+            payloadService::handleRead));
     if (config.overrideFence()) {
       LOGGER.warn(
           "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
