@@ -1,7 +1,9 @@
 package org.nareva.aggregator;
 
+import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,12 +81,11 @@ public final class AggregatorNode implements AutoCloseable {
     closers.push(rosters::close);
     AggregatorService service =
         new AggregatorService(replica, duties, presence, intake, uploads, rosters, publisher);
+    var marshaller = new UploadChunkMarshaller();
+    List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
+    interceptors.addFirst(marshaller);
     closers.push(
-        RpcServer.start(
-                replica.config,
-                List.of(UploadChunkMarshaller.install(service)),
-                options.interceptors())
-            ::close);
+        RpcServer.start(replica.config, List.of(marshaller.install(service)), interceptors)::close);
     status = service::createStatus;
     Dashboard dashboard =
         replica.tier == Tier.NATIONAL

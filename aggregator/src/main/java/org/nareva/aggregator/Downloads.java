@@ -24,6 +24,7 @@ final class Downloads {
   private static final int CHUNK_SIZE = 128 * 1024;
 
   private final Replica replica;
+  private final ArrayPool arrays = new ArrayPool(CHUNK_SIZE);
   private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
 
   /** The file that each member requested last. */
@@ -82,7 +83,6 @@ final class Downloads {
     private final long size;
     private final ServerCallStreamObserver<DownloadChunk> response;
     private final Runnable onProgress;
-    private final ByteBuffer buffer = ByteBuffer.allocate(CHUNK_SIZE);
     private long offset;
     private boolean ended;
 
@@ -103,6 +103,7 @@ final class Downloads {
       if (ended) {
         return;
       }
+      ByteBuffer buffer = ByteBuffer.wrap(arrays.acquire());
       try {
         while (offset < size && response.isReady()) {
           int length = file.read(buffer.clear(), offset);
@@ -124,6 +125,8 @@ final class Downloads {
       } catch (IOException e) {
         release();
         response.onError(Refusals.toStatusException(Replica.convertToRefusal(e)));
+      } finally {
+        arrays.release(buffer.array());
       }
     }
 

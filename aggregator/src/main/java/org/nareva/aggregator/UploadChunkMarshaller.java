@@ -4,36 +4,43 @@ import com.google.common.io.ByteStreams;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.BindableService;
-import io.grpc.Context;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.KnownLength;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.Status;
 import io.grpc.stub.ServerCalls;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.UploadChunk;
 
 /**
- * Parses a call's chunks with one copy, into one array: a chunk's data is valid only until the next
- * chunk is parsed. gRPC's marshaller allocates and copies each chunk twice.
+ * Parses an upload's chunk with one copy, into a pooled array: its data is valid only until the
+ * listener's {@code onMessage} returns. gRPC's marshaller allocates and copies each chunk twice.
+ *
+ * <p>It must also be the server's first interceptor, as which it releases the array.
  */
-final class UploadChunkMarshaller implements MethodDescriptor.Marshaller<UploadChunk> {
-  /** A later chunk of the same length is larger by at most this. */
-  private static final int MAX_OFFSET_FIELD_SIZE = 11;
-
+final class UploadChunkMarshaller
+    implements MethodDescriptor.Marshaller<UploadChunk>, ServerInterceptor {
+  private static final int MAX_MESSAGE_SIZE = Uploads.MAX_CHUNK_SIZE + 64;
   private static final MethodDescriptor.Marshaller<UploadChunk> COPYING =
       AggregatorGrpc.getUploadMethod().getRequestMarshaller();
 
-  /** gRPC parses a call's messages in that call's context, which it cancels at the end. */
-  private final Map<Context, byte[]> buffersByCall = new ConcurrentHashMap<>();
+  private final ArrayPool arrays = new ArrayPool(MAX_MESSAGE_SIZE);
+
+  /** gRPC parses a message on the thread that then delivers it. */
+  @SuppressWarnings("ThreadLocalUsage") // Each value is removed after its message.
+  private final ThreadLocal<byte @Nullable []> currentArray = new ThreadLocal<>();
 
   /** Returns {@code service} with this marshaller for its uploads. */
-  static BindableService install(AggregatorGrpc.AggregatorImplBase service) {
+  BindableService install(AggregatorGrpc.AggregatorImplBase service) {
     var upload = AggregatorGrpc.getUploadMethod();
     var definition = ServerServiceDefinition.builder(AggregatorGrpc.SERVICE_NAME);
     for (ServerMethodDefinition<?, ?> method : service.bindService().getMethods()) {
@@ -42,7 +49,7 @@ final class UploadChunkMarshaller implements MethodDescriptor.Marshaller<UploadC
       }
     }
     definition.addMethod(
-        upload.toBuilder(new UploadChunkMarshaller(), upload.getResponseMarshaller()).build(),
+        upload.toBuilder(this, upload.getResponseMarshaller()).build(),
         ServerCalls.asyncClientStreamingCall(service::upload));
     return definition::build;
   }
@@ -54,12 +61,13 @@ final class UploadChunkMarshaller implements MethodDescriptor.Marshaller<UploadC
 
   @Override
   public UploadChunk parse(InputStream stream) {
-    if (!(stream instanceof KnownLength)) {
-      return COPYING.parse(stream);
-    }
     try {
       int size = stream.available();
-      byte[] buffer = getBuffer(size);
+      if (!(stream instanceof KnownLength) || size > MAX_MESSAGE_SIZE) {
+        return COPYING.parse(stream);
+      }
+      byte[] buffer = arrays.acquire();
+      currentArray.set(buffer);
       ByteStreams.readFully(stream, buffer, 0, size);
       CodedInputStream input = UnsafeByteOperations.unsafeWrap(buffer, 0, size).newCodedInput();
       input.enableAliasing(true);
@@ -69,15 +77,19 @@ final class UploadChunkMarshaller implements MethodDescriptor.Marshaller<UploadC
     }
   }
 
-  private byte[] getBuffer(int size) {
-    Context call = Context.current();
-    byte[] buffer = buffersByCall.get(call);
-    if (buffer == null || buffer.length < size) {
-      buffer = new byte[size + MAX_OFFSET_FIELD_SIZE];
-      if (buffersByCall.put(call, buffer) == null) {
-        call.addListener(_ -> buffersByCall.remove(call), Runnable::run);
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+      @Override
+      public void onMessage(Q message) {
+        byte[] array = currentArray.get();
+        currentArray.remove();
+        super.onMessage(message);
+        if (array != null) {
+          arrays.release(array);
+        }
       }
-    }
-    return buffer;
+    };
   }
 }

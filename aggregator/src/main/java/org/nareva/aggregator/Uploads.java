@@ -30,7 +30,7 @@ import org.nareva.transport.Refusals;
  */
 final class Uploads {
   private static final int MAX_STREAMS = 128;
-  private static final int MAX_CHUNK_SIZE = 256 * 1024;
+  static final int MAX_CHUNK_SIZE = 256 * 1024;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
 
   private record OpenUpload(Round round, Child child, PayloadWriter writer) {}
