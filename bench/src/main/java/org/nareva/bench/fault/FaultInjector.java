@@ -89,6 +89,10 @@ public final class FaultInjector implements AutoCloseable {
     return pendingTimerCount.get() > 0 || scheduler.hasQueuedTasks();
   }
 
+  public boolean isAwaitingFile() {
+    return faults.stream().anyMatch(FaultRecord::isAwaitingFile);
+  }
+
   public boolean isAwaitingFailover() {
     return faults.stream().anyMatch(FaultRecord::isAwaitingFailover);
   }

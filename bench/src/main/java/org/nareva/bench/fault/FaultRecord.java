@@ -49,6 +49,11 @@ public final class FaultRecord {
     applied = true;
   }
 
+  /** Returns whether a {@code corrupt} has fired, and its target has stored no file since. */
+  synchronized boolean isAwaitingFile() {
+    return fault.action() == Fault.Action.CORRUPT && firedNanos.isPresent() && !applied;
+  }
+
   synchronized boolean isActive() {
     return firedNanos.isPresent() && !ended;
   }

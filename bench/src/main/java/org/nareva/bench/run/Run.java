@@ -140,6 +140,8 @@ final class Run implements ClusterListener {
       waiter.requireWithin(roundTimeout, "the end of round " + round, () -> hasRoundEnded(round));
     }
     waiter.waitUntil(() -> !injector.hasPendingFaults(), roundTimeout);
+    // The last rounds can end before a restarted replica has fetched its first file.
+    waiter.waitUntil(() -> !injector.isAwaitingFile(), SLACK);
     waiter.waitUntil(
         () ->
             !injector.isAwaitingFailover()
