@@ -84,14 +84,18 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   @Override
   public void getStatus(StatusRequest request, StreamObserver<ReplicaStatus> response) {
     // National replicas show the status on their dashboard.
-    boolean isMonitor =
-        Callers.getCaller().role() == Role.NATIONAL || requireReader().role() == Role.OPERATOR;
+    Member caller = Callers.getCaller();
+    boolean isMonitor = caller.role() == Role.NATIONAL || caller.role() == Role.OPERATOR;
+    if (!isMonitor) {
+      // A child that is looking for the leader does not poll.
+      presence.recordActivity(duties.getChildId(caller));
+    }
     sendReply(response, () -> isMonitor ? createStatus() : createLeaderStatus().build());
   }
 
   @Override
   public void poll(PollRequest request, StreamObserver<RoundView> response) {
-    String childId = requireChildAtLeader();
+    requireChildAtLeader();
     sendReply(
         response,
         () -> {
@@ -100,7 +104,6 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
             change.await(
                 Duration.ofMillis(Math.clamp(request.getWaitMillis(), 0, MAX_POLL_MILLIS)));
             replica.requireLeader();
-            presence.recordActivity(childId);
           }
           Round round = replica.getRound();
           RoundView view = Rounds.createView(round);

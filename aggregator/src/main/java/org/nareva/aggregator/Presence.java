@@ -1,35 +1,46 @@
 package org.nareva.aggregator;
 
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.SilenceDetector;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.config.Schedule;
 
-/** When this replica last heard from each child. It is not replicated. */
+/** When this replica last heard from each child. It is not replicated. Thread-safe. */
 final class Presence {
-  private final Map<String, Long> lastHeardNanos = new ConcurrentHashMap<>();
+  private final Map<String, Long> lastHeardNanos = new HashMap<>();
+  private @Nullable SilenceDetector detector;
+  private long detectorRound;
 
-  void recordActivity(String childId) {
-    lastHeardNanos.put(childId, System.nanoTime());
+  synchronized void recordActivity(String childId) {
+    long nowNanos = System.nanoTime();
+    lastHeardNanos.put(childId, nowNanos);
+    if (detector != null) {
+      detector.recordActivity(childId, nowNanos);
+    }
   }
 
-  int countConnected(Duration timeout) {
+  synchronized int countConnected(Duration timeout) {
     long threshold = System.nanoTime() - timeout.toNanos();
     return (int) lastHeardNanos.values().stream().filter(heard -> heard - threshold > 0).count();
   }
 
-  /** Returns the children not heard from in the {@code timeout} that ends at {@code nowNanos}. */
-  Set<String> findSilent(Round round, long nowNanos, Duration timeout) {
-    Set<String> silent = new HashSet<>();
-    for (Child child : round.getChildrenList()) {
-      Long heard = lastHeardNanos.get(child.getId());
-      if (heard == null || nowNanos - heard >= timeout.toNanos()) {
-        silent.add(child.getId());
-      }
+  /** Silence counts from the first call for {@code round}, or after {@link #resetSilence}. */
+  synchronized Set<String> findSilent(Round round, Schedule schedule) {
+    long nowNanos = System.nanoTime();
+    if (detector == null || detectorRound != round.getNumber()) {
+      detector = new SilenceDetector(schedule, nowNanos);
+      detectorRound = round.getNumber();
     }
-    return silent;
+    return detector.findSilent(
+        round.getChildrenList().stream().map(Child::getId).toList(), nowNanos);
+  }
+
+  synchronized void resetSilence() {
+    detector = null;
   }
 }

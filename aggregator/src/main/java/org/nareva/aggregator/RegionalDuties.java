@@ -27,6 +27,7 @@ import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.DownloadChunk;
@@ -41,8 +42,8 @@ import org.nareva.storage.BlobId;
 
 /** A region: its children are sites, and it is itself a child of the national tier. */
 final class RegionalDuties implements TierDuties {
-  /** Added to site_timeout under a new leader, for sites to discover it. */
-  private static final Duration DISCOVERY_ALLOWANCE = Duration.ofSeconds(2);
+  /** The least time that sites get to discover a new leader, whatever the site_timeout. */
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(4);
 
   /** Merges the interim reports of sites that check in close together. */
   private static final Duration REPORT_DELAY = Duration.ofMillis(200);
@@ -99,6 +100,7 @@ final class RegionalDuties implements TierDuties {
 
   @Override
   public void setLeading(boolean leading) {
+    presence.resetSilence();
     if (pollThread != null) {
       pollThread.interrupt();
     }
@@ -109,12 +111,12 @@ final class RegionalDuties implements TierDuties {
   @Override
   public Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
     Round round = timed.state().getRound();
-    Duration timeout = replica.getSchedule().siteTimeout();
-    boolean silenceCounts =
-        nowNanos - timed.openedAtNanos() >= timeout.toNanos()
-            && nowNanos - activeSinceNanos >= timeout.plus(DISCOVERY_ALLOWANCE).toNanos();
-    Set<String> silentSites =
-        silenceCounts ? presence.findSilent(round, nowNanos, timeout) : Set.of();
+    Schedule schedule = replica.getSchedule();
+    Set<String> silentSites = presence.findSilent(round, schedule);
+    if (nowNanos - activeSinceNanos
+        < Math.max(schedule.siteTimeout().toNanos(), DISCOVERY_TIMEOUT.toNanos())) {
+      silentSites = Set.of();
+    }
     return RegionalPolicy.decide(
         round, new RegionalPolicy.Inputs(replica.getRoster(), regionId, nationalView, silentSites));
   }

@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
@@ -49,7 +48,6 @@ import org.nareva.transport.Refusals;
  * UnavailableException}.
  */
 public final class GroupClient implements Upstream {
-  private static final Duration MAX_POLL_WAIT = Duration.ofSeconds(1);
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
   private static final int MAX_UPLOADS_AFTER_HASH_MISMATCH = 2;
 
@@ -312,7 +310,6 @@ public final class GroupClient implements Upstream {
 
   /** Also the longest delay between attempts, so that an outage never looks like silence. */
   private Duration getPollWait() {
-    Duration interval = config.getRoster().getSettings().schedule().siteTimeout().dividedBy(3);
-    return Comparators.min(interval, MAX_POLL_WAIT);
+    return config.getRoster().getSettings().schedule().getHeartbeatInterval();
   }
 }

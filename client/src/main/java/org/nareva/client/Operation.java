@@ -126,9 +126,9 @@ final class Operation {
         lastFailure = failure;
         failedReplicas.add(replica);
         if (failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+          // The wait has probed for a successor. A new discovery would suspend the heartbeat.
           stallTimeout = Comparators.min(stallTimeout.multipliedBy(2), STALL_TIMEOUT);
-        }
-        if (refusal.isEmpty() || refusal.get().getReason() == Reason.NOT_LEADER) {
+        } else if (refusal.isEmpty() || refusal.get().getReason() == Reason.NOT_LEADER) {
           tracker.invalidateLeader(replica);
         }
       }

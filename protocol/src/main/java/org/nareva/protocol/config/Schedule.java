@@ -31,6 +31,8 @@ public record Schedule(
           0,
           false);
 
+  private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+
   public Schedule {
     ConfigException.require(!period.isNegative(), "period must not be negative");
     ConfigException.require(deadline.isPositive(), "deadline must be positive");
@@ -38,5 +40,11 @@ public record Schedule(
     ConfigException.require(checkInWindow.isPositive(), "check_in_window must be positive");
     ConfigException.require(siteTimeout.isPositive(), "site_timeout must be positive");
     ConfigException.require(maxRounds >= 0, "max_rounds must be 0 or more, not %d", maxRounds);
+  }
+
+  /** Returns the longest wait of a child's poll, each of which is a heartbeat. */
+  public Duration getHeartbeatInterval() {
+    Duration interval = siteTimeout.dividedBy(3);
+    return interval.compareTo(MAX_HEARTBEAT_INTERVAL) < 0 ? interval : MAX_HEARTBEAT_INTERVAL;
   }
 }
