@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import org.nareva.protocol.v1.Reachability;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Version;
 
@@ -13,6 +14,9 @@ import org.nareva.protocol.v1.Version;
 public sealed interface AggregatorEvent {
   /** This replica gained or lost the leadership of its group. */
   record LeadershipChanged(boolean leader, long term) implements AggregatorEvent {}
+
+  /** This leader steps down, because {@code betterPeerId} reaches nodes that it does not. */
+  record SteppingDown(String betterPeerId, Reachability reachability) implements AggregatorEvent {}
 
   /** This replica applied a committed command. A new leader commits one at once. */
   record Committed(long round, String command, boolean leader) implements AggregatorEvent {}

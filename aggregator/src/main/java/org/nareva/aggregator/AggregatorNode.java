@@ -79,8 +79,11 @@ public final class AggregatorNode implements AutoCloseable {
     Uploads uploads = new Uploads(replica, intake, presence);
     RosterUpdates rosters = new RosterUpdates(replica, duties);
     closers.push(rosters::close);
+    Handover handover = new Handover(replica, duties, presence);
+    closers.push(handover::close);
     AggregatorService service =
-        new AggregatorService(replica, duties, presence, intake, uploads, rosters, publisher);
+        new AggregatorService(
+            replica, duties, presence, intake, uploads, rosters, publisher, handover);
     var marshaller = new UploadChunkMarshaller();
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
@@ -92,6 +95,6 @@ public final class AggregatorNode implements AutoCloseable {
             ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
             : null;
     closers.push(ReadApi.start(replica.config.getHttp(), duties, dashboard)::close);
-    closers.push(new LeaderLoop(replica, duties, sum, uploads)::close);
+    closers.push(new LeaderLoop(replica, duties, sum, uploads, handover)::close);
   }
 }

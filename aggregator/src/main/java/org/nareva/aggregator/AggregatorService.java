@@ -25,6 +25,8 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.PublishChunk;
 import org.nareva.protocol.v1.PublishReply;
+import org.nareva.protocol.v1.Reachability;
+import org.nareva.protocol.v1.ReachabilityRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -62,6 +64,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private final Downloads downloads;
   private final RosterUpdates rosters;
   private final ModelPublisher publisher;
+  private final Handover handover;
 
   AggregatorService(
       Replica replica,
@@ -70,7 +73,9 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       Intake intake,
       Uploads uploads,
       RosterUpdates rosters,
-      ModelPublisher publisher) {
+      ModelPublisher publisher,
+      Handover handover) {
+    this.handover = handover;
     this.publisher = publisher;
     this.replica = replica;
     this.duties = duties;
@@ -224,8 +229,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
   @Override
   public void getRoster(RosterRequest request, StreamObserver<RosterFile> response) {
-    Member caller = Callers.getCaller();
-    if (!caller.role().isAggregator() || !caller.group().equals(replica.config.getSelf().group())) {
+    if (!isPeer(Callers.getCaller())) {
       requireReader();
     }
     Roster roster = replica.getRoster();
@@ -235,6 +239,13 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
             roster.getVersion() > request.getKnownVersion()
                 ? RosterFile.newBuilder().setContent(roster.toBytes()).build()
                 : RosterFile.getDefaultInstance());
+  }
+
+  @Override
+  public void getReachability(ReachabilityRequest request, StreamObserver<Reachability> response) {
+    Callers.require(this::isPeer);
+    replica.requireReady();
+    sendReply(response, handover::measureReachability);
   }
 
   ReplicaStatus createStatus() {
@@ -265,6 +276,10 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         .setLeader(replica.group.isLeader())
         .setReady(replica.group.isReady())
         .setAppliedIndex(replica.group.getAppliedIndex());
+  }
+
+  private boolean isPeer(Member caller) {
+    return caller.role().isAggregator() && caller.group().equals(replica.config.getSelf().group());
   }
 
   /** Admits operators and this group's children. */

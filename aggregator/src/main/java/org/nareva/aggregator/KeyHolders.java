@@ -97,6 +97,18 @@ final class KeyHolders implements AutoCloseable {
         });
   }
 
+  /** Returns whether 5 holders answer within {@code timeout}. */
+  boolean reachesThreshold(Duration timeout) throws InterruptedException {
+    List<Member> holders = config.getRoster().getKeyHolders();
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    List<KeyHolderStatus> statuses =
+        callAll(
+            holders.size(),
+            Duration.ZERO,
+            index -> call(holders.get(index), timeout, stub -> stub.getStatus(request)));
+    return statuses.size() >= Roster.KEY_THRESHOLD;
+  }
+
   private Signed fetchRoundKey(Member holder, RoundKeyRequest request, Roster roster) {
     try {
       return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));

@@ -22,15 +22,18 @@ final class LeaderLoop implements AutoCloseable {
   private final RunningSum sum;
   private final Uploads uploads;
   private final WarmUp warmUp;
+  private final Handover handover;
   private final ActionRunner runner;
   private final Thread thread;
 
-  LeaderLoop(Replica replica, TierDuties duties, RunningSum sum, Uploads uploads) {
+  LeaderLoop(
+      Replica replica, TierDuties duties, RunningSum sum, Uploads uploads, Handover handover) {
     this.replica = replica;
     this.duties = duties;
     this.sum = sum;
     this.uploads = uploads;
     warmUp = new WarmUp(replica);
+    this.handover = handover;
     runner = new ActionRunner(this::perform, replica.listener);
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
@@ -69,7 +72,12 @@ final class LeaderLoop implements AutoCloseable {
         previousTickNanos = now;
         try {
           Set<Action> actions =
-              new HashSet<>(duties.decide(replica.applied.getCurrent(), activeSinceNanos, now));
+              new HashSet<>(
+                  duties.decide(
+                      replica.applied.getCurrent(),
+                      activeSinceNanos,
+                      now,
+                      handover.mayBeCutOffFromChildren()));
           actions.add(startTerm);
           runner.reconcile(actions);
         } catch (RuntimeException e) {

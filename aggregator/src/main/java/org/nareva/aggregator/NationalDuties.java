@@ -105,7 +105,8 @@ final class NationalDuties implements TierDuties {
   }
 
   @Override
-  public Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
+  public Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos, boolean mayBeCutOff) {
     if (publisher.isWaiting(nowNanos)
         && timed.state().getVersionsCount() > 0
         && !Rounds.isInProgress(timed.state().getRound())) {
@@ -167,6 +168,11 @@ final class NationalDuties implements TierDuties {
   @Override
   public void copyArtifact(BlobRef artifact, OutputStream output) throws IOException {
     Files.copy(replica.getPayloads().getVerified(Blobs.toId(artifact)), output);
+  }
+
+  @Override
+  public boolean reachesUpstream(Duration timeout) throws InterruptedException {
+    return keyHolders.reachesThreshold(timeout);
   }
 
   @Override

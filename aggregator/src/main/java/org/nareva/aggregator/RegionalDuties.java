@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.replication.PayloadWriter;
@@ -48,6 +50,9 @@ final class RegionalDuties implements TierDuties {
   /** Merges the interim reports of sites that check in close together. */
   private static final Duration REPORT_DELAY = Duration.ofMillis(200);
 
+  /** How long a poll's answer proves a connection. An upload can delay the next by seconds. */
+  private static final Duration POLL_VALIDITY = Duration.ofSeconds(4);
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RELAY_STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_RETRY_DELAY = Duration.ofSeconds(1);
@@ -59,6 +64,7 @@ final class RegionalDuties implements TierDuties {
   private final GroupClient national;
   private final Relays relays;
   private volatile RoundView nationalView = RoundView.getDefaultInstance();
+  private volatile long pollValidUntilNanos = System.nanoTime();
   private @Nullable Thread pollThread;
 
   RegionalDuties(Replica replica, Presence presence, RunningSum sum) {
@@ -109,12 +115,14 @@ final class RegionalDuties implements TierDuties {
   }
 
   @Override
-  public Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
+  public Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos, boolean mayBeCutOff) {
     Round round = timed.state().getRound();
     Schedule schedule = replica.getSchedule();
     Set<String> silentSites = presence.findSilent(round, schedule);
-    if (nowNanos - activeSinceNanos
-        < Math.max(schedule.siteTimeout().toNanos(), DISCOVERY_TIMEOUT.toNanos())) {
+    if (mayBeCutOff
+        || nowNanos - activeSinceNanos
+            < Math.max(schedule.siteTimeout().toNanos(), DISCOVERY_TIMEOUT.toNanos())) {
       silentSites = Set.of();
     }
     return RegionalPolicy.decide(
@@ -153,6 +161,14 @@ final class RegionalDuties implements TierDuties {
   }
 
   @Override
+  public boolean reachesUpstream(Duration timeout) throws InterruptedException {
+    return System.nanoTime() - pollValidUntilNanos < 0
+        || national.getStatuses(timeout).values().stream()
+            .flatMap(Optional::stream)
+            .anyMatch(ReplicaStatus::getLeader);
+  }
+
+  @Override
   public void exchangeRosters(Duration timeout) throws InterruptedException {
     national.refreshRoster(timeout);
   }
@@ -179,6 +195,7 @@ final class RegionalDuties implements TierDuties {
         RoundView known = nationalView;
         try {
           adoptView(national.poll(known.getRound(), known.getPhase()));
+          pollValidUntilNanos = System.nanoTime() + POLL_VALIDITY.toNanos();
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Poll", e));
           Thread.sleep(POLL_RETRY_DELAY);

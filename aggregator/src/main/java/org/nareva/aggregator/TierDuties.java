@@ -37,11 +37,16 @@ interface TierDuties extends VersionSource, AutoCloseable {
    * Returns the actions that the leader needs now.
    *
    * @param activeSinceNanos since when the leader has run, with a quorum and without a stall
+   * @param mayBeCutOff whether the leader may be cut off from children that a peer reaches
    */
-  Set<Action> decide(AppliedState.TimedState timed, long activeSinceNanos, long nowNanos);
+  Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos, boolean mayBeCutOff);
 
   /** Performs an action of this tier. */
   void perform(Action action) throws IOException, InterruptedException;
+
+  /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
+  boolean reachesUpstream(Duration timeout) throws InterruptedException;
 
   /** Fetches the national tier's roster, or updates the key holders. Runs on followers too. */
   void exchangeRosters(Duration timeout) throws InterruptedException;

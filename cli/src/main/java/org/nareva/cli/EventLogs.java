@@ -40,6 +40,12 @@ public final class EventLogs {
     switch (event) {
       case AggregatorEvent.LeadershipChanged e ->
           log.info("{} in term {}", e.leader() ? "leader" : "not leader", e.term());
+      case AggregatorEvent.SteppingDown e ->
+          log.warn(
+              "stepping down, since {} reaches more nodes: reaches_upstream={}, heard_child_count={}",
+              e.betterPeerId(),
+              e.reachability().getReachesUpstream(),
+              e.reachability().getHeardChildCount());
       case AggregatorEvent.RoundOpened e -> log.info("round {}: opened", e.round());
       case AggregatorEvent.SpecCommitted e ->
           log.info(

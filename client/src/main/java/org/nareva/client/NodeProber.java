@@ -70,7 +70,8 @@ public final class NodeProber implements AutoCloseable {
     return channels.computeIfAbsent(member, _ -> Channels.open(config, member));
   }
 
-  private static <T> Map<String, T> collectReplies(Map<String, Future<T>> calls)
+  /** Waits for all {@code calls}, and returns the successful replies by node id. */
+  public static <T> Map<String, T> collectReplies(Map<String, Future<T>> calls)
       throws InterruptedException {
     Map<String, T> replies = new HashMap<>();
     for (Map.Entry<String, Future<T>> call : calls.entrySet()) {

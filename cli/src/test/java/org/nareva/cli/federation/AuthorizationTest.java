@@ -55,10 +55,11 @@ class AuthorizationTest {
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
-            List.of(REGION_ID, REGION_ID), Set.of("GetRoster"),
+            List.of(REGION_ID, REGION_ID), Set.of("GetRoster", "GetReachability"),
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID), Set.of("GetStatus"),
-            List.of("national-0", "national-0"), Set.of("GetStatus", "GetRoster"),
+            List.of("national-0", "national-0"),
+                Set.of("GetStatus", "GetRoster", "GetReachability"),
             List.of(REGION_ID, "national-0"), regionMethods,
             List.of("region-1-replica-0", "national-0"), regionMethods,
             List.of("operator", "national-0"), operatorMethods);

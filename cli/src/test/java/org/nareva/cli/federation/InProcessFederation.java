@@ -2,6 +2,11 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.fail;
 
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -13,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
@@ -36,6 +42,7 @@ import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
+import org.nareva.transport.Callers;
 
 /** The real roles in one JVM, over real sockets and disks. Training starts paused. */
 final class InProcessFederation implements AutoCloseable {
@@ -50,6 +57,9 @@ final class InProcessFederation implements AutoCloseable {
 
   volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
   volatile BiConsumer<String, KeyHolderEvent> keyHolderListener = (_, _) -> {};
+
+  /** API calls between two nodes fail while this holds for them in either order. */
+  volatile BiPredicate<Member, Member> isLinkCut = (_, _) -> false;
 
   /** A running node that has been revoked can no longer load its configuration. */
   private final Map<String, NodeConfig> startedConfigs = new ConcurrentHashMap<>();
@@ -105,17 +115,19 @@ final class InProcessFederation implements AutoCloseable {
   void startNode(String id) throws IOException {
     NodeConfig config = directory.loadNode(id);
     startedConfigs.put(id, config);
+    List<ServerInterceptor> interceptors = List.of(createLinkFilter(config.getSelf()));
     nodes.put(
         id,
         switch (config.getSelf().role()) {
           case SITE -> startSite(config);
           case KEY_HOLDER ->
-              KeyHolderNode.start(config, List.of(), event -> keyHolderListener.accept(id, event));
+              KeyHolderNode.start(
+                  config, interceptors, event -> keyHolderListener.accept(id, event));
           default ->
               AggregatorNode.start(
                   config,
                   new AggregatorOptions(
-                      event -> aggregatorListener.accept(id, event), List.of(), false));
+                      event -> aggregatorListener.accept(id, event), interceptors, false));
         });
   }
 
@@ -171,6 +183,21 @@ final class InProcessFederation implements AutoCloseable {
                     throw new IllegalStateException("cannot stop " + id, e);
                   }
                 });
+  }
+
+  private ServerInterceptor createLinkFilter(Member server) {
+    return new ServerInterceptor() {
+      @Override
+      public <Q, R> ServerCall.Listener<Q> interceptCall(
+          ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        Member caller = Callers.getCaller();
+        if (isLinkCut.test(server, caller) || isLinkCut.test(caller, server)) {
+          call.close(Status.UNAVAILABLE, new Metadata());
+          return new ServerCall.Listener<>() {};
+        }
+        return next.startCall(call, headers);
+      }
+    };
   }
 
   private AutoCloseable startSite(NodeConfig config) throws IOException {
