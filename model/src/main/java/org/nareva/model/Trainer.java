@@ -9,7 +9,10 @@ public interface Trainer {
    */
   float[] computeUpdate(float[] model, long round) throws Exception;
 
-  /** For a trainer that needs the tensors' names and shapes. Sites call this method. */
+  /**
+   * For a trainer that needs the tensors' names and shapes. Sites call this method, which may
+   * overwrite the values of {@code model} and return them.
+   */
   default float[] computeUpdate(FloatTensors model, long round) throws Exception {
     return computeUpdate(model.values(), round);
   }

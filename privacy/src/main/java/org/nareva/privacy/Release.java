@@ -26,14 +26,31 @@ public final class Release {
    */
   public static int[] create(
       float[] update, double clipNorm, double weight, Calibration calibration, Keystream random) {
-    int[] release = roundUpdate(update, clipNorm, weight, calibration, random);
-    DiscreteGaussian.of(calibration.sigma())
-        .addNoise(release, new Quantizer(calibration.quantizationStep()), random);
+    int[] release = new int[Ring.getPaddedLength(calibration.dimension())];
+    drawInto(release, update, clipNorm, weight, calibration, random);
     return release;
   }
 
-  static int[] roundUpdate(
-      float[] update, double clipNorm, double weight, Calibration calibration, Keystream random) {
+  /** As {@link #create}, but overwrites all of {@code release}, which has the padded length. */
+  public static void drawInto(
+      int[] release,
+      float[] update,
+      double clipNorm,
+      double weight,
+      Calibration calibration,
+      Keystream random) {
+    roundUpdate(release, update, clipNorm, weight, calibration, random);
+    DiscreteGaussian.of(calibration.sigma())
+        .addNoise(release, new Quantizer(calibration.quantizationStep()), random);
+  }
+
+  static void roundUpdate(
+      int[] rounded,
+      float[] update,
+      double clipNorm,
+      double weight,
+      Calibration calibration,
+      Keystream random) {
     if (update.length != calibration.dimension()) {
       throw new IllegalArgumentException(
           "update length must be " + calibration.dimension() + ", got " + update.length);
@@ -48,14 +65,18 @@ public final class Release {
       throw new IllegalArgumentException("update contains NaN or infinity");
     }
     double scale = norm == 0 ? 0 : weight * calibration.getGrid() / Math.max(norm, clipNorm);
-    int[] rounded = new int[Ring.getPaddedLength(update.length)];
+    int paddedLength = Ring.getPaddedLength(update.length);
+    if (rounded.length != paddedLength) {
+      throw new IllegalArgumentException(
+          "release length must be " + paddedLength + ", got " + rounded.length);
+    }
+    Arrays.fill(rounded, update.length, paddedLength, 0);
     long maxSquaredNorm = calibration.getMaxSquaredNorm();
     long squaredNorm;
     // An attempt fails with probability at most exp(-1/2), and usually almost never.
     do {
       squaredNorm = roundRandomly(update, scale, rounded, random);
     } while (squaredNorm > maxSquaredNorm);
-    return rounded;
   }
 
   /** Independent partial sums let C2 vectorize; it may not reorder a single sum of doubles. */

@@ -72,7 +72,7 @@ class ReleaseTest {
     Calibration calibration = createCalibration(2);
     double sum = 0;
     for (int trial = 0; trial < 10_000; trial++) {
-      sum -= Release.roundUpdate(new float[] {-3, 4}, clipNorm, weight, calibration, random)[0];
+      sum -= roundUpdate(new float[] {-3, 4}, clipNorm, weight, calibration)[0];
     }
     assertThat(sum / 10_000).isCloseTo(expectedMean, within(0.025));
   }
@@ -85,7 +85,7 @@ class ReleaseTest {
     update[0] = 2049.5f;
     Calibration calibration = createCalibration(update.length);
     for (int trial = 0; trial < 2000; trial++) {
-      int[] rounded = Release.roundUpdate(update, 4096, 1, calibration, random);
+      int[] rounded = roundUpdate(update, 4096, 1, calibration);
       assertThat(computeNorm(rounded)).isLessThanOrEqualTo(calibration.getBound());
     }
   }
@@ -107,7 +107,8 @@ class ReleaseTest {
     Arrays.fill(update, 0.01f);
     Calibration calibration = createCalibration(update.length);
     Keystream sameRandom = Keystream.fromSeed(new byte[0], "test");
-    int[] expected = Release.roundUpdate(update, 1, 1, calibration, sameRandom);
+    int[] expected = new int[Ring.getPaddedLength(update.length)];
+    Release.roundUpdate(expected, update, 1, 1, calibration, sameRandom);
     DiscreteGaussian.of(calibration.sigma()).addNoise(expected, new Quantizer(1), sameRandom);
     Arrays.setAll(
         expected, i -> QuantizerTest.divideToNearest(expected[i], calibration.quantizationStep()));
@@ -161,5 +162,23 @@ class ReleaseTest {
 
   private static double computeNorm(int[] values) {
     return Math.sqrt(Arrays.stream(values).mapToDouble(x -> (double) x * x).sum());
+  }
+
+  @Test
+  void releaseDoesNotDependOnThePreviousContentOfItsArray() {
+    float[] update = {-3, 4};
+    int[] release = new int[Ring.DEGREE];
+    Arrays.fill(release, 1_000_000);
+    Release.drawInto(
+        release, update, 1, 1, createCalibration(2), Keystream.fromSeed(new byte[0], "test"));
+
+    assertThat(release).isEqualTo(Release.create(update, 1, 1, createCalibration(2), random));
+  }
+
+  private int[] roundUpdate(
+      float[] update, double clipNorm, double weight, Calibration calibration) {
+    int[] rounded = new int[Ring.getPaddedLength(update.length)];
+    Release.roundUpdate(rounded, update, clipNorm, weight, calibration, random);
+    return rounded;
   }
 }

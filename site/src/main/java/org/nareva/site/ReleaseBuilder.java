@@ -33,15 +33,19 @@ final class ReleaseBuilder {
     this.outbox = outbox;
   }
 
-  int[] drawRelease(float[] update, RoundSpec spec) throws IOException {
+  /** Overwrites and returns {@code release}. */
+  int[] drawRelease(float[] update, RoundSpec spec, int[] release) throws IOException {
     return DRAWING.call(
-        () ->
-            Release.create(
-                update,
-                config.getRoster().getSettings().clipNorm(),
-                config.getSelf().weight(),
-                spec.getCalibration(),
-                Keystream.createSecret()));
+        () -> {
+          Release.drawInto(
+              release,
+              update,
+              config.getRoster().getSettings().clipNorm(),
+              config.getSelf().weight(),
+              spec.getCalibration(),
+              Keystream.createSecret());
+          return release;
+        });
   }
 
   /**

@@ -125,13 +125,17 @@ final class RoundWorker implements Runnable {
       throws IOException, InterruptedException {
     workspace.acquirePermit();
     FloatTensors model =
-        PlatformTask.call(() -> site.training().readModel(site.models().getPath(modelRef)));
+        PlatformTask.call(
+            () ->
+                site.training()
+                    .readModel(site.models().getPath(modelRef), workspace.takeModelBuffer()));
     Duration timeout =
         Training.computeTimeout(
             settings.schedule().deadline(), Duration.ofNanos(System.nanoTime() - startNanos));
     SiteEvent outcome;
     try {
       workspace.putUpdate(site.training().computeUpdate(model, round, timeout));
+      workspace.restoreModelBuffer(model.values());
       outcome = new SiteEvent.Trained(round);
     } catch (ExecutionException failure) {
       workspace.putUpdate(new float[settings.dimension()]);
@@ -167,11 +171,13 @@ final class RoundWorker implements Runnable {
     emitEvent(new SiteEvent.Recorded(round, header));
   }
 
-  /** A method of its own, so that the release is unreachable while the payload is fsynced. */
   private Signed buildPayload(SiteAction.Draw draw, Workspace workspace) throws IOException {
     var builder = new ReleaseBuilder(site.config(), site.outbox());
     int[] release =
-        PlatformTask.call(() -> builder.drawRelease(workspace.takeUpdate(), draw.spec()));
+        PlatformTask.call(
+            () ->
+                builder.drawRelease(
+                    workspace.takeUpdate(), draw.spec(), workspace.getReleaseBuffer()));
     emitEvent(new SiteEvent.ReleaseDrawn(round, release));
     return PlatformTask.call(() -> builder.writePayload(release, draw.spec(), draw.totalSpent()));
   }

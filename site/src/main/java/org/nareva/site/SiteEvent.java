@@ -36,7 +36,10 @@ public sealed interface SiteEvent {
   /** Training failed, so the release is noise alone. {@code cause} must not leave the site. */
   record TrainingFailed(long round, Throwable cause) implements SiteEvent {}
 
-  /** A release exists in memory and is not yet recorded. {@code release} is secret. */
+  /**
+   * A release exists in memory and is not yet recorded. {@code release} is secret, and is
+   * overwritten after the listener returns.
+   */
   @SuppressWarnings("ArrayRecordComponent") // A copy would take 16 MB.
   record ReleaseDrawn(long round, int[] release) implements SiteEvent {}
 

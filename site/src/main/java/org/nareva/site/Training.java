@@ -25,6 +25,7 @@ import org.nareva.protocol.v1.Reason;
  */
 final class Training {
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
+  private static final SlowStart READING = new SlowStart(2);
 
   private final Trainer trainer;
   private final int dimension;
@@ -48,10 +49,14 @@ final class Training {
   }
 
   /** Reads a finite model of the right dimension, or refuses it with {@code INVALID_MODEL}. */
-  FloatTensors readModel(Path file) throws IOException {
+  FloatTensors readModel(Path file, float[] buffer) throws IOException {
+    return READING.call(() -> readCheckedModel(file, buffer));
+  }
+
+  private FloatTensors readCheckedModel(Path file, float[] buffer) throws IOException {
     FloatTensors model;
     try {
-      model = TrainingCopy.read(file, dimension);
+      model = TrainingCopy.read(file, buffer);
     } catch (InvalidTensorFileException _) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model is neither safetensors nor a training copy");

@@ -11,8 +11,12 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
+import org.nareva.masking.Ring;
 
 /**
  * A site's claim on the process's cores and memory during one round. Used by one thread at a time.
@@ -20,17 +24,29 @@ import org.jspecify.annotations.Nullable;
  * <p>A process has one permit for each core, and a site holds model-sized arrays only with a
  * permit. So memory does not grow with the number of sites in the process. An update that must wait
  * for the spec is spilled to a temporary file, which on POSIX systems is unlinked as it is opened.
+ *
+ * <p>A permit comes with the arrays of its previous holder. New ones for each release would cost
+ * page faults and collections: journal/site-cost.md.
  */
 final class Workspace implements AutoCloseable {
   private static final Semaphore PERMITS =
       new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+  private static final Deque<Buffers> IDLE_BUFFERS = new ConcurrentLinkedDeque<>();
   private static final int CHUNK_LENGTH = 32 * 1024;
 
   private final Path directory;
   private final int dimension;
-  private boolean permitHeld;
+
+  /** Null unless this workspace holds a permit. */
+  private @Nullable Buffers buffers;
+
   private float @Nullable [] update;
   private @Nullable FileChannel spillFile;
+
+  private static final class Buffers {
+    float[] model = {};
+    int[] release = {};
+  }
 
   Workspace(Path directory, int dimension) {
     this.directory = directory;
@@ -38,17 +54,42 @@ final class Workspace implements AutoCloseable {
   }
 
   void acquirePermit() throws InterruptedException {
-    if (!permitHeld) {
+    if (buffers == null) {
       PERMITS.acquire();
-      permitHeld = true;
+      buffers = Objects.requireNonNullElseGet(IDLE_BUFFERS.pollFirst(), Buffers::new);
     }
   }
 
   void releasePermit() {
-    if (permitHeld) {
-      permitHeld = false;
+    if (buffers != null) {
+      IDLE_BUFFERS.addFirst(buffers);
+      buffers = null;
       PERMITS.release();
     }
+  }
+
+  /**
+   * Returns {@code dimension} arbitrary values. They are reused only after {@link
+   * #restoreModelBuffer}, so a trainer that ignores its timeout cannot reach a later update.
+   */
+  float[] takeModelBuffer() {
+    float[] model = getBuffers().model;
+    getBuffers().model = new float[0];
+    return model.length == dimension ? model : new float[dimension];
+  }
+
+  /** Lets the next holder of the permit overwrite {@code model}. */
+  void restoreModelBuffer(float[] model) {
+    getBuffers().model = model;
+  }
+
+  /** Returns arbitrary values of the padded length, for use until the permit is released. */
+  int[] getReleaseBuffer() {
+    int length = Ring.getPaddedLength(dimension);
+    if (getBuffers().release.length != length) {
+      getBuffers().release = new int[length];
+    }
+    return getBuffers().release;
   }
 
   void putUpdate(float[] values) {
@@ -86,7 +127,8 @@ final class Workspace implements AutoCloseable {
       throw new IllegalStateException("the workspace holds no update");
     }
     try (FileChannel channel = spillFile.position(0)) {
-      values = new float[dimension];
+      values = takeModelBuffer();
+      restoreModelBuffer(values);
       ByteBuffer buffer = allocateBuffer();
       for (int offset = 0; offset < dimension; offset += CHUNK_LENGTH) {
         int count = Math.min(CHUNK_LENGTH, dimension - offset);
@@ -109,6 +151,10 @@ final class Workspace implements AutoCloseable {
     if (spillFile != null) {
       spillFile.close();
     }
+  }
+
+  private Buffers getBuffers() {
+    return Objects.requireNonNull(buffers, "the workspace holds no permit");
   }
 
   private static ByteBuffer allocateBuffer() {

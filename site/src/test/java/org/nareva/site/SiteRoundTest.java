@@ -118,9 +118,22 @@ class SiteRoundTest {
     try (var workspace = new Workspace(spillDirectory, DIMENSION)) {
       workspace.putUpdate(update);
       workspace.spillUpdate();
+      workspace.acquirePermit();
       assertThat(workspace.takeUpdate()).isNotSameAs(update).isEqualTo(update);
     }
     assertThat(spillDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void reusesModelBufferOnlyAfterItIsRestored() throws Exception {
+    try (var workspace = new Workspace(directory, DIMENSION)) {
+      workspace.acquirePermit();
+      float[] abandoned = workspace.takeModelBuffer();
+      float[] replacement = workspace.takeModelBuffer();
+      workspace.restoreModelBuffer(replacement);
+
+      assertThat(workspace.takeModelBuffer()).isSameAs(replacement).isNotSameAs(abandoned);
+    }
   }
 
   static Stream<Trainer> createFailingTrainers() {

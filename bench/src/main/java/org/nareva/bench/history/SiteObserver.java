@@ -27,6 +27,7 @@ import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.bench.history.HistoryEvent.SpecReceived;
 import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
 import org.nareva.bench.history.HistoryEvent.UploadStarted;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Offer;
@@ -73,11 +74,22 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
 
   /** Returns {@code trainer} with the {@link Marker} planted in each raw update. */
   public Trainer plantMarker(Trainer trainer) {
-    return (model, round) -> {
-      float[] update = trainer.computeUpdate(model, round);
-      recorder.getMarker().plant(update);
-      return update;
+    return new Trainer() {
+      @Override
+      public float[] computeUpdate(float[] model, long round) throws Exception {
+        return markUpdate(trainer.computeUpdate(model, round));
+      }
+
+      @Override
+      public float[] computeUpdate(FloatTensors model, long round) throws Exception {
+        return markUpdate(trainer.computeUpdate(model, round));
+      }
     };
+  }
+
+  private float[] markUpdate(float[] update) {
+    recorder.getMarker().plant(update);
+    return update;
   }
 
   @Override
