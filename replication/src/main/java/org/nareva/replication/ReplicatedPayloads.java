@@ -206,7 +206,10 @@ final class ReplicatedPayloads implements Payloads {
         if (blob.append(offset, data) < end) {
           throw new IOException("the prefix of " + blob.getId() + " was deleted during the upload");
         }
-        push.awaitMajority(status -> status.length() >= end - maxMajorityLag, isLeader);
+        // No peer has reported a length before the first whole chunk.
+        if (end > maxMajorityLag) {
+          push.awaitMajority(status -> status.length() >= end - maxMajorityLag, isLeader);
+        }
       } catch (CorruptPayloadException e) {
         mismatch = e;
       }
