@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.common.collect.Comparators;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -34,6 +35,9 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
       long term,
       Duration successorGrace,
       Duration stallTimeout) {}
+
+  /** A busy leader often takes longer than a probe interval; a silent one is replaced after 1 s. */
+  private static final Duration MIN_PROBE_DELAY = Duration.ofMillis(700);
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(110);
   private static final int BUFFERED_RESPONSE_COUNT = 2;
@@ -131,7 +135,8 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
         () ->
             tracker.hasSuccessor(target.replica(), target.term())
                 && System.nanoTime() - startNanos >= target.successorGrace().toNanos();
-    Duration timeout = expectedDelay.plus(LeaderTracker.PROBE_INTERVAL);
+    Duration timeout =
+        Comparators.max(expectedDelay.plus(LeaderTracker.PROBE_INTERVAL), MIN_PROBE_DELAY);
     while (!tracker.waitUntil(
         () -> condition.getAsBoolean() || isSuperseded.getAsBoolean(), timeout)) {
       if (System.nanoTime() - startNanos > target.stallTimeout().toNanos()) {
