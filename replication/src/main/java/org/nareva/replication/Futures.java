@@ -19,12 +19,32 @@ final class Futures {
     try {
       return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+      throw unwrapFailure(e);
     } catch (TimeoutException e) {
       throw new IOException("no result within " + timeout.toMillis() + " ms", e);
     } catch (InterruptedException e) {
       throw restoreInterrupt(e);
     }
+  }
+
+  /**
+   * Waits for a future that has its own timeout. A virtual thread's timed wait would wake the JDK's
+   * timer thread.
+   */
+  static <T> T await(Future<T> future) throws IOException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw unwrapFailure(e);
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    }
+  }
+
+  private static IOException unwrapFailure(ExecutionException failure) {
+    return failure.getCause() instanceof IOException cause
+        ? cause
+        : new IOException(failure.getCause());
   }
 
   /** Returns whether {@code future} has succeeded or failed within {@code timeout}. */

@@ -72,7 +72,7 @@ final class PeerClient {
   }
 
   static <T> T awaitBulkCall(Future<T> reply) throws IOException {
-    return Futures.await(reply, BULK_TIMEOUT.multipliedBy(2));
+    return Futures.await(reply);
   }
 
   /** Builds the request only once a permit is free, which bounds the memory for one peer. */
