@@ -63,7 +63,7 @@ Warm times are for one pass in thread CPU time, loaded, from a throwaway driver 
 | C2 only for an allow list | 102 to 95 s: JIT 50 ms less, event loops 15 ms more | no: the trainer needs C2 too |
 | No C1 profiles, as in regions | Mask 16 to 85 to 225 ms; 223 s end to end | no |
 | No C2 for the network stack, 4 carrier threads, huge pages, no heap shrinking | See the result. Not measured separately. | yes |
-| `-XX:ActiveProcessorCount=8` on top of that | 93 to 82 s, in one loaded run | not yet: it needs an idle comparison, and also limits training |
+| `-XX:ActiveProcessorCount=8` on top of that | 93 to 82 s, in one loaded run | no: it also limits training; the second pass sets thread counts directly |
 | A Freivalds check instead of the second NTT | Not built. To be as strong it must expand `a` again, which leaves little to gain. | |
 
 The main wrong guess was that warm speed decides the figure. Forty sites ran unoptimized code at once, and contended for its
@@ -77,6 +77,82 @@ profiling counters. Faster kernels gained nothing until that was removed.
   code was not measured at those widths.
 - Three short JMH runs on an idle machine (1.5 s of warm-up) gave 33, 27 and 22 ms for the mask, against 32 to 34 ms for the
   old one. Longer runs on the shared machine gave 11 to 22 ms and showed no boxing. The difference is unexplained.
+
+## Second pass: threads, memory and compilers
+
+Runs of `region.json` were pinned to 16 otherwise idle vCPUs while the other 16 were loaded, one run for each variant. Unchanged
+code gave 96 and 90 s, so a total cannot resolve a small change. Each gain below is therefore that of the threads or stack frames
+that the change touches (async-profiler, kernel frames included), in seconds for all 320 releases at 20 bits. SHA-256, whose work
+is fixed, took 2.9 to 3.0 s in each of the profiles behind a kept change.
+
+The first profile had 19 s in the network code and its wake-ups, 18 s in the compilers, 9 s in the masks, 8 s in drawing, and
+7 s in page faults and collections. Start-up and round 1 took 37 s, and a later round 8.5 s.
+
+| Attempt | Its own effect, s | Kept |
+| --- | --- | --- |
+| An event loop and a carrier for every 20 sites, instead of 8 loops and 4 carriers | Event loops 17.1 to 10.7; the run 90 to 71 | yes |
+| One event loop and one carrier | Those threads 20.7 to 17.2 | no: it leaves no slack for a faster region |
+| C2 only for an allow list, which now includes the trainer | C2 9.5 to 3.6. Training on 100,000 CSV records takes about 0.35 s with either list. | yes |
+| Wait for C2 in Vector API classes, and lower their thresholds to a fifth | A JVM's first mask: 0.2 to 0.7, to 0.05 to 0.15, in a driver | yes |
+| Reuse the model and release arrays; the random trainer overwrites the model | Page faults 3.9 to 5.4, to 0.3 to 2.5; collections and their barriers 1.9 to 5.8, to 1.3 to 1.6; peak memory 2.6 to 1.2 GiB | yes |
+| Omit the product's error term for a modulus below 2^21 | NTT 5.9 to 4.5 | yes |
+| Two entries for each twiddle load and range check | NTT 4.5 to 4.0 | yes |
+| One sum instead of two in the fingerprint, and no new keystream when its table grows | 2.5 to 1.8 | yes |
+| Write the payload in aligned blocks of 256 KiB | File system calls 4.3 to 2.5 | yes |
+| Upload chunks of 256 KiB, not 128 | Network code 14.7 to 13.7 | yes |
+| Validate a round key by decoding it and one X25519 agreement, not by an encapsulation | 1.1 to 0.3 | yes |
+| A Vector API finite check, and the first 2 models one at a time | 1.5 to 0.9. Without the second part, 1.1 and 1.6. | yes |
+| Decode the training copy in chunks | 1.7 to 1.6 | yes: it writes into the reused array |
+| No C1 profiles, with forced inlining in the NTT | The run 75 to 89 | no |
+| No C1 profiles of virtual calls, inlined calls and casts only | The run about 60 to 73; the network threads gained little | no |
+| The parallel collector, before arrays were reused | Collector threads 2.2 to 17.7 | no |
+| Lower C2 thresholds, so that other code sheds its profiling sooner | Network threads 2 to 3 less, C2 2 to 3 more | no |
+| C2 for Netty's TLS and buffer classes (14 bits) | Event loops 10.2 to 8.6, C2 3.4 to 7.7 | no |
+| A young generation of at most 96 MiB, with 4 collector threads (14 bits) | Collector threads 1.8 to 1.2 | no: not measured with 1,400 sites |
+| The NTT in a `MemorySegment` aligned to 64 bytes, with explicit conversions | Mask 12 to 23 ms, and twice as slow when cold | no |
+| Five fingerprint sums in one loop | 3.9 to 16 ms, probably no longer vectorized | no |
+
+A wrong guess: the profile attributed 4 s to the NTT's stores, so alignment looked like the cause. Aligned arrays gained nothing,
+while a run without range checks gained 15 to 25%. The loop is limited by its instruction count.
+
+Reusing arrays keeps the release's array alive during training, so a site's heap limit grew from 12 to 13 vectors.
+
+### What remains
+
+In ms for a release, at 14 bits, from one profile on 16 busy vCPUs. The smaller payload by itself changed the total from 61 to 59 s.
+
+| Part | ms |
+| --- | --- |
+| Netty, gRPC, TLS, sockets, polls and thread wake-ups. AES-GCM is about 1 ms of it. | 47 |
+| Compilers, start-up included | 24 |
+| Clip, round, noise, quantize | 23 |
+| Mask, and unmask for the self-check | 20 |
+| Hashes, files and ledger | 17 |
+| Model decoding, trainer, finite checks, page faults and observers | 17 |
+| Seals and signatures | 8 |
+| Fingerprints and packing | 7 |
+
+No single method is above 5% any more. The aim would need fewer passes over memory (there are ten), a transport with less work for
+each TLS record, and compiled code that outlives the process. An NTT in 32-bit lanes for `q = 12289` might save 10 ms; it was not
+built, because it would be a second implementation.
+
+### A site in its own JVM
+
+Eight sites with `--site-processes`, at 19 to 20 bits, one run each. Rounds are sampled from one of the processes.
+
+| CPU time, s | Before | After | After, with a class-data archive |
+| --- | --- | --- | --- |
+| Start-up | 5.3 | 3.6 | 2.4 |
+| Round 1 | 3.4 | 1.9 | 2.1 |
+| A release, mean of 8 rounds | 1.03 | 0.63 | 0.67 |
+| A release, mean of 32 rounds | 0.52 | 0.40 | |
+| Rounds 25 to 32 | 0.31 | 0.26 | |
+| Peak memory in 32 rounds, MiB | 482 | 254 | |
+
+A lone site thus does not reach 0.25 s within 32 rounds: it runs each piece of code 40 times less often than a process of 40
+sites, so less of it is compiled. The archive (`-XX:DumpLoadedClassList`, then `-Xshare:dump`) takes 57 MB, omits BouncyCastle's
+signed classes, and must be rebuilt for each JDK and release. It saves 1.2 s once for each start and nothing in a round, so it is
+not used.
 
 ## Key shares as seeds
 
