@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -55,10 +58,15 @@ final class Replica implements AutoCloseable {
   final ReplicaGroup group;
   final Consumer<AggregatorEvent> listener;
 
-  private final CommandBatcher batcher;
+  private final Executor afterBatchInterval =
+      CompletableFuture.delayedExecutor(
+          BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
-  /** Separate, so that no check-in or reservation waits for the replication of a payload. */
-  private final CommandBatcher payloadBatcher;
+  /**
+   * By the push targets of each payload, so that no check-in or reservation waits for a payload,
+   * and no acceptance for a relay.
+   */
+  private final Map<List<Set<String>>, CommandBatcher> batchers = new ConcurrentHashMap<>();
 
   private volatile @Nullable RoundSpec verifiedSpec;
   private volatile boolean hadAllPayloads;
@@ -74,11 +82,6 @@ final class Replica implements AutoCloseable {
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
-    Executor afterInterval =
-        CompletableFuture.delayedExecutor(
-            BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
-    batcher = new CommandBatcher(group::propose, afterInterval);
-    payloadBatcher = new CommandBatcher(group::propose, afterInterval);
   }
 
   Roster getRoster() {
@@ -175,12 +178,18 @@ final class Replica implements AutoCloseable {
     byte[] result =
         awaitResult(
             tier == Tier.REGIONAL && !command.getChildId().isEmpty()
-                ? (payloads.isEmpty() ? batcher : payloadBatcher).propose(stamped, payloads)
+                ? getBatcher(payloads).propose(stamped, payloads)
                 : group.propose(stamped.toByteArray(), payloads));
     if (result.length > 0) {
       throw new RefusedException(
           Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
     }
+  }
+
+  private CommandBatcher getBatcher(List<BlobId> payloads) {
+    return batchers.computeIfAbsent(
+        payloads.stream().map(getPayloads()::getPushTargets).toList(),
+        _ -> new CommandBatcher(group::propose, afterBatchInterval));
   }
 
   /** Returns a state that reflects every commit before this call. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Polls the peers after a missed heartbeat, and starts an election if {@link
  * FailoverStatus#isSuccessor} selects this replica. Ratis's own timer, which takes up to two
- * election timeouts and can split the vote, remains as the fallback. Used by one thread.
+ * election timeouts and can split the vote, remains as the fallback. One thread calls {@link
+ * #runStep}.
  */
 final class FailoverMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverMonitor.class);
@@ -29,23 +30,68 @@ final class FailoverMonitor {
   private final GroupConfig config;
   private final List<PeerClient> peers;
   private final RaftServer.Division division;
-  private final Supplier<Duration> silence;
-  private final Supplier<FailoverStatus> localStatus;
+  private final RaftReceiver receiver;
+  private final RatisTransport transport;
+  private final PayloadBacklog backlog;
+  private final BooleanSupplier isReady;
   private final Map<String, Future<byte[]>> calls = new HashMap<>();
   private final Map<String, FailoverStatus> statuses = new HashMap<>();
   private final Set<String> failedPeerIds = new HashSet<>();
+
+  // Guarded by this object's monitor.
+  private long countedContactNanos;
+  private int missingPayloadCount;
 
   FailoverMonitor(
       GroupConfig config,
       List<PeerClient> peers,
       RaftServer.Division division,
-      Supplier<Duration> silence,
-      Supplier<FailoverStatus> localStatus) {
+      RaftReceiver receiver,
+      RatisTransport transport,
+      PayloadBacklog backlog,
+      BooleanSupplier isReady) {
     this.config = config;
     this.peers = peers;
     this.division = division;
-    this.silence = silence;
-    this.localStatus = localStatus;
+    this.receiver = receiver;
+    this.transport = transport;
+    this.backlog = backlog;
+    this.isReady = isReady;
+  }
+
+  FailoverStatus getStatus() {
+    LogPosition position = receiver.getLogPosition();
+    long contactNanos = receiver.getLastContactNanos();
+    return new FailoverStatus(
+        getRole(position),
+        Duration.ofNanos(System.nanoTime() - contactNanos),
+        position,
+        countMissingPayloads(contactNanos));
+  }
+
+  private FailoverStatus.Role getRole(LogPosition position) {
+    if (division.getInfo().isLeader()) {
+      return FailoverStatus.Role.LEADER;
+    }
+    if (!isReady.getAsBoolean()) {
+      return FailoverStatus.Role.STARTING;
+    }
+    // Ratis starts an election on request only if the last entry is of the current term.
+    boolean canStand =
+        division.getInfo().getLeaderId() != null
+            && position.lastEntry().getTerm() == position.term();
+    return canStand && !transport.isAbstaining()
+        ? FailoverStatus.Role.ELIGIBLE
+        : FailoverStatus.Role.VOTER;
+  }
+
+  /** Counts once for each silence: a rank that changed between two polls could split the vote. */
+  private synchronized int countMissingPayloads(long contactNanos) {
+    if (contactNanos != countedContactNanos) {
+      countedContactNanos = contactNanos;
+      missingPayloadCount = backlog.findMissing().size();
+    }
+    return missingPayloadCount;
   }
 
   /** Returns the time until the next step is due. */
@@ -54,7 +100,8 @@ final class FailoverMonitor {
     Duration remaining =
         leaderId == null || !division.getInfo().isFollower()
             ? FailoverStatus.MISSED_HEARTBEAT
-            : FailoverStatus.MISSED_HEARTBEAT.minus(silence.get());
+            : FailoverStatus.MISSED_HEARTBEAT.minusNanos(
+                System.nanoTime() - receiver.getLastContactNanos());
     if (remaining.isPositive()) {
       calls.clear();
       statuses.clear();
@@ -62,7 +109,7 @@ final class FailoverMonitor {
       return remaining;
     }
     peers.forEach(this::pollPeer);
-    FailoverStatus self = localStatus.get();
+    FailoverStatus self = getStatus();
     statuses.put(config.selfId(), self);
     boolean leaderGone =
         failedPeerIds.contains(leaderId.toString()) || statuses.containsKey(leaderId.toString());

@@ -17,7 +17,7 @@ import org.nareva.storage.BlobId;
 
 /** Copies payloads and prefixes from peers. The caller holds a pin on the payload. */
 final class PayloadFetcher {
-  private static final Duration PUSH_SILENCE = Duration.ofMillis(300);
+  private static final Duration PUSH_WAIT = Duration.ofMillis(300);
   private static final Duration MINORITY_WAIT = Duration.ofMillis(50);
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
 
@@ -76,9 +76,9 @@ final class PayloadFetcher {
         throw new IOException("another fetch of " + blob.getId() + " is still in progress");
       }
       try {
-        // A running push delivers the same bytes, so a fetch would double the traffic.
-        for (int waits = 0; blob.isGrowing(PUSH_SILENCE) && waits < 10; waits++) {
-          blob.awaitLength(blob.getId().size(), PUSH_SILENCE);
+        // A running push delivers the same bytes, but it may share its link with many others.
+        if (blob.isGrowing(PUSH_WAIT)) {
+          blob.awaitLength(blob.getId().size(), PUSH_WAIT);
         }
         return blob.seal() || fetchFromAny(blob, sources);
       } finally {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.PayloadService.PayloadStatus;
 import org.slf4j.Logger;
@@ -51,8 +52,11 @@ final class PayloadPush {
     this.idleListener = idleListener;
   }
 
-  Blob getBlob() {
-    return blob;
+  synchronized Set<String> getTargetIds() {
+    return peers.stream()
+        .limit(requiredPeerCount)
+        .map(PeerClient::getId)
+        .collect(Collectors.toSet());
   }
 
   /** Failed peers are retried until each user has called {@link #removeUser}. */

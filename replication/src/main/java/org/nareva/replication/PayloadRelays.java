@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.nareva.storage.BlobId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,12 +19,14 @@ final class PayloadRelays {
   private record Relay(BlobId id, PeerClient target) {}
 
   private final BlobStore store;
+  private final LongSupplier currentTerm;
 
   /** Where each running relay ends. Later local bytes may have come from its own target. */
   private final Map<Relay, Long> limits = new HashMap<>();
 
-  PayloadRelays(BlobStore store) {
+  PayloadRelays(BlobStore store, LongSupplier currentTerm) {
     this.store = store;
+    this.currentTerm = currentTerm;
   }
 
   /** Extends {@code target}'s prefix to {@code end}, starting at {@code offset}. Does not wait. */
@@ -38,8 +41,13 @@ final class PayloadRelays {
   private void runRelay(Relay relay, long offset) {
     try (BlobStore.Pin pin = store.acquirePin(relay.id)) {
       ChunkPipeline pipeline = new ChunkPipeline(relay.target, pin.getBlob(), offset);
+      long term = currentTerm.getAsLong();
       long length = offset;
       for (long limit; (limit = getLimitOrEnd(relay, length)) > length; ) {
+        if (currentTerm.getAsLong() != term) {
+          // The new leader needs this link, and copies what its commits require.
+          throw new IOException("term " + term + " has ended");
+        }
         length = pipeline.sendChunks(limit, null).length();
       }
     } catch (IOException e) {

@@ -67,10 +67,10 @@ final class PayloadService implements PeerNetwork.Handler {
   private final PeerNetwork network;
   private final PayloadRelays relays;
 
-  PayloadService(BlobStore store, PeerNetwork network) {
+  PayloadService(BlobStore store, PeerNetwork network, PayloadRelays relays) {
     this.store = store;
     this.network = network;
-    relays = new PayloadRelays(store);
+    this.relays = relays;
   }
 
   static CompletableFuture<PayloadStatus> requestStatus(PeerClient peer, BlobId id) {

@@ -2,6 +2,7 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -39,6 +40,12 @@ public interface Payloads {
 
   /** Returns whether a complete local copy exists, without verifying it. */
   boolean contains(BlobId id);
+
+  /**
+   * Returns the peers to which an open upload is pushed directly. A command whose payloads have
+   * different targets commits later, since a follower needs all of them.
+   */
+  Set<String> getPushTargets(BlobId id);
 
   /** Deletes a rejected upload, unless it is in use or a pending log entry names it. */
   void discard(BlobId id);

@@ -32,7 +32,10 @@ final class PeerClient {
   private final PeerConnection control;
   private final List<BulkConnection> bulkConnections;
   private final PeerLoad load = new PeerLoad();
-  private final Semaphore bulkPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
+
+  // One for each direction of the data, so that a fetch does not queue behind pushes.
+  private final Semaphore sendPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
+  private final Semaphore readPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
 
   PeerClient(String id, PeerConnection control, List<PeerConnection> bulk) {
     this.id = id;
@@ -78,11 +81,12 @@ final class PeerClient {
   /** Builds the request only once a permit is free, which bounds the memory for one peer. */
   CompletableFuture<byte[]> startBulkCall(
       PeerMethod method, CheckedSupplier<ByteBuf, IOException> request) throws IOException {
+    Semaphore permits = method == PeerMethod.READ_PAYLOAD ? readPermits : sendPermits;
     long startNanos = System.nanoTime();
     load.recordStart(startNanos);
     ByteBuf body;
     try {
-      body = buildWithPermit(request);
+      body = buildWithPermit(permits, request);
     } catch (IOException | RuntimeException e) {
       load.recordEnd(startNanos, System.nanoTime(), false);
       throw e;
@@ -96,14 +100,14 @@ final class PeerClient {
             (_, failure) -> {
               bulk.callCount.decrementAndGet();
               load.recordEnd(startNanos, System.nanoTime(), failure == null);
-              bulkPermits.release();
+              permits.release();
             });
   }
 
-  private ByteBuf buildWithPermit(CheckedSupplier<ByteBuf, IOException> request)
+  private ByteBuf buildWithPermit(Semaphore permits, CheckedSupplier<ByteBuf, IOException> request)
       throws IOException {
     try {
-      if (!bulkPermits.tryAcquire(BULK_TIMEOUT.toNanos(), NANOSECONDS)) {
+      if (!permits.tryAcquire(BULK_TIMEOUT.toNanos(), NANOSECONDS)) {
         throw new IOException("peer " + id + " has " + PeerLoad.MAX_CALLS + " unanswered calls");
       }
     } catch (InterruptedException e) {
@@ -112,7 +116,7 @@ final class PeerClient {
     try {
       return request.get();
     } catch (IOException | RuntimeException e) {
-      bulkPermits.release();
+      permits.release();
       throw e;
     }
   }

@@ -68,9 +68,9 @@ final class RaftReceiver {
     this.fatalErrorHandler = fatalErrorHandler;
   }
 
-  /** Returns the time since this replica last accepted a leader's call or granted a vote. */
-  Duration getSilence() {
-    return Duration.ofNanos(System.nanoTime() - lastContactNanos);
+  /** Returns when this replica last accepted a leader's call or granted a vote. */
+  long getLastContactNanos() {
+    return lastContactNanos;
   }
 
   LogPosition getLogPosition() {

@@ -134,7 +134,11 @@ final class RaftReplica implements ReplicaGroup {
             this::allowsVote,
             new AppendAdmission(store, network.getPeers()),
             this::handleFatalError);
-    PayloadService payloadService = new PayloadService(store, network);
+    PayloadService payloadService =
+        new PayloadService(store, network, new PayloadRelays(store, this::getTerm));
+    FailoverMonitor failover =
+        new FailoverMonitor(
+            config, network.getPeers(), division, receiver, transport, backlog, this::isReady);
     network.startServer(
         Map.of(
             PeerMethod.REQUEST_VOTE,
@@ -150,7 +154,7 @@ final class RaftReplica implements ReplicaGroup {
             PeerMethod.GET_READ_INDEX,
             request -> calls.handleReadIndex(),
             PeerMethod.GET_FAILOVER_STATUS,
-            request -> getFailoverStatus(receiver).encode(),
+            request -> failover.getStatus().encode(),
             PeerMethod.GET_PAYLOAD_STATUS,
             payloadService::handleStatus,
             PeerMethod.PUSH_PAYLOAD,
@@ -164,7 +168,7 @@ final class RaftReplica implements ReplicaGroup {
     startThread(Thread.ofPlatform().daemon(), "fence", this::runFence);
     startThread(Thread.ofPlatform().daemon(), "monitor", this::runMonitor);
     startThread(Thread.ofVirtual(), "catch-up", this::runCatchUp);
-    startThread(Thread.ofPlatform().daemon(), "failover", () -> runFailover(receiver));
+    startThread(Thread.ofPlatform().daemon(), "failover", () -> runFailover(failover));
     PayloadMaintenance maintenance =
         new PayloadMaintenance(store, network.getPeers(), backlog, division.getRaftLog());
     // A full disk must be able to free space for the catch-up.
@@ -214,34 +218,10 @@ final class RaftReplica implements ReplicaGroup {
     return prober.getFence().allowsVote(request) && (ready || backlog.isFetched());
   }
 
-  private void runFailover(RaftReceiver receiver) throws IOException, InterruptedException {
-    FailoverMonitor failover =
-        new FailoverMonitor(
-            config,
-            network.getPeers(),
-            division,
-            receiver::getSilence,
-            () -> getFailoverStatus(receiver));
+  private void runFailover(FailoverMonitor failover) throws IOException, InterruptedException {
     while (!stopping.get()) {
       Thread.sleep(failover.runStep());
     }
-  }
-
-  private FailoverStatus getFailoverStatus(RaftReceiver receiver) {
-    LogPosition position = receiver.getLogPosition();
-    FailoverStatus.Role role = FailoverStatus.Role.VOTER;
-    if (division.getInfo().isLeader()) {
-      role = FailoverStatus.Role.LEADER;
-    } else if (!isReady()) {
-      role = FailoverStatus.Role.STARTING;
-    } else if (!transport.isAbstaining()
-        && division.getInfo().getLeaderId() != null
-        && !division.getId().equals(division.getInfo().getLeaderId())
-        && position.lastEntry().getTerm() == position.term()) {
-      // Ratis starts an election on request only if the last entry is of the current term.
-      role = FailoverStatus.Role.ELIGIBLE;
-    }
-    return new FailoverStatus(role, receiver.getSilence(), position, backlog.findMissing().size());
   }
 
   private void runMonitor() throws IOException, InterruptedException {

@@ -10,9 +10,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.PayloadService.PayloadStatus;
@@ -32,7 +32,6 @@ final class ReplicatedPayloads implements Payloads {
   private final BooleanSupplier isLeader;
   private final Map<Blob, PayloadPush> pushes = new ConcurrentHashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
-  private final AtomicInteger pushCount = new AtomicInteger();
   private volatile boolean closed;
 
   ReplicatedPayloads(
@@ -116,6 +115,12 @@ final class ReplicatedPayloads implements Payloads {
   }
 
   @Override
+  public Set<String> getPushTargets(BlobId id) {
+    Upload upload = uploads.get(id);
+    return upload == null ? Set.of() : upload.push.getTargetIds();
+  }
+
+  @Override
   public void discard(BlobId id) {
     try {
       store.discard(id);
@@ -126,11 +131,12 @@ final class ReplicatedPayloads implements Payloads {
 
   /** Returns once the pinned payloads are durable here and on enough peers for a majority. */
   void replicateToMajority(BlobStore.Pins pins) throws IOException {
+    List<PeerClient> peerOrder = shufflePeers();
     List<PayloadPush> started = new ArrayList<>();
     try {
       for (Blob blob : pins.getBlobs()) {
         getFile(blob.getId());
-        started.add(joinPush(blob));
+        started.add(joinPush(blob, peerOrder));
       }
       for (PayloadPush push : started) {
         push.awaitMajority(PayloadStatus::complete, isLeader);
@@ -140,23 +146,23 @@ final class ReplicatedPayloads implements Payloads {
     }
   }
 
-  private PayloadPush joinPush(Blob blob) {
+  private PayloadPush joinPush(Blob blob, List<PeerClient> peerOrder) {
     return pushes.compute(
         blob,
         (key, existing) -> {
           PayloadPush push =
               existing != null
                   ? existing
-                  : new PayloadPush(blob, rotatePeers(), majority, () -> removeIdlePush(blob));
+                  : new PayloadPush(blob, peerOrder, majority, () -> removeIdlePush(blob));
           push.addUser();
           return push;
         });
   }
 
-  /** Starts with another peer each time, so that the pushes use all links. */
-  private List<PeerClient> rotatePeers() {
+  /** Spreads the pushes over all links. */
+  private List<PeerClient> shufflePeers() {
     List<PeerClient> order = new ArrayList<>(peers);
-    Collections.rotate(order, pushCount.getAndIncrement());
+    Collections.shuffle(order);
     return order;
   }
 
@@ -187,7 +193,7 @@ final class ReplicatedPayloads implements Payloads {
       this.pin = pin;
       blob = pin.getBlob();
       offset = blob.getLength();
-      push = joinPush(blob);
+      push = joinPush(blob, shufflePeers());
     }
 
     @Override
