@@ -11,7 +11,7 @@ import json
 import math
 import struct
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
 from itertools import pairwise
@@ -22,6 +22,18 @@ Event = dict[str, Any]
 History = defaultdict[str, list[Event]]
 
 MAX_RESENT_BYTES = 2 << 20
+# Without one of these, some rule would pass vacuously.
+REQUIRED_TYPES = (
+    "OfferSent",
+    "UploadStarted",
+    "ReceiptReceived",
+    "PayloadSampled",
+    "SummaryOffered",
+    "ApprovalRequested",
+    "ShareSumSent",
+    "LatestRead",
+    "VersionAudited",
+)
 
 
 def read_history(path: Path) -> History:
@@ -42,6 +54,11 @@ def list_headers(version: Event) -> list[Event]:
 def list_versions(history: History) -> list[Event]:
     versions = {each["version"]: each for each in history["VersionAudited"] if each["version"] > 0}
     return [versions[number] for number in sorted(versions)]
+
+
+def list_specs(history: History) -> list[Event]:
+    specs = [each["spec"] for each in history["SpecReceived"] + list_versions(history)]
+    return list({spec["hash"]: spec for spec in specs}.values())
 
 
 def check_durability(history: History) -> Iterator[str]:
@@ -92,10 +109,17 @@ def unpack_values(sample: bytes, width: int) -> list[int]:
     return [streams[n % 16] >> (n // 16 * width) & (1 << width) - 1 for n in range(64)]
 
 
-def check_secrecy(history: History) -> Iterator[str]:
+def check_lists(history: History) -> Iterator[str]:
+    site_lists: dict[tuple[str, int], set[str]] = {}
     for offer in history["SummaryOffered"]:
-        if len({each["site"] for each in offer["headers"]}) < 8:
+        sites = {each["site"] for each in offer["headers"]}
+        if len(sites) < 8:
             yield f"P3: {offer['region']} offered under 8 sites in round {offer['round']}"
+        if site_lists.setdefault((offer["region"], offer["round"]), sites) != sites:
+            yield f"P3: {offer['region']} offered two lists in round {offer['round']}"
+    for number, count in Counter(spec["round"] for spec in list_specs(history)).items():
+        if count > 1:
+            yield f"P3: round {number} has two specs"
     manifests = {each["round"]: each["manifest_hash"] for each in list_versions(history)}
     for request in history["ApprovalRequested"]:
         number, counts = request["round"], request["sites_by_region"].values()
@@ -105,18 +129,59 @@ def check_secrecy(history: History) -> Iterator[str]:
             yield f"P3: round {number} has two manifests"
     if any(each["approval_count"] < 5 for each in history["ShareSumSent"]):
         yield "P3: a share sum was sent for under 5 approvals"
-    moduli = {each["spec"]["round"]: each["spec"]["modulus"] for each in history["SpecReceived"]}
+
+
+def check_masks(history: History) -> Iterator[str]:
+    owners: dict[tuple[int, ...], tuple[str, int]] = {}
+    moduli = {spec["round"]: spec["modulus"] for spec in list_specs(history)}
     releases = {(each["site"], each["round"]): each["prefix"] for each in history["ReleaseDrawn"]}
     for sample in history["PayloadSampled"]:
-        release = releases.get((sample["child"], sample["round"]))
+        owner = (sample["child"], sample["round"])
+        release = releases.get(owner)
         if release and sample["offset"] == 0:
             modulus = moduli[sample["round"]]
             values = unpack_values(base64.b64decode(sample["bytes"]), (modulus - 1).bit_length())
-            masks = {
+            mask = tuple(
                 (value - plain) % modulus for value, plain in zip(values, release, strict=True)
-            }
-            if max(values) >= modulus or len(masks) < 56:
+            )
+            if max(values) >= modulus or len(set(mask)) < 56:
                 yield f"P3: {sample['child']} sent no uniform mask in round {sample['round']}"
+            if owners.setdefault(mask, owner) != owner:
+                yield f"P3: {sample['child']} reused a mask in round {sample['round']}"
+
+
+def compute_bound_squared(dimension: int) -> Decimal:
+    root = Decimal(dimension).sqrt()
+    grid = max(4096, math.ceil(2 * root))
+    return grid**2 + Decimal(dimension) / 4 + grid + root / 2
+
+
+def check_quantization(history: History) -> Iterator[str]:
+    """Applies the definitions of an admissible step and of the range in docs/quantization.md."""
+    site_count = len({each["site"] for each in history["SiteStarted"]})
+    for spec in list_specs(history):
+        sigma, step = spec["sigma"], spec["quantization_step"]
+        if step % 2 == 0 or sigma < (8 if step == 1 else 8.5 * step):
+            yield f"P4: round {spec['round']} has the inadmissible step {step} at sigma {sigma}"
+        signal = site_count * math.sqrt(compute_bound_squared(spec["dimension"]))
+        noise = 12 * math.sqrt(site_count * (sigma**2 + (step**2 - 1) / 12))
+        if spec["modulus"] <= 2 * (signal + noise) / step:
+            yield f"P2: the total of round {spec['round']} can overflow modulus {spec['modulus']}"
+
+
+def check_noise(history: History) -> Iterator[str]:
+    """Pools the observed values of all releases, each divided by its expected deviation.
+
+    By Laurent and Massart's bound, n such Gaussian values have a mean square under
+    1 - 2 sqrt(30 / n) with probability at most e^-30.
+    """
+    scales = {s["round"]: s["sigma"] / s["quantization_step"] for s in list_specs(history)}
+    draws = history["ReleaseDrawn"]
+    squares = [(value / scales[draw["round"]]) ** 2 for draw in draws for value in draw["prefix"]]
+    if sum(squares) < len(squares) - 2 * math.sqrt(30 * len(squares)):
+        yield f"P4: releases have {sum(squares) / len(squares):.3f} of the expected variance"
+    if len({tuple(draw["prefix"]) for draw in draws}) < len(draws):
+        yield "P7: two draws have the same values"
 
 
 def compute_epsilon(rho: float, delta: float) -> float:
@@ -129,7 +194,7 @@ def check_spend(history: History) -> Iterator[str]:
     for event in history["OfferSent"] + history["UploadStarted"]:
         if not event["in_ledger"]:
             yield f"P4: {event['site']} sent before its ledger commit in round {event['round']}"
-    specs = {each["spec"]["hash"]: each["spec"] for each in history["SpecReceived"]}
+    specs = {spec["hash"]: spec for spec in list_specs(history)}
     headers = {each["header"]["hash"]: each["header"] for each in history["OfferSent"]}
     reserved = {each["header_hash"] for each in history["OfferReserved"] + history["UploadStarted"]}
     spends: dict[str, int] = defaultdict(int)
@@ -139,9 +204,7 @@ def check_spend(history: History) -> Iterator[str]:
         if (site, number) in paid:
             yield f"P4: {site} reserved two releases in round {number}"
         paid.add((site, number))
-        root = Decimal(spec["dimension"]).sqrt()
-        grid = max(4096, math.ceil(2 * root))
-        bound_squared = grid**2 + Decimal(spec["dimension"]) / 4 + grid + root / 2
+        bound_squared = compute_bound_squared(spec["dimension"])
         honest_count = spec["floor"] - math.ceil(spec["floor"] / 10)
         cost = 2 * 10**12 * bound_squared / (honest_count * spec["sigma"] ** 2)
         spends[site] += header["cost"]
@@ -155,6 +218,8 @@ def check_spend(history: History) -> Iterator[str]:
     for event in history["all"]:
         if event["type"] == "OfferReserved":
             sent.add((event["site"], event["round"]))
+        elif event["type"] == "UploadStarted" and (event["site"], event["round"]) not in sent:
+            yield f"P4: {event['site']} uploaded without a reservation in round {event['round']}"
         elif event["type"] == "ReleaseDrawn" and (event["site"], event["round"]) in sent:
             yield f"P4: {event['site']} drew again after its reservation in round {event['round']}"
 
@@ -208,6 +273,13 @@ def check_receipts(history: History) -> Iterator[str]:
             listed = {each["payload_hash"] for each in versions[number].get(region, [])}
             if hashes - listed and (listed or len(hashes) >= 8):
                 yield f"P6: round {number} omits {len(hashes - listed)} receipts of {region}"
+    for offer in history["SummaryOffered"]:
+        offered = {each["payload_hash"] for each in offer["headers"]}
+        if receipts[offer["round"], offer["region"]] - offered:
+            yield f"P6: the summary of {offer['region']} lacks a receipt of round {offer['round']}"
+
+
+def check_resumption(history: History) -> Iterator[str]:
     end_offsets = {}
     for event in history["all"]:
         key = (event["process"], event.get("site"), event.get("round"))
@@ -222,12 +294,24 @@ def check_receipts(history: History) -> Iterator[str]:
 def check_observers(history: History) -> Iterator[str]:
     for name in ("MarkerFound", "ArtifactMismatched", "VersionUnreadable", "ObserverFailed"):
         yield from (f"observer: {event}" for event in history[name])
+    yield from (f"observer: no {name} event" for name in REQUIRED_TYPES if not history[name])
 
 
 def list_findings(history: History) -> list[str]:
-    checks = (check_durability, check_aggregates, check_secrecy, check_spend, check_reads)
-    checks_and_observers = (*checks, check_receipts, check_observers)
-    return sorted({finding for check in checks_and_observers for finding in check(history)})
+    checks = (
+        check_durability,
+        check_aggregates,
+        check_lists,
+        check_masks,
+        check_quantization,
+        check_noise,
+        check_spend,
+        check_reads,
+        check_receipts,
+        check_resumption,
+        check_observers,
+    )
+    return sorted({finding for check in checks for finding in check(history)})
 
 
 def check_file(path: Path) -> bool:

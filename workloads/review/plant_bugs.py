@@ -8,7 +8,14 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from check_history import History, list_findings, list_headers, list_versions, read_history
+from check_history import (
+    History,
+    list_findings,
+    list_headers,
+    list_specs,
+    list_versions,
+    read_history,
+)
 
 
 def remove_masks(history: History) -> None:
@@ -25,6 +32,16 @@ def repeat_first_read(history: History) -> None:
 
 def remove_listed_header(history: History) -> None:
     next(iter(list_versions(history)[0]["headers_by_region"].values())).pop()
+
+
+def reduce_noise(history: History) -> None:
+    for release in history["ReleaseDrawn"]:
+        release["prefix"] = [round(0.85 * value) for value in release["prefix"]]
+
+
+def restart_upload(history: History) -> None:
+    upload = history["UploadStarted"][0]
+    history["all"] += [upload | {"type": "UploadInterrupted", "end_offset": 3 << 20}, upload]
 
 
 BUGS: dict[str, Callable[[History], object]] = {
@@ -44,6 +61,17 @@ BUGS: dict[str, Callable[[History], object]] = {
     "later one was in use": repeat_first_read,
     "omits 1 receipts": remove_listed_header,
     "another round": lambda h: list_headers(list_versions(h)[0])[0].update(round=0),
+    "two lists": lambda h: h["SummaryOffered"].append(h["SummaryOffered"][0] | {"headers": []}),
+    "two specs": lambda h: h["SpecReceived"][0]["spec"].update(hash=""),
+    "reused a mask": remove_masks,
+    "inadmissible step": lambda h: list_specs(h)[0].update(quantization_step=2),
+    "can overflow": lambda h: list_specs(h)[0].update(quantization_step=1),
+    "expected variance": reduce_noise,
+    "same values": lambda h: h["ReleaseDrawn"][0].update(prefix=h["ReleaseDrawn"][1]["prefix"]),
+    "without a reservation": lambda h: h["all"].insert(0, h["UploadStarted"][0]),
+    "lacks a receipt": lambda h: h["SummaryOffered"][0].update(headers=[]),
+    "resent": restart_upload,
+    "no ReceiptReceived": lambda h: h["ReceiptReceived"].clear(),
 }
 
 
