@@ -34,12 +34,65 @@ A wrong guess: that disks would bound the first run. They took about 3 GB/s; the
 
 Another: that replicating 36 summaries to five national replicas would dominate `publish_s`. Without delay the summaries were accepted 0.5 to 1.7 s after the last seal,
 because regions seal at different times. So keeping only the total on a majority was not built. With 20 ms of delay that step takes 2 to 4 s, which matches one
-flow-control window for each round trip; a larger window for summaries is the next thing to try.
+flow-control window for each round trip.
+
+## From the last seal to the saved version
+
+The kernel had no netem, so `bench` got `national_rtt_ms`. Two workloads have five national replicas at 20 ms:
+
+- **Vectors:** `workloads/national-delay.json`, cut to 3 rounds.
+- **Headers:** 9 regions of 140 sites at 16,384 values, 2 rounds, where 5% of the sites train for 8 s.
+
+Seconds on an idle 32-core AMD EPYC virtual machine with disks, as the range of three alternating runs. Each row of the second table switches off one change
+in `7f76c22`, through a temporary switch.
+
+| Vectors at `7eecca9`, before any change | Seal to summary | Manifest | Approvals | Unmask and save | `publish_s` |
+| --- | --- | --- | --- | --- | --- |
+| Round 1 | 1.24-1.35 | 0.04-0.06 | 0.19-0.23 | 1.58-1.72 | 3.06-3.30 |
+| Rounds 2 and 3 | 0.90-1.00 | 0.05-0.06 | 0.06-0.08 | 1.13-1.40 | 2.15-2.52 |
+
+| Change | Workload and step | Without | With |
+| --- | --- | --- | --- |
+| Shares forwarded before the seal | Headers, `publish_s` of round 1 | 3.58-3.85 | 2.02-2.15 |
+| | The same, round 2 | 2.00-2.40 | 1.57-1.71 |
+| A flow-control window of 4 MiB, not 1, and a majority lag of 8 MiB, not 0.5 | Vectors, seal to summary, rounds 2 and 3 | 1.83-1.99 | 1.42-1.48 |
+| `WarmUp` | Vectors, unmask and save, round 1 | 0.92-1.08 | 0.50-0.52 |
+| A version's files written concurrently | Vectors, unmask and save, rounds 2 and 3 | 0.50-0.53 | 0.43-0.45 |
+
+The rest of the last step's gain, about 0.7 s, belongs to the changes in payload replication, which had sent one 508 KiB chunk in each round trip, and to encoding the training
+copy from its array. Those were not measured apart, nor was the rise to 32 concurrent summary verifications.
+
+**A regression is in these figures.** At `7f76c22` every upload's first write waited 1 s for a peer's status, so seal to summary was slower than before. `b18a16f` removed that wait.
+
+**Shares.** The design relays shares with each summary, which assumed that regions seal at different times. With 5% stragglers most regions have one, so they seal together.
+A key holder then needs 0.7 to 0.9 s of CPU for 1,260 shares, and 1.4 to 1.6 s in its first round (one process, on a loaded machine). C1 alone, C1 without profiles, C2 for the
+curve arithmetic only, and one thread all left the first round above 1 s, so the holders' options are unchanged. Forwarding costs a second copy of each share on the network and a
+second check of each signature at the national leader. It adds no state: the summary remains the only thing that is accepted or refused.
+
+**The first round.** In a new JVM, packing, adding, the fingerprint, unmasking, the server step and the training copy took 1.3 s of CPU, and 0.09 s the second time. Blocking compilation of
+`masking` reduced that to 0.95 s. So a leader now runs them once on random values after its first spec. That is inside the round, and counts in its CPU time.
+
+## National memory
+
+It was no leak. Over 900 rounds of 8 sites at 16,384 values, the leader's live heap after a full collection went from 28 MB (round 103) to 35 MB, and its direct buffers stayed at 28 to 29 MB.
+What grows is the index of saved versions: one record and seven store entries each, under 10 KB. The rest of the growth in RSS was compiled code (27 to 45 MB) and the heap's size.
+The serial collector lets the old generation reach the heap limit, which was 756 MiB at 4M values, before it collects it.
+
+One run each of 12 rounds with 8 sites at 4M values, at the same time on a loaded machine. The last two also leave RPC and Raft code to C1, and trim the native heap.
+
+| National JVM | Peak RSS, MiB | CPU of three replicas, s |
+| --- | --- | --- |
+| Serial, limit of 756 MiB | 974 | 58.0 |
+| Serial, limit of 256 MiB | 486 | 52.5 |
+| G1 with a young generation of 32 MiB, limit of 756 MiB (kept) | 479 | 54.7 |
+
+G1 keeps the headroom that 6,000 sites' shares or an operator's model need.
 
 ## Not done
 
-- Chain replication would halve a regional leader's egress, which is what bounds these clusters. It exists only on paper (`regional-cost.md`).
-- Bounding the slower follower's backlog should bring recovery under 5 s on a saturated network, at the price of letting a slow follower pace uploads. In one 6.3 s
-  failover the logs showed a new leader only after 6.3 s and its next acceptances 9 s later, and that follower's host received 70 MB/s on one connection.
-- A silent `mid_upload` dropout holds its region for `site_timeout` after its last byte, which added up to 6 s after the last receipt in some rounds.
-- A region downloads the whole model before it opens the round: 0.3 to 0.6 s.
+- Keeping only the total and the shares on a majority. When 36 regions seal together, the national leader receives 250 MB and sends twice that, which takes 1.5 s at 330 MB/s: the roofline of
+  `publish_s` on such a network. Sending nothing would make an acceptance revocable after a failover, which changes the state machine and the meaning of a summary's receipt.
+- Opening a regional round before its model has arrived. The whole step takes 0.13 to 0.20 s at 20 ms.
+- A site waits for the spec only if it has downloaded and trained within 0.4 to 1.4 s of the opening, which no straggler does with a 3 MB model. A download already resumes at its offset after a failover.
+- A silent `mid_upload` dropout holds its region for `site_timeout` after its last byte. If it is a straggler, that can end after the other stragglers' uploads.
+- The first approvals take 0.1 to 0.3 s longer than later ones, probably because that code is not yet compiled at the key holders.
