@@ -36,6 +36,9 @@ Another: that replicating 36 summaries to five national replicas would dominate 
 because regions seal at different times. So keeping only the total on a majority was not built. With 20 ms of delay that step takes 2 to 4 s, which matches one
 flow-control window for each round trip.
 
+In one 6.3 s failover the logs showed a new leader only after 6.3 s and its next acceptances 9 s later, and that follower's host received 70 MB/s on one connection.
+A silent `mid_upload` dropout added up to 6 s after the last receipt in some rounds, and regions opened a round 0.3 to 0.6 s after the national tier.
+
 ## From the last seal to the saved version
 
 The kernel had no netem, so `bench` got `national_rtt_ms`. Two workloads have five national replicas at 20 ms:
