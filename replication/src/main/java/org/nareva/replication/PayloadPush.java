@@ -27,6 +27,8 @@ final class PayloadPush {
   private static final Duration PARTIAL_CHUNK_DELAY = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(10);
+  private static final long LARGE_BACKLOG_SIZE = 2L * PayloadService.CHUNK_SIZE;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final Blob blob;
@@ -156,13 +158,22 @@ final class PayloadPush {
         blob.getLength() < PayloadService.CHUNK_SIZE ? new PayloadStatus(0, false) : null;
     ChunkPipeline pipeline = new ChunkPipeline(peer, blob, 0);
     long longestLength = 0;
+    boolean catchingUp = false;
     try {
       do {
         try {
+          boolean probing = status == null;
           status = pushNextChunk(peer, pipeline, status);
           // Bytes that a peer rejected and receives again are not progress.
           recordStatus(peer, status, status.length() > longestLength);
           longestLength = Math.max(longestLength, status.length());
+          long backlogSize = blob.getLength() - status.length();
+          if (catchingUp && backlogSize <= LARGE_BACKLOG_SIZE) {
+            catchingUp = false;
+            peer.catchUpQueue.release();
+          } else if (!catchingUp && probing && backlogSize > LARGE_BACKLOG_SIZE) {
+            catchingUp = peer.catchUpQueue.tryAcquire(backlogSize, CATCH_UP_WAIT);
+          }
         } catch (IOException e) {
           LOGGER.debug("pushing {} failed", blob.getId(), e);
           if (status != null) {
@@ -175,6 +186,10 @@ final class PayloadPush {
       } while (continueOrStop(peer, status));
     } catch (InterruptedException e) {
       throw new IllegalStateException("nothing interrupts a push thread", e);
+    } finally {
+      if (catchingUp) {
+        peer.catchUpQueue.release();
+      }
     }
     idleListener.run();
   }

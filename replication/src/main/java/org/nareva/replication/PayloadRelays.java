@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import org.nareva.storage.BlobId;
 import org.slf4j.Logger;
@@ -20,6 +21,9 @@ final class PayloadRelays {
 
   private final BlobStore store;
   private final LongSupplier currentTerm;
+
+  /** Relays queue here instead of at the peer, so that the end of a term cancels queued chunks. */
+  private final Semaphore permits = new Semaphore(PeerLoad.MAX_CALLS, true);
 
   /** Where each running relay ends. Later local bytes may have come from its own target. */
   private final Map<Relay, Long> limits = new HashMap<>();
@@ -44,11 +48,16 @@ final class PayloadRelays {
       long term = currentTerm.getAsLong();
       long length = offset;
       for (long limit; (limit = getLimitOrEnd(relay, length)) > length; ) {
-        if (currentTerm.getAsLong() != term) {
-          // The new leader needs this link, and copies what its commits require.
-          throw new IOException("term " + term + " has ended");
+        permits.acquireUninterruptibly();
+        try {
+          if (currentTerm.getAsLong() != term) {
+            // The new leader needs this link, and copies what its commits require.
+            throw new IOException("term " + term + " has ended");
+          }
+          length = pipeline.sendChunks(limit, null).length();
+        } finally {
+          permits.release();
         }
-        length = pipeline.sendChunks(limit, null).length();
       }
     } catch (IOException e) {
       LOGGER.debug("relaying {} failed", relay.id, e);

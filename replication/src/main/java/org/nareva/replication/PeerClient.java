@@ -28,6 +28,8 @@ final class PeerClient {
 
   private record BulkConnection(PeerConnection connection, AtomicInteger callCount) {}
 
+  final CatchUpQueue catchUpQueue = new CatchUpQueue(PeerLoad.MAX_CALLS);
+
   private final String id;
   private final PeerConnection control;
   private final List<BulkConnection> bulkConnections;

@@ -37,7 +37,7 @@ final class RaftReplica implements ReplicaGroup {
   private static final int MAX_PARALLEL_FETCHES = 8;
 
   /** Bounds what a follower may have to fetch before a new leader can commit. */
-  private static final int MAX_UNCOMMITTED_PAYLOAD_BYTES = 64 << 20;
+  private static final int MAX_UNCOMMITTED_PAYLOAD_BYTES = 32 << 20;
 
   private final GroupConfig config;
   private final ReplicatedState application;
