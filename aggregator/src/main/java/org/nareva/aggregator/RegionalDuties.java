@@ -15,6 +15,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.SilenceDetector;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
@@ -44,9 +45,6 @@ import org.nareva.storage.BlobId;
 
 /** A region: its children are sites, and it is itself a child of the national tier. */
 final class RegionalDuties implements TierDuties {
-  /** The least time that sites get to discover a new leader, whatever the site_timeout. */
-  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(4);
-
   /** Merges the interim reports of sites that check in close together. */
   private static final Duration REPORT_DELAY = Duration.ofMillis(200);
 
@@ -120,9 +118,13 @@ final class RegionalDuties implements TierDuties {
     Round round = timed.state().getRound();
     Schedule schedule = replica.getSchedule();
     Set<String> silentSites = presence.findSilent(round, schedule);
-    if (mayBeCutOff
-        || nowNanos - activeSinceNanos
-            < Math.max(schedule.siteTimeout().toNanos(), DISCOVERY_TIMEOUT.toNanos())) {
+    Duration activeTime = Duration.ofNanos(nowNanos - activeSinceNanos);
+    Duration discoveryTimeout =
+        SilenceDetector.computeDiscoveryTimeout(
+            schedule.siteTimeout(),
+            presence.countConnected(activeTime),
+            Rounds.countCheckedInSites(round));
+    if (mayBeCutOff || activeTime.compareTo(discoveryTimeout) < 0) {
       silentSites = Set.of();
     }
     return RegionalPolicy.decide(

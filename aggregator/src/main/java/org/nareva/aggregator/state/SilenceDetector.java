@@ -23,6 +23,8 @@ public final class SilenceDetector {
   private static final int DELAY_FACTOR = 6;
 
   private static final double DELAY_HALF_LIFE_NANOS = 10e9;
+  private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration SLOW_DISCOVERY_TIMEOUT = Duration.ofSeconds(30);
 
   /**
    * A site's latest message.
@@ -47,6 +49,16 @@ public final class SilenceDetector {
     intervalNanos = schedule.getHeartbeatInterval().toNanos();
     start = new Contact(startNanos, 0, 0);
     latest = start;
+  }
+
+  /**
+   * Returns how long no site is silent under a new leader, which knows no delays yet. It waits
+   * longer while it has heard under a third of the sites that checked in.
+   */
+  public static Duration computeDiscoveryTimeout(
+      Duration siteTimeout, int heardCount, int checkedInCount) {
+    Duration timeout = 3 * heardCount < checkedInCount ? SLOW_DISCOVERY_TIMEOUT : DISCOVERY_TIMEOUT;
+    return timeout.compareTo(siteTimeout) > 0 ? timeout : siteTimeout;
   }
 
   public void recordActivity(String siteId, long nowNanos) {

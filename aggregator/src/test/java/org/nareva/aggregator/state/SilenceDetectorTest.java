@@ -78,6 +78,15 @@ class SilenceDetectorTest {
     assertThat(times.get(0)).isBetween(45_000, 55_000);
   }
 
+  @Test
+  void newLeaderWaitsLongerOnlyWhileMostCheckedInSitesAreUnheard() {
+    assertThat(SilenceDetector.computeDiscoveryTimeout(TIMEOUT, 3, 12)).hasSeconds(30);
+    assertThat(SilenceDetector.computeDiscoveryTimeout(TIMEOUT, 4, 12)).isEqualTo(TIMEOUT);
+    assertThat(SilenceDetector.computeDiscoveryTimeout(TIMEOUT, 0, 0)).isEqualTo(TIMEOUT);
+    assertThat(SilenceDetector.computeDiscoveryTimeout(Duration.ofSeconds(2), 12, 12))
+        .hasSeconds(4);
+  }
+
   private static Map<Integer, Integer> findSilenceTimes(BiPredicate<Integer, Integer> isHeard) {
     return findSilenceTimes(0, isHeard);
   }
