@@ -111,10 +111,14 @@ Both corrupted a site in a region of 7, which refuses each round before the site
 Counting such a fault as fired would have weakened the benchmark. The generator now draws another in its place, which changed
 seeds 15, 29 and 93 of the first 208.
 
-### Open: seed 18
+### In the runner (seed 18)
 
-In the last campaign a `corrupt` never fired on a follower that had been rolled back in the previous round. The seed had passed twice before. No promise
-was broken. The likely cause is that the replica stored no eligible file before the run ended; that was not confirmed.
+In one campaign a `corrupt` never fired on a follower that had been rolled back in the previous round. The seed had passed twice before, and no promise
+was broken. The follower restarts 11.37 s after its rollback, with a disk that holds no file. If it is selected just then, the fault waits for its first
+file, and the last two rounds can end before the JVM has started. The runner did not count that wait as a pending fault, and cancelled it.
+
+A workload with a rollback of 0.01 s in round 1 and a `corrupt` in round 2 failed with "never fired" in 3 of 3 runs. The runner now waits up to 60 s for the
+file. That workload is a test, and it and seed 18 pass.
 
 ## Not bugs
 
@@ -127,4 +131,5 @@ was broken. The likely cause is that the replica stored no eligible file before 
   region of 8 was not heard for 5 s, and the region refused as designed. The test of that workload now needs 8 cores.
 - On those 2 cores, seed 1 broke no promise, but a region of 5 replicas needed 75 s to restart and missed its deadline, so a later
   trigger never occurred. The sample of seeds needs 8 cores too. The other three named workloads passed there.
+  Both restrictions were lifted later: the first was a bug after all ([overload.md](overload.md)).
 - Whole groups cut off, paused or killed for 45 to 70 s, past a 20 s deadline, cost those regions the round and broke no promise.

@@ -78,6 +78,21 @@ class BenchCommandTest {
   }
 
   @Test
+  void corruptsReplicaThatIsStillRestartingWhenTheLastRoundEnds() throws IOException {
+    runBench(
+        """
+        {"regions": [8], "dimension": 3000, "rounds": 2, "national_replicas": 1, "seed": 1,
+         "faults": [
+           {"round": 1, "when": {"phase": "sealed"}, "action": "rollback",
+            "target": "region:0:follower", "duration_s": 0.01},
+           {"round": 2, "when": {"phase": "sealed"}, "action": "corrupt",
+            "target": "region:0:follower"}]}
+        """,
+        0);
+    assertThat(readReport().get("faults")).allMatch(fault -> fault.get("fired").asBoolean());
+  }
+
+  @Test
   void failsOnUnfiredFaultAndBrokenExpectation() throws IOException {
     runBench(
         """

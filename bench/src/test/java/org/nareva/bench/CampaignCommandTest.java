@@ -1,7 +1,6 @@
 package org.nareva.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,12 +18,12 @@ class CampaignCommandTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
-  /** Runs two seeds for every 8 cores, up to seeds 1 to 8. */
+  /** Runs two seeds for every 8 cores, up to seeds 1 to 8, and seed 1 on fewer cores. */
   @Test
   void passesFixedSampleOfSeeds() {
-    int parallelism = Math.min(4, Runtime.getRuntime().availableProcessors() / CORES_PER_RUN);
-    assumeTrue(parallelism > 0, "on fewer than 8 cores, restarting a group can outlast deadline_s");
-    int seedCount = 2 * parallelism;
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int parallelism = Math.clamp(coreCount / CORES_PER_RUN, 1, 4);
+    int seedCount = coreCount < CORES_PER_RUN ? 1 : 2 * parallelism;
 
     String output =
         runCampaign(

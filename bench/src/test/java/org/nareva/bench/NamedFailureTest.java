@@ -1,7 +1,6 @@
 package org.nareva.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -87,9 +86,6 @@ class NamedFailureTest {
 
   @Test
   void slowSitesCountLateOnesDoNotAndSevenSitesAreRefused() throws IOException {
-    assumeTrue(
-        Runtime.getRuntime().availableProcessors() >= 8,
-        "20 JVMs on fewer cores can delay a heartbeat past site_timeout, which a region of 8 cannot afford");
     Workload workload = runWorkload("slow-and-late-sites.json");
     var plan = new SitePlan(workload);
 
