@@ -154,8 +154,8 @@ final class FrameChannel {
 
   private void serveSocket(SocketChannel socket, SelectionKey key)
       throws IOException, CertificateException {
-    var tls =
-        new TlsSocket(socket, endpoint.createEngine((InetSocketAddress) socket.getRemoteAddress()));
+    SSLEngine engine = endpoint.createEngine((InetSocketAddress) socket.getRemoteAddress());
+    var tls = new TlsSocket(socket, engine, TlsSocket.MAX_RECORDS_PER_KEY);
     try {
       performHandshake(tls, key);
       exchangeFrames(tls, key);

@@ -19,6 +19,12 @@ import javax.net.ssl.SSLException;
 final class TlsSocket {
   static final int MAX_PLAINTEXT_SIZE = 16 << 10;
 
+  /**
+   * RFC 8446, section 5.5, allows an AES-GCM key 2^24.5 records. BoringSSL never updates a key by
+   * itself and Netty cannot request it, so the connection closes after at most 256 GiB instead.
+   */
+  static final int MAX_RECORDS_PER_KEY = 1 << 24;
+
   /** Exceeds a TLS record's size, encrypted or not. */
   private static final int RECORD_BUFFER_SIZE = 20 << 10;
 
@@ -26,6 +32,8 @@ final class TlsSocket {
 
   private final SocketChannel socket;
   private final SSLEngine engine;
+  private final int maxRecordCount;
+  private int sentRecordCount;
   private final ByteBuf memory =
       Frame.ALLOCATOR.directBuffer(2 * SOCKET_BUFFER_SIZE + RECORD_BUFFER_SIZE);
 
@@ -38,9 +46,10 @@ final class TlsSocket {
   private final ByteBuffer encrypted = memory.nioBuffer(SOCKET_BUFFER_SIZE, SOCKET_BUFFER_SIZE);
 
   /** Takes over {@code engine}. The caller closes {@code socket}. */
-  TlsSocket(SocketChannel socket, SSLEngine engine) {
+  TlsSocket(SocketChannel socket, SSLEngine engine, int maxRecordCount) {
     this.socket = socket;
     this.engine = engine;
+    this.maxRecordCount = maxRecordCount;
   }
 
   void startHandshake() throws IOException {
@@ -129,6 +138,10 @@ final class TlsSocket {
     while (source.hasRemaining()) {
       if (encrypted.remaining() < RECORD_BUFFER_SIZE && !flush()) {
         return false;
+      }
+      if (++sentRecordCount > maxRecordCount) {
+        throw new SSLException(
+            "the TLS key has reached its limit of " + maxRecordCount + " records");
       }
       checkResult(engine.wrap(source, encrypted));
     }
