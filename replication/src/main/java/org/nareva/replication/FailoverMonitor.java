@@ -114,7 +114,9 @@ final class FailoverMonitor {
     boolean leaderGone =
         failedPeerIds.contains(leaderId.toString()) || statuses.containsKey(leaderId.toString());
     if (FailoverStatus.isSuccessor(config.selfId(), statuses, leaderGone, config.getMajority())) {
-      startElection(leaderId, self);
+      // Ratis appends outside its role lock, so a late append could truncate a new leader's log.
+      // Its own timer waits for appends, but its call for an election does not.
+      receiver.runIfLogIdle(() -> startElection(leaderId, self));
     }
     return POLL_INTERVAL;
   }

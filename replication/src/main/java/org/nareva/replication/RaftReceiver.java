@@ -22,6 +22,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /**
@@ -82,6 +83,20 @@ final class RaftReceiver {
           lastEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
         }
         return new LogPosition(Math.max(getTerm(), lastEntry.getTerm()), lastEntry);
+      }
+    }
+  }
+
+  /**
+   * Runs {@code action} unless an append or a snapshot chunk is in progress, and keeps them out
+   * meanwhile.
+   */
+  void runIfLogIdle(CheckedRunnable<IOException> action) throws IOException {
+    if (logLock.tryLock()) {
+      try {
+        action.run();
+      } finally {
+        logLock.unlock();
       }
     }
   }

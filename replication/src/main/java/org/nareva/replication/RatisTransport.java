@@ -32,6 +32,12 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER_KEY = "nareva.transport";
   private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(3);
 
+  /**
+   * Shorter than Ratis's timeout, after which it repeats a forced election in a new term, without a
+   * pre-vote and outside the {@link ElectionGate}. Failed calls make the candidate a follower.
+   */
+  private static final Duration FORCED_VOTE_TIMEOUT = RaftSettings.ELECTION_TIMEOUT;
+
   /** Ratis instantiates this class by name. */
   public static final class Type implements RpcType {
     @Override
@@ -52,6 +58,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final ElectionGate electionGate = new ElectionGate(Duration.ofMillis(250));
   private final AtomicLong voteRequestCount = new AtomicLong();
   private volatile long abstentionEndNanos = System.nanoTime();
+  private volatile long lastPreVoteTerm = -1;
 
   RatisTransport(
       GroupConfig config,
@@ -90,7 +97,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     voteRequestCount.incrementAndGet();
-    if (!request.getPreVote()) {
+    if (request.getPreVote()) {
+      lastPreVoteTerm = request.getCandidateTerm();
+    } else {
       electionGate.reopen();
     }
     if (isAbstaining()) {
@@ -101,10 +110,12 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       throw new IOException(
           config.selfId() + " may not stand for election before it has caught up");
     }
+    boolean forced = request.getCandidateTerm() > lastPreVoteTerm + 1;
+    Duration timeout = forced ? FORCED_VOTE_TIMEOUT : VOTE_TIMEOUT;
     byte[] reply =
         network
             .getPeer(request.getServerRequest().getReplyId().toStringUtf8())
-            .call(PeerMethod.REQUEST_VOTE, request.toByteArray(), VOTE_TIMEOUT);
+            .call(PeerMethod.REQUEST_VOTE, request.toByteArray(), timeout);
     RequestVoteReplyProto vote = RequestVoteReplyProto.parseFrom(reply);
     if (request.getPreVote() && vote.getServerReply().getSuccess() && !electionGate.tryClose()) {
       throw new IOException(config.selfId() + " is answering another candidate or a leader");

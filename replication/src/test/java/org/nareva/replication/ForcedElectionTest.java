@@ -1,0 +1,122 @@
+package org.nareva.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.replication.TestCluster.ELECTION_WINDOW;
+import static org.nareva.replication.TestCluster.assertRemainsTrue;
+import static org.nareva.replication.TestCluster.waitUntil;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.nareva.replication.TestCluster.Node;
+
+/** The elections that {@link FailoverMonitor} starts, which bypass the checks of Ratis's timer. */
+@Isolated("Ratis's injection points are global")
+class ForcedElectionTest {
+  private static final String BEFORE_APPEND = "RaftServerImpl.appendEntries";
+  private static final String DURING_APPEND = "RaftServerImpl.appendEntries.logComplete";
+  private static final String BEFORE_ELECTION = "RaftServerImpl.startLeaderElection";
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void removeHooks() {
+    List.of(BEFORE_APPEND, DURING_APPEND, BEFORE_ELECTION).forEach(CodeInjectionForTesting::remove);
+  }
+
+  @Test
+  void followerDoesNotStandForElectionDuringAnAppend() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      Node successor = cluster.getOthers(leader).getFirst();
+      var appendThread = new CompletableFuture<Thread>();
+      var blocked = new AtomicBoolean();
+      var resumed = new CompletableFuture<Boolean>();
+      installHook(
+          BEFORE_APPEND,
+          (id, arguments) -> {
+            if (id.equals(successor.id) && hasCommand((AppendEntriesRequestProto) arguments[1])) {
+              appendThread.complete(Thread.currentThread());
+            }
+          });
+      installHook(
+          DURING_APPEND,
+          (_, _) -> {
+            if (Thread.currentThread().equals(appendThread.getNow(null))) {
+              blocked.set(true);
+              resumed.join();
+            }
+          });
+
+      try {
+        TestCluster.setCut(leader, cluster.getOthers(leader, successor).getFirst(), true);
+        var _ = leader.propose("in flight");
+        waitUntil(blocked::get);
+        leader.stop();
+        assertRemainsTrue(() -> !successor.group.isLeader(), ELECTION_WINDOW);
+      } finally {
+        resumed.complete(true);
+      }
+      assertThat(cluster.commit("next").state.getCommands()).contains("in flight", "next");
+    }
+  }
+
+  @Test
+  void isolatedCandidateStopsRaisingItsTerm() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      var isolated = new CompletableFuture<Node>();
+      var initialTerm = new CompletableFuture<Long>();
+      installHook(
+          BEFORE_ELECTION,
+          (id, _) -> {
+            for (Node node : cluster.nodes) {
+              if (node.id.equals(id) && isolated.complete(node)) {
+                node.setIsolated(true);
+                initialTerm.complete(node.group.getTerm());
+              }
+            }
+          });
+
+      // After a long pause, Ratis's own timer can elect a leader first.
+      while (!initialTerm.isDone()) {
+        Node leader = cluster.awaitLeader();
+        leader.stop();
+        waitUntil(() -> initialTerm.isDone() || cluster.findLeader().isPresent());
+        if (!initialTerm.isDone()) {
+          leader.start();
+          waitUntil(leader.group::isReady);
+        }
+      }
+      Node candidate = isolated.join();
+      // A pause of this process can let Ratis repeat the election once.
+      long maxTerm = initialTerm.join() + 2;
+      assertRemainsTrue(() -> candidate.group.getTerm() <= maxTerm, ELECTION_WINDOW);
+
+      candidate.setIsolated(false);
+      assertThat(cluster.commit("healed").state.getCommands()).endsWith("healed");
+    }
+  }
+
+  private static boolean hasCommand(AppendEntriesRequestProto request) {
+    return request.getEntriesList().stream().anyMatch(LogEntryProto::hasStateMachineLogEntry);
+  }
+
+  /** {@code hook} receives the replica's id and the injection point's arguments. */
+  private static void installHook(String injectionPoint, BiConsumer<String, Object[]> hook) {
+    CodeInjectionForTesting.put(
+        injectionPoint,
+        (localId, _, arguments) -> {
+          hook.accept(localId.toString(), arguments);
+          return true;
+        });
+  }
+}
