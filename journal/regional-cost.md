@@ -69,7 +69,7 @@ reason. The smaller window has a price, which is calculated and not measured: gR
 of 30 ms can fall to 70 Mbit/s. A straggler is unaffected. In the third run, 145 MiB of the peak were direct buffers and 156 MiB the heap; about 90 MiB were
 not tracked by the JVM, probably freed memory in glibc's arenas.
 
-## Where the CPU time is now
+## Where the CPU time was after these attempts
 
 With the smaller payload and model, two runs cost 0.28 s (profiled, load 91) and 0.30 s (load 126). **The required 0.19 s has not been shown.** No
 run on an idle machine was made. Of the samples in a profile of the first rounds, about a third is the roofline's work. Compilation is 17% and Raft 9%. The rest
@@ -97,9 +97,71 @@ is spread thinly over Netty's handling of 16 KiB TLS records, thread wake-ups, g
 A chain saves no CPU time in total. A straggler needs 8 s to upload, so at 10 Gbit/s the chain would not shorten a round either. It was not built. It pays where
 replicas are joined by less than about 3 Gbit/s.
 
+## Second pass: fewer wake-ups, entries and hashes
+
+A profile at 0.36 s (async-profiler adds about a fifth) gave, in ms for one receipt: virtual threads 73, the replicas' event loops 56, followers' handlers 52, gRPC's
+event loops 47, compilers 33, Ratis's threads 20, Jetty 11. SHA-256 was 24 of these and AES-GCM 7. Threads were scheduled about 600 times for each receipt, at about 50 µs of kernel time
+each, and ran with cold caches: a check of a peer's certificate took some 20 µs.
+
+**On an idle 32-vCPU AMD EPYC virtual machine,** alternating, with the command at the top of this entry:
+
+| Code | Payload | CPU for a receipt, s |
+| --- | --- | --- |
+| Before this pass (`0171a8b`) | 10 MB | 0.297, 0.233, 0.221 |
+| After it, without the last row below | 10 MB | 0.200, 0.187, 0.183 |
+
+The second row also includes the relay between followers, 256 KiB upload chunks and a cheaper fingerprint, which have their own entries.
+
+The single changes were measured on 16 cores of a machine whose other 16 were overloaded. Equal runs there differ by 20%, which is more than any one change gains,
+so each gain is the affected code's share in one profile before and one after.
+
+| Change | Affected code, ms for a receipt |
+| --- | --- |
+| A follower checks a CRC32C, not a second SHA-256 (`PrefixVerifier`) | Followers' hashing: 19 to 1 |
+| A chunk is stored by the thread that decrypts it, at multiples of 512 KiB, in a file that stays open | Opening and writing: 15.5 to 9.3. In a C loop, aligned writes take 5.8 ms a file instead of 7.6 |
+| No Netty pipeline between replicas: the caller encrypts and writes (`FrameChannel`) | 56 to about 45, of which 3 are a cache of certificate owners. Not visible in that run's total |
+| One log entry for the commands of 100 ms (`CommandBatcher`) | Appends, log and state machine: 23 to 20. A command can wait 100 ms longer |
+| A commit index entry waits up to 120 ms for the next append | The same: 20 to 14.5. A follower can apply that much later |
+| HTTP/2 frames as composites of TLS records | Assembly: 3.6 to about 1; parsing: 2.9 to 3.2 |
+| Reused arrays for chunks | Garbage collection: 5.7 to about 3 |
+| A site probes for a new leader after 700 ms, not 200; no second timer on a bulk call | Not measurable. Followers had answered 660 probes in a run |
+
+**Why a CRC is enough, and when it is not.** Replicas trust each other, so a follower needs only to detect damage on the way. But a site can upload a wrong prefix with the right CRC, let
+the leader reject it, and then upload the right bytes while a follower still holds the wrong ones. So the CRC counts only if all of a copy's bytes carry the random id of the
+one write that was hashed. `BlobStoreTest` forges such a prefix.
+
+With 7 MB payloads, seven runs on the shared machine cost 0.171 to 0.203 s, where the code before this pass cost 0.275, 0.286 and 0.359 s. In the best run, a
+late round cost 0.145 s for a receipt, and warm-up the remainder. **The aim of 0.09 s is missed.** Fixed costs now weigh as much as the payload: each
+receipt comes with 10 polls, 4 other calls and about 2 reads of the latest version, and with about 25 ms of compilation.
+
+### Tried and not kept
+
+| Attempt | Result |
+| --- | --- |
+| Profiling in the interpreter, so that C1 compiles each method once, without counters | Compiler threads: 11.0 to 8.2 s in a run. No gain in total |
+| Five times higher compile thresholds; less C1 inlining | Less compilation, no gain in total |
+| One event loop and one carrier | About a tenth less in those threads, but it caps a leader's throughput |
+| Each replica pinned to 2 cores | 0.219 s against 0.237 s, which is within the noise. Migration between cores is not the main cost |
+| Compact object headers, and no Netty recycler | 0.174, 0.191, 0.180 s against 0.199, 0.186, 0.183, 0.197 s |
+| `O_DIRECT`, in a C loop only | 4.1 ms a file instead of 5.8 with 512 KiB writes, and 24 ms of wall time instead of 17. A relay would read from the disk |
+| A heap of 110 MiB with a young generation of 12 | See below |
+
+### Memory
+
+`large-region.json` peaked at 442 and 458 MiB. **The aim of 300 MiB is missed.** At 432 MiB, the heap had 150, direct buffers 128, and classes, code and the JVM itself
+about 150. With a heap of 110 MiB the peak was 413 MiB, but up to 78 MiB were live and the leader made 12 full collections of up to 0.6 s, which is too near the election timeout.
+When the leader is the bottleneck, each of 128 uploads holds a window of 512 KiB and a chunk of 256 KiB. Reaching 300 MiB needs one budget for all uploads.
+
+### Wrong guesses
+
+- "Four simultaneous runs share their noise, and so compare well." Rounds took twice as long, polls and heartbeats grew with them, and the three unprofiled ones cost the same.
+- "A partial chunk can wait 1 s." An upload's first write waited for any status of a follower, and no follower had one before the first chunk. Every upload stalled for 1 s, and
+  a round took 5.5 s instead of 3.5. No test failed; a thread dump found it.
+- Netty's BoringSSL engine reports `NEED_UNWRAP` after a delegated task although it has output to produce. The handshake needs a `wrap` after each task.
+
 ## Not tried
 
-- Adding a payload in the pass that verifies it: about 4 ms, but a refused or uncommitted payload would have to be subtracted again.
-- `O_DIRECT` on followers: at most 8 ms.
-- Class-data sharing: loading classes is under 1% of the profile, and start-up is not counted.
-- One budget of buffered bytes for all uploads, and a smaller JVM, which 300 MiB would both need.
+- Adding a payload in the pass that verifies it: about 2.5 ms, but a refused or uncommitted payload would have to be subtracted again.
+- Relaying a chunk from its receive buffer instead of from the file: at most 5 ms.
+- One stream instead of a site's polls, and `latest` without the servlet layer: an estimated 8 and 5 ms.
+- Class-data sharing: loading classes is 1% of the profile, and start-up is not counted.
