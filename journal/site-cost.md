@@ -3,7 +3,8 @@
 ## Problem
 
 The requirement on `workloads/region.json` is 0.25 s for a release, and the aim 0.10 s. Warm microbenchmarks summed to 0.14 to
-0.2 s, but the process of 40 sites used 0.53 s for each of its 320 releases. **It now uses 0.30 s, so both are missed.**
+0.2 s, but the process of 40 sites used 0.53 s for each of its 320 releases. **It now uses 0.22 s, which meets the
+requirement and misses the aim. A site in its own JVM misses both.**
 
 Hardware: 32 vCPUs of an AMD EPYC with AVX-512, Temurin 25, data on disk. "Idle" runs had a machine to themselves and
 alternated old and new. "Loaded" runs shared one at a load average of 60 to 150, where unchanged code varies by a factor of 1.5.
@@ -16,6 +17,10 @@ alternated old and new. "Loaded" runs shared one at a load average of 60 to 150,
 | --- | --- | --- | --- |
 | Arithmetic, one pass, seeds and serial first releases | 178, 160, 168 | 119, 112, 108 | 0.53 to 0.35 s |
 | JVM options of a site | 122, 112, 111 | 98, 98, 94 | 0.35 to 0.30 s |
+| The [second pass](#second-pass-threads-memory-and-compilers), still at 20 bits | 112, 101, 97 | 70, 71, 71 | 0.32 to 0.22 s |
+
+The last candidate also had changes to replication, with a stall that lengthened its rounds from 3.8 to 5.5 s. With the site's
+changes alone, rounds took 3.8 s and the sites 58 to 61 s, on 16 vCPUs.
 
 ## Roofline
 
@@ -108,7 +113,7 @@ The first profile had 19 s in the network code and its wake-ups, 18 s in the com
 | The parallel collector, before arrays were reused | Collector threads 2.2 to 17.7 | no |
 | Lower C2 thresholds, so that other code sheds its profiling sooner | Network threads 2 to 3 less, C2 2 to 3 more | no |
 | C2 for Netty's TLS and buffer classes (14 bits) | Event loops 10.2 to 8.6, C2 3.4 to 7.7 | no |
-| A young generation of at most 96 MiB, with 4 collector threads (14 bits) | Collector threads 1.8 to 1.2 | no: not measured with 1,400 sites |
+| A young generation of at most 96 MiB, with 4 collector threads (14 bits) | Collector threads 1.8 to 1.2 | no: with `ActiveProcessorCount=32`, the run took 66 and 65 s |
 | The NTT in a `MemorySegment` aligned to 64 bytes, with explicit conversions | Mask 12 to 23 ms, and twice as slow when cold | no |
 | Five fingerprint sums in one loop | 3.9 to 16 ms, probably no longer vectorized | no |
 
@@ -132,7 +137,7 @@ In ms for a release, at 14 bits, from one profile on 16 busy vCPUs. The smaller 
 | Seals and signatures | 8 |
 | Fingerprints and packing | 7 |
 
-No single method is above 5% any more. The aim would need fewer passes over memory (there are ten), a transport with less work for
+The profile is now flat. The aim would need fewer passes over memory (there are ten), a transport with less work for
 each TLS record, and compiled code that outlives the process. An NTT in 32-bit lanes for `q = 12289` might save 10 ms; it was not
 built, because it would be a second implementation.
 
