@@ -33,6 +33,7 @@ The nine calls later moved from gRPC to plain frames over TLS: see [regional-cos
 
 For payloads, a queue of buffers for each follower needs a policy for a follower that lags. Pushing from the file needs none:
 the page cache is the buffer, and resuming, lagging and repairing are all "append at this offset".
+Later changes are in [payload-relay.md](payload-relay.md) and [failover.md](failover.md).
 
 ## The fence
 
