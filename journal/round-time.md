@@ -67,6 +67,12 @@ copy from its array. Those were not measured apart, nor was the rise to 32 concu
 
 **A regression is in these figures.** At `7f76c22` every upload's first write waited 1 s for a peer's status, so seal to summary was slower than before. `b18a16f` removed that wait.
 
+**All together,** `6b03cc1` against `7eecca9` in three more alternating runs of Vectors: `publish_s` fell from 3.30-3.50 to 1.42-1.43 in round 1, and from 2.28-2.38 to 1.01-1.12 later.
+That includes the smaller payloads. Unmask and save took 0.56 to 0.62 s, which is 0.15 s more than at `7f76c22`; the cause was not found.
+
+One run of `tenth.json` at `6b03cc1` had rounds of 10.1 to 11.4 s, against about 8.1 s for a straggler's transfer, and `publish_s` of 0.42 to 0.74 s. In its two worst rounds the last seal came 1.0 and 2.1 s after
+the last receipt, probably while a region waited out a dropout's `site_timeout`. One run of `region.json` had a national peak of 492 MiB.
+
 **Shares.** The design relays shares with each summary, which assumed that regions seal at different times. With 5% stragglers most regions have one, so they seal together.
 A key holder then needs 0.7 to 0.9 s of CPU for 1,260 shares, and 1.4 to 1.6 s in its first round (one process, on a loaded machine). C1 alone, C1 without profiles, C2 for the
 curve arithmetic only, and one thread all left the first round above 1 s, so the holders' options are unchanged. Forwarding costs a second copy of each share on the network and a
