@@ -95,7 +95,8 @@ One run each of 12 rounds with 8 sites at 4M values, at the same time on a loade
 | Serial, limit of 256 MiB | 486 | 52.5 |
 | G1 with a young generation of 32 MiB, limit of 756 MiB (kept) | 479 | 54.7 |
 
-G1 keeps the headroom that 6,000 sites' shares or an operator's model need.
+G1 keeps the headroom that 6,000 sites' shares or an operator's model need. In one run each of the small workload, the largest replica's RSS went from 304 MiB (round 396) to 354 (round 1,414)
+with the serial collector. With G1 it varied between 276 and 316 MiB from round 428 on, and was 298 at round 1,500.
 
 ## Not done
 
