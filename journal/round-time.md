@@ -96,7 +96,8 @@ One run each of 12 rounds with 8 sites at 4M values, at the same time on a loade
 | G1 with a young generation of 32 MiB, limit of 756 MiB (kept) | 479 | 54.7 |
 
 G1 keeps the headroom that 6,000 sites' shares or an operator's model need. In one run each of the small workload, the largest replica's RSS went from 304 MiB (round 396) to 354 (round 1,414)
-with the serial collector. With G1 it varied between 276 and 316 MiB from round 428 on, and was 298 at round 1,500.
+with the serial collector. With G1 it varied between 276 and 316 MiB from round 428 on, and was 298 at round 1,500. That run's national CPU was 790 s against 495, at a later commit and under another load, while the other roles' rose by 4 to 16%.
+So G1 or the C1 list may cost CPU in a long run of small rounds; this was not isolated.
 
 ## Not done
 
