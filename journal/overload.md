@@ -30,7 +30,7 @@ own backlog as silence, was wrong. There were three causes:
 
 | Option | Verdict |
 | --- | --- |
-| A longer fixed timeout | The old workaround. Every round with a dropout pays for it. |
+| A longer fixed timeout | The demo's workaround. Every round with a dropout pays for it. |
 | Extend the timeout by the leader's own lag | The leader's lag was small when the sites' was large. Not built. |
 | Extend it by the machine's CPU pressure | Sees nothing when the sites are on another machine. Not built. |
 | A connection and a thread for heartbeats alone | More handshakes, and no help against a slow proxy or leader. Not built. |
@@ -45,7 +45,7 @@ Causes 2 and 3 were fixed in the same commit, so the gain of each change alone i
 | `tenth.json` | 2 | Every eligible site in 4 rounds | 124, 77, 88, 73 |
 | `tenth.json`, round 1, with the earlier and larger payloads | 2 | 124 of 126; two missed the 120 s deadline | 134 |
 | `region.json` | 2 | Every eligible site in 8 rounds | 72 down to 15 |
-| The demo, with 5 s | 2 | Passed | 57 in round 1 |
+| The demo, with 5 s | 2 | Passed; a later run did not (below) | 57 in round 1 |
 | `slow-and-late-sites.json`; generated seed 1 | 2 | Passed | |
 | 380 sites in 10 regions under `main.json`'s conditions | 12 | Every eligible site in 3 rounds | 60, 35, 22 |
 
@@ -53,7 +53,12 @@ Causes 2 and 3 were fixed in the same commit, so the gain of each change alone i
 
 Two more runs of `tenth.json` on 2 cores, at a load average near 200, missed the first round's deadline and then saved the second with every site. Garbage
 collections took over 2 s and caused elections. In one run a new leader refused its region after 12 s, because it knew no delays yet. A new leader now waits up
-to 30 s while it has heard under a third of the sites that checked in. That rule has a unit test, and was not rerun at that load.
+to 30 s while it has heard under a third of the sites that checked in. That rule has only a unit test.
+
+With it, at a load average of 140, the demo on 2 cores still lost round 1. A collection of 1.2 s caused a second election, and 17 s later the new leader counted only 7 of
+11 sites as able to deliver. So the demo keeps its 30 s below 8 cores. At the same time `tenth.json` reached round 1's deadline with 88 of 126 sites included, after
+nine regional elections that coincided with collections of up to 2 s; round 2 had every site. The next things to try are shorter collections in a regional
+replica's first round, and keeping the measured delays across an election.
 
 Those two runs were to compare fewer probes for a successor, because a follower in the largest region spent about 10 s of CPU on its event loops and
 handlers, against the leader's 22 s. The load made the comparison worthless, so that change was dropped.
