@@ -58,7 +58,8 @@ so the poll gains about 1.3 s and the append rule the remaining 1 to 3 s.
 4. **Overlapping faults.** Rounds became so short that a leader was paused 2 to 4 s after the previous fault's replica had been restarted.
    Two of three replicas are then out until that one has started, or, if it has no mark yet, until the pause ends. This is the probable cause of the
    3.8 s above, and of 6.6 s in one run of `leader-recovery.json`, which failed its limit; the replicas' logs were not kept.
-   With `period_s` 8, which keeps a group's faults apart, its six failovers took 0.5 to 1.2 s in one run.
+   With `period_s` 8, which keeps a group's faults apart, its six failovers took 0.5 to 1.2 s in one run. The workload now has that
+   period, with the same faults, seed and limit. A model that did not write the change checked it.
 
 ## Catching up before a vote
 
