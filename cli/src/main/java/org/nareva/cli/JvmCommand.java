@@ -23,66 +23,14 @@ public final class JvmCommand {
   private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
   private static final int MAX_SITE_CARRIER_COUNT = 4;
   private static final int NODES_PER_IO_THREAD = 20;
-  private static final int DEFAULT_C2_NODE_LIMIT = 80_000;
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
-  /** The classes that loop over a payload's bytes or verify signatures. */
-  private static final List<String> REGIONAL_C2_CLASSES =
-      List.of(
-          "org/nareva/masking/*",
-          "jdk/incubator/vector/*",
-          "jdk/internal/vm/vector/*",
-          "sun/security/provider/*",
-          "sun/security/util/math/*",
-          "com/sun/crypto/provider/*",
-          "java/lang/StringLatin1");
+  /** glibc otherwise keeps a round's freed buffers resident until the next round. */
+  private static final String TRIM_NATIVE_HEAP = "-XX:TrimNativeHeapInterval=2000";
 
-  /** The classes that loop over vectors or records. Elsewhere C2 costs more than it saves. */
-  private static final List<String> SITE_C2_CLASSES =
-      List.of(
-          "org/nareva/masking/*",
-          "org/nareva/privacy/*",
-          "org/nareva/model/*",
-          "org/nareva/bench/node/RandomTrainer",
-          "org/nareva/bench/history/SecretFingerprint",
-          "de/siegmar/fastcsv/*",
-          "java/lang/FdLibm*",
-          "java/lang/String*",
-          "java/util/regex/*",
-          "jdk/internal/math/*",
-          "jdk/internal/util/ArraysSupport",
-          "sun/security/provider/*",
-          "com/sun/crypto/provider/CounterMode",
-          "org/bouncycastle/crypto/digests/KeccakDigest",
-          "org/bouncycastle/crypto/kems/mlkem/Ntt",
-          "org/bouncycastle/math/ec/rfc7748/X25519Field");
-
-  /** Vector API code, which is so slow before C2 that it is cheaper to wait for the compiler. */
-  private static final List<String> VECTOR_CLASSES =
-      List.of(
-          "org/nareva/masking/InverseNtt",
-          "org/nareva/masking/Packing",
-          "org/nareva/masking/Vectors");
-
-  /** Code that runs once for a message: C2 takes longer to compile it than that saves. */
-  private static final List<String> NATIONAL_C1_CLASSES =
-      List.of(
-          "io/*",
-          "com/google/*",
-          "java/lang/VirtualThread*",
-          "java/lang/invoke/*",
-          "java/math/*",
-          "java/util/concurrent/*",
-          "java/util/stream/*",
-          "jdk/internal/classfile/*",
-          "kotlin/*",
-          "org/apache/*",
-          "org/eclipse/*",
-          "org/nareva/aggregator/*",
-          "org/nareva/protocol/*",
-          "org/nareva/replication/*",
-          "org/nareva/transport/*",
-          "sun/nio/*",
-          "tools/*");
+  /** Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second. */
+  private static final String LARGE_NETTY_CHUNKS =
+      "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10";
 
   private JvmCommand() {}
 
@@ -146,27 +94,13 @@ public final class JvmCommand {
     options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numHeapArenas=1");
     // Leak detection records a stack trace for one buffer in 128.
     options.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
-    if (role == Role.REGION) {
-      // The serial collector otherwise gives a third of the heap limit to short-lived objects.
-      options.add("-Xmn24m");
-      // An idle carrier thread scans every queue before it parks, after each chunk of an upload.
-      options.add(
-          "-Djdk.virtualThreadScheduler.parallelism="
-              + Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
-      if (System.getProperty("os.name").equals("Linux")) {
-        options.add("-XX:+UseTransparentHugePages");
-        // glibc otherwise keeps a round's freed buffers resident until the next round.
-        options.add("-XX:TrimNativeHeapInterval=2000");
-      }
-      // Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second.
-      options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
-      options.addAll(restrictC2(REGIONAL_C2_CLASSES));
-      options.addAll(disableProfiles());
-    } else if (role == Role.NATIONAL) {
-      options.addAll(createNationalOptions(coreCount));
-    } else if (role == Role.SITE) {
-      options.addAll(createSiteOptions(Math.clamp(ioThreadCount, 2, MAX_SITE_CARRIER_COUNT)));
-    }
+    options.addAll(
+        switch (role) {
+          case REGION -> createRegionalOptions(Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
+          case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
+          case SITE -> createSiteOptions(Math.clamp(ioThreadCount, 2, MAX_SITE_CARRIER_COUNT));
+          case KEY_HOLDER, OPERATOR -> List.of();
+        });
     return options;
   }
 
@@ -188,61 +122,47 @@ public final class JvmCommand {
         "-XX:GCTimeRatio=4");
   }
 
-  private static List<String> createNationalOptions(int coreCount) {
+  private static List<String> createRegionalOptions(int carrierCount) {
     List<String> options = new ArrayList<>();
-    options.add(
-        "-Djdk.virtualThreadScheduler.parallelism="
-            + Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
-    if (System.getProperty("os.name").equals("Linux")) {
-      options.add("-XX:TrimNativeHeapInterval=2000");
+    // The serial collector otherwise gives a third of the heap limit to short-lived objects.
+    options.add("-Xmn24m");
+    options.add(createCarrierOption(carrierCount));
+    if (IS_LINUX) {
+      options.add("-XX:+UseTransparentHugePages");
+      options.add(TRIM_NATIVE_HEAP);
     }
-    options.add("-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10");
-    options.addAll(excludeFromC2(NATIONAL_C1_CLASSES));
+    options.add(LARGE_NETTY_CHUNKS);
+    options.addAll(CompilerOptions.createForRegion());
     return options;
   }
 
-  private static List<String> excludeFromC2(List<String> classPatterns) {
-    List<String> options = new ArrayList<>(List.of("-XX:CompileCommand=quiet"));
-    classPatterns.forEach(
-        pattern -> options.add("-XX:CompileCommand=MaxNodeLimit," + pattern + ".*,1"));
+  private static List<String> createNationalOptions(int carrierCount) {
+    List<String> options = new ArrayList<>();
+    options.add(createCarrierOption(carrierCount));
+    if (IS_LINUX) {
+      options.add(TRIM_NATIVE_HEAP);
+    }
+    options.add(LARGE_NETTY_CHUNKS);
+    options.addAll(CompilerOptions.createForNationalTier());
     return options;
   }
 
-  /** journal/site-cost.md has the gain. Profiles stay on: the masking code needs them. */
+  /** journal/site-cost.md has the gain. */
   private static List<String> createSiteOptions(int carrierCount) {
     List<String> options = new ArrayList<>();
-    options.add("-Djdk.virtualThreadScheduler.parallelism=" + carrierCount);
-    if (System.getProperty("os.name").equals("Linux")) {
+    options.add(createCarrierOption(carrierCount));
+    if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
     }
     // A heap that shrinks between rounds takes page faults in each of them.
     options.add("-XX:MaxHeapFreeRatio=100");
-    options.addAll(restrictC2(SITE_C2_CLASSES));
-    for (String name : VECTOR_CLASSES) {
-      options.add("-XX:CompileCommand=BackgroundCompilation," + name + ".*,false");
-      options.add("-XX:CompileCommand=CompileThresholdScaling," + name + ".*,0.2");
-    }
+    options.addAll(CompilerOptions.createForSite());
     return options;
   }
 
-  /**
-   * Leaves every other class to the quick compiler, C1. A method over its node limit is never
-   * offered to C2 again; unlike a compiler directive, that limit needs no file.
-   */
-  private static List<String> restrictC2(List<String> classPatterns) {
-    List<String> commands = new ArrayList<>(List.of("quiet", "MaxNodeLimit,*.*,1"));
-    classPatterns.forEach(
-        pattern -> commands.add("MaxNodeLimit," + pattern + ".*," + DEFAULT_C2_NODE_LIMIT));
-    return commands.stream().map(command -> "-XX:CompileCommand=" + command).toList();
-  }
-
-  /** Only C2 reads these profiles, and it compiles plain loops well without them. */
-  private static List<String> disableProfiles() {
-    List<String> options = new ArrayList<>(List.of("-XX:+UnlockDiagnosticVMOptions"));
-    Stream.of("Calls", "VirtualCalls", "InlinedCalls", "Branches", "Checkcasts")
-        .forEach(profile -> options.add("-XX:-C1Profile" + profile));
-    options.add("-XX:TypeProfileLevel=0");
-    return options;
+  /** Few carrier threads are cheaper, because an idle one scans every queue before it parks. */
+  private static String createCarrierOption(int carrierCount) {
+    return "-Djdk.virtualThreadScheduler.parallelism=" + carrierCount;
   }
 
   /** A site holds vectors only while it computes, which at most one site for each core does. */
@@ -252,7 +172,7 @@ public final class JvmCommand {
       case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 13L * vectorSize;
       case REGION -> nodeCount * (128 * MIB + 2 * vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
-      case KEY_HOLDER -> nodeCount * 513L * MIB;
+      case KEY_HOLDER -> nodeCount * 512L * MIB;
     };
   }
 }
