@@ -19,13 +19,22 @@ public final class Vectors {
   /** Adds {@code count} residues of {@code source} to those of {@code target}. */
   public static void add(
       Modulus modulus, int[] target, int targetOffset, int[] source, int sourceOffset, int count) {
-    combineRanges(modulus, target, targetOffset, source, sourceOffset, count, 1);
-  }
-
-  /** Subtracts {@code count} residues of {@code source} from those of {@code target}. */
-  public static void subtract(
-      Modulus modulus, int[] target, int targetOffset, int[] source, int sourceOffset, int count) {
-    combineRanges(modulus, target, targetOffset, source, sourceOffset, count, -1);
+    Objects.checkFromIndexSize(targetOffset, count, target.length);
+    Objects.checkFromIndexSize(sourceOffset, count, source.length);
+    int q = modulus.getValue();
+    int i = 0;
+    for (; i <= count - INTS.length(); i += INTS.length()) {
+      // The result is in [-q, q), where its sign selects the correction.
+      IntVector result =
+          IntVector.fromArray(INTS, source, sourceOffset + i)
+              .add(-q)
+              .add(IntVector.fromArray(INTS, target, targetOffset + i));
+      result.add(result.lanewise(ASHR, 31).and(q)).intoArray(target, targetOffset + i);
+    }
+    for (; i < count; i++) {
+      target[targetOffset + i] =
+          modulus.reduce((long) target[targetOffset + i] + source[sourceOffset + i]);
+    }
   }
 
   /** Returns the first index from {@code start} of a value above {@code limit}, or the length. */
@@ -64,33 +73,5 @@ public final class Vectors {
       finite &= Float.isFinite(values[i]);
     }
     return finite;
-  }
-
-  private static void combineRanges(
-      Modulus modulus,
-      int[] target,
-      int targetOffset,
-      int[] source,
-      int sourceOffset,
-      int count,
-      int sign) {
-    Objects.checkFromIndexSize(targetOffset, count, target.length);
-    Objects.checkFromIndexSize(sourceOffset, count, source.length);
-    int q = modulus.getValue();
-    // The bias moves a result into [-q, q), where its sign selects the correction.
-    int bias = sign > 0 ? -q : 0;
-    int i = 0;
-    for (; i <= count - INTS.length(); i += INTS.length()) {
-      IntVector result =
-          IntVector.fromArray(INTS, source, sourceOffset + i)
-              .mul(sign)
-              .add(bias)
-              .add(IntVector.fromArray(INTS, target, targetOffset + i));
-      result.add(result.lanewise(ASHR, 31).and(q)).intoArray(target, targetOffset + i);
-    }
-    for (; i < count; i++) {
-      target[targetOffset + i] =
-          modulus.reduce(target[targetOffset + i] + (long) sign * source[sourceOffset + i]);
-    }
   }
 }

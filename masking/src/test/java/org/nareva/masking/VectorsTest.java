@@ -49,7 +49,5 @@ class VectorsTest {
     int[] target = original.clone();
     Vectors.add(modulus, target, 3, source, 7, 5000);
     assertThat(target).isEqualTo(expected);
-    Vectors.subtract(modulus, target, 3, source, 7, 5000);
-    assertThat(target).isEqualTo(original);
   }
 }

@@ -100,7 +100,9 @@ class UnmaskingTest {
   @Test
   void normCheckDetectsKeySumOfAnotherList() {
     int[] removed = contributions.getLast().masked();
-    Vectors.subtract(spec.getModulus(), maskedTotal, 0, removed, 0, removed.length);
+    for (int i = 0; i < removed.length; i++) {
+      maskedTotal[i] = spec.getModulus().reduce((long) maskedTotal[i] - removed[i]);
+    }
     headers = headers.subList(0, 8);
 
     assertThat(unmask()).isEmpty();
