@@ -41,7 +41,7 @@ final class ChunkPipeline {
       chunks.add(new Chunk(nextOffset, reply));
     }
     Chunk oldest = chunks.remove();
-    PayloadStatus status = PeerClient.awaitBulkCall(oldest.reply);
+    PayloadStatus status = Futures.await(oldest.reply);
     if (status.length() < oldest.end || status.length() > nextOffset) {
       chunks.clear();
       nextOffset = status.length();

@@ -170,8 +170,7 @@ final class FollowerAppender extends LogAppenderBase {
       batchSize += entry.getSerializedSize();
     }
     long now = System.nanoTime();
-    // Ratis logs each new commit index. No client waits for such an entry, so it joins the next
-    // one.
+    // Ratis logs each commit index. No client waits for that entry, so it joins the next append.
     if (now - nextMetadataNanos < 0 && entries.stream().allMatch(LogEntryProto::hasMetadataEntry)) {
       return;
     }

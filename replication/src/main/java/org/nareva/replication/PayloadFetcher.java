@@ -17,8 +17,8 @@ import org.nareva.storage.BlobId;
 
 /** Copies payloads and prefixes from peers. The caller holds a pin on the payload. */
 final class PayloadFetcher {
-  private static final Duration PUSH_WAIT = Duration.ofMillis(300);
-  private static final Duration MINORITY_WAIT = Duration.ofMillis(50);
+  private static final Duration PUSH_TIMEOUT = Duration.ofMillis(300);
+  private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(50);
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
 
   /** Keeps the result until the leader repeats its append, or the fetch is retried. */
@@ -77,8 +77,8 @@ final class PayloadFetcher {
       }
       try {
         // A running push delivers the same bytes, but it may share its link with many others.
-        if (blob.isGrowing(PUSH_WAIT)) {
-          blob.awaitLength(blob.getId().size(), PUSH_WAIT);
+        if (blob.isGrowing(PUSH_TIMEOUT)) {
+          blob.awaitLength(blob.getId().size(), PUSH_TIMEOUT);
         }
         return blob.seal() || fetchFromAny(blob, sources);
       } finally {
@@ -154,7 +154,7 @@ final class PayloadFetcher {
         Answer answer =
             answers.size() < majority - 1
                 ? queue.take()
-                : queue.poll(mayWait ? MINORITY_WAIT.toNanos() : 0, TimeUnit.NANOSECONDS);
+                : queue.poll(mayWait ? MINORITY_TIMEOUT.toNanos() : 0, TimeUnit.NANOSECONDS);
         if (answer == null) {
           break;
         }

@@ -88,7 +88,7 @@ final class PayloadMaintenance {
     }
   }
 
-  /** Rehashes every payload in use once, slowly, and then rests. */
+  /** Rehashes every payload in use once, at a limited rate, and sleeps until the next pass. */
   void scrubPayloads() throws IOException, InterruptedException {
     List<BlobId> ids = List.copyOf(backlog.refreshUsage().inUse());
     for (BlobId id : ids) {

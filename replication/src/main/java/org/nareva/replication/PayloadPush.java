@@ -27,7 +27,7 @@ final class PayloadPush {
   private static final Duration PARTIAL_CHUNK_DELAY = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration CATCH_UP_WAIT = Duration.ofSeconds(10);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
   private static final long LARGE_BACKLOG_SIZE = 2L * PayloadService.CHUNK_SIZE;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -172,7 +172,7 @@ final class PayloadPush {
             catchingUp = false;
             peer.catchUpQueue.release();
           } else if (!catchingUp && probing && backlogSize > LARGE_BACKLOG_SIZE) {
-            catchingUp = peer.catchUpQueue.tryAcquire(backlogSize, CATCH_UP_WAIT);
+            catchingUp = peer.catchUpQueue.tryAcquire(backlogSize, CATCH_UP_TIMEOUT);
           }
         } catch (IOException e) {
           LOGGER.debug("pushing {} failed", blob.getId(), e);

@@ -169,8 +169,8 @@ final class PayloadService implements PeerNetwork.Handler {
   /**
    * Returns the peer's next chunk from {@code offset}, which is empty where its prefix ends.
    *
-   * <p>A late chunk is awaited only while the peer answers status requests. The caller may be an
-   * append from a leader that has fallen silent, and the successor's appends wait behind it.
+   * <p>A late chunk is awaited only while the peer answers status requests. The caller can then try
+   * another peer, long before the bulk call's timeout.
    */
   static byte[] readChunk(PeerClient peer, BlobId id, long offset) throws IOException {
     CompletableFuture<byte[]> chunk =

@@ -10,13 +10,15 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.util.function.CheckedSupplier;
 
-/** Calls to one peer, over one control connection and several bulk connections. Never retries. */
+/**
+ * Calls to one peer. Payloads and snapshots use several bulk connections, so that heartbeats on the
+ * control connection never queue behind them. Never retries.
+ */
 final class PeerClient {
   /**
    * Many networks limit the rate of a single TCP connection, or route it over one of many paths.
@@ -61,10 +63,9 @@ final class PeerClient {
     return load.getEstimate(System.nanoTime(), isResponsive());
   }
 
-  /** Starts a call. The future completes on a network thread, so its callbacks must not block. */
+  /** Starts a control call. The future's callbacks run on a network thread, and must not block. */
   CompletableFuture<byte[]> startCall(PeerMethod method, byte[] request, Duration timeout) {
-    return (method.isBulk() ? bulkConnections.getFirst().connection : control)
-        .startCall(method, Unpooled.wrappedBuffer(request), timeout);
+    return control.startCall(method, Unpooled.wrappedBuffer(request), timeout);
   }
 
   byte[] call(PeerMethod method, byte[] request, Duration timeout) throws IOException {
@@ -73,14 +74,13 @@ final class PeerClient {
 
   byte[] callBulk(PeerMethod method, CheckedSupplier<ByteBuf, IOException> request)
       throws IOException {
-    return awaitBulkCall(startBulkCall(method, request));
+    return Futures.await(startBulkCall(method, request));
   }
 
-  static <T> T awaitBulkCall(Future<T> reply) throws IOException {
-    return Futures.await(reply);
-  }
-
-  /** Builds the request only once a permit is free, which bounds the memory for one peer. */
+  /**
+   * Builds the request only once a permit is free, which bounds the memory for one peer. The future
+   * completes within {@link #BULK_TIMEOUT}.
+   */
   CompletableFuture<byte[]> startBulkCall(
       PeerMethod method, CheckedSupplier<ByteBuf, IOException> request) throws IOException {
     Semaphore permits = method == PeerMethod.READ_PAYLOAD ? readPermits : sendPermits;

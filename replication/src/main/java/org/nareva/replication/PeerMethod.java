@@ -18,9 +18,4 @@ enum PeerMethod {
   PeerMethod(int code) {
     this.code = (byte) code;
   }
-
-  /** Bulk calls have their own connection, so that heartbeats never queue behind them. */
-  boolean isBulk() {
-    return this == PUSH_PAYLOAD || this == READ_PAYLOAD || this == INSTALL_SNAPSHOT;
-  }
 }

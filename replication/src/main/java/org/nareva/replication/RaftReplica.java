@@ -247,7 +247,7 @@ final class RaftReplica implements ReplicaGroup {
     }
   }
 
-  /** After some failures, Ratis closes a part of itself and tells nobody. */
+  /** After some failures, Ratis closes a component without a notification. */
   private void checkRatisHealth() throws IOException {
     if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
       throw new IOException("the Raft server has closed itself after an error");

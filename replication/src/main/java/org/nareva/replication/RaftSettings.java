@@ -33,14 +33,14 @@ final class RaftSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
     // The fallback, after FailoverMonitor's turn. It fires after one to two of these timeouts.
-    Rpc.setTimeoutMin(properties, toMillis(ELECTION_TIMEOUT.toMillis() + 350));
-    Rpc.setTimeoutMax(properties, toMillis(ELECTION_TIMEOUT.toMillis() + 650));
-    Rpc.setFirstElectionTimeoutMin(properties, toMillis(300));
-    Rpc.setFirstElectionTimeoutMax(properties, toMillis(700));
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(2000));
+    Rpc.setTimeoutMin(properties, toTimeDuration(ELECTION_TIMEOUT.toMillis() + 350));
+    Rpc.setTimeoutMax(properties, toTimeDuration(ELECTION_TIMEOUT.toMillis() + 650));
+    Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(300));
+    Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(700));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(2000));
     // By default, a process that was paused for a minute closes its Raft server.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
-    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toMillis(15_000));
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toTimeDuration(15_000));
 
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
@@ -70,7 +70,7 @@ final class RaftSettings {
         config.peerIds().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList());
   }
 
-  private static TimeDuration toMillis(long milliseconds) {
+  private static TimeDuration toTimeDuration(long milliseconds) {
     return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
   }
 }
