@@ -4,8 +4,8 @@ import java.util.Deque;
 import java.util.concurrent.LinkedBlockingDeque;
 
 /**
- * Lends byte arrays for one chunk at a time. The array that was released last is lent first, since
- * it is still in a cache. Thread-safe.
+ * A pool of byte arrays, each for one chunk at a time. It is LIFO, since the array that was
+ * released last is still in a CPU cache. Thread-safe.
  */
 final class ArrayPool {
   private static final int MAX_IDLE_COUNT = 32;

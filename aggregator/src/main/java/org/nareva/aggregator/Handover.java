@@ -54,8 +54,8 @@ final class Handover implements AutoCloseable {
     return createReachability(duties.reachesUpstream(UPSTREAM_TIMEOUT));
   }
 
-  /** Returns whether most children are unheard here, and may be looking for another leader. */
-  boolean mayBeCutOffFromChildren() {
+  /** Returns whether most children are disconnected, and may be connected to a peer instead. */
+  boolean mayBePartitionedFromChildren() {
     return !peers.isEmpty() && !foundNoBetterPeer && lacksChildren();
   }
 
@@ -89,7 +89,7 @@ final class Handover implements AutoCloseable {
       foundNoBetterPeer = false;
       return 0;
     }
-    Map<String, Reachability> replies = askPeers();
+    Map<String, Reachability> replies = fetchPeerReachability();
     Reachability own = createReachability(reachesUpstream);
     Optional<String> betterPeerId =
         replies.entrySet().stream()
@@ -108,7 +108,7 @@ final class Handover implements AutoCloseable {
     return 0;
   }
 
-  private Map<String, Reachability> askPeers() throws InterruptedException {
+  private Map<String, Reachability> fetchPeerReachability() throws InterruptedException {
     Map<String, Future<Reachability>> calls = new HashMap<>();
     peers.forEach(
         (id, channel) ->

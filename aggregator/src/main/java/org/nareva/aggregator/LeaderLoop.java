@@ -77,7 +77,7 @@ final class LeaderLoop implements AutoCloseable {
                       replica.applied.getCurrent(),
                       activeSinceNanos,
                       now,
-                      handover.mayBeCutOffFromChildren()));
+                      handover.mayBePartitionedFromChildren()));
           actions.add(startTerm);
           runner.reconcile(actions);
         } catch (RuntimeException e) {

@@ -106,7 +106,10 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public Set<Action> decide(
-      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos, boolean mayBeCutOff) {
+      AppliedState.TimedState timed,
+      long activeSinceNanos,
+      long nowNanos,
+      boolean mayBePartitioned) {
     if (publisher.isWaiting(nowNanos)
         && timed.state().getVersionsCount() > 0
         && !Rounds.isInProgress(timed.state().getRound())) {

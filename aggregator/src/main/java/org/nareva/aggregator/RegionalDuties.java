@@ -114,21 +114,28 @@ final class RegionalDuties implements TierDuties {
 
   @Override
   public Set<Action> decide(
-      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos, boolean mayBeCutOff) {
+      AppliedState.TimedState timed,
+      long activeSinceNanos,
+      long nowNanos,
+      boolean mayBePartitioned) {
     Round round = timed.state().getRound();
+    Set<String> silentSites =
+        findSilentSites(round, Duration.ofNanos(nowNanos - activeSinceNanos), mayBePartitioned);
+    return RegionalPolicy.decide(
+        round, new RegionalPolicy.Inputs(replica.getRoster(), regionId, nationalView, silentSites));
+  }
+
+  /** Returns no site while the sites may still be discovering this leader, or cannot reach it. */
+  private Set<String> findSilentSites(Round round, Duration activeTime, boolean mayBePartitioned) {
     Schedule schedule = replica.getSchedule();
+    // Called first in every case, since the round's first call starts the detector.
     Set<String> silentSites = presence.findSilent(round, schedule);
-    Duration activeTime = Duration.ofNanos(nowNanos - activeSinceNanos);
     Duration discoveryTimeout =
         SilenceDetector.computeDiscoveryTimeout(
             schedule.siteTimeout(),
             presence.countConnected(activeTime),
             Rounds.countCheckedInSites(round));
-    if (mayBeCutOff || activeTime.compareTo(discoveryTimeout) < 0) {
-      silentSites = Set.of();
-    }
-    return RegionalPolicy.decide(
-        round, new RegionalPolicy.Inputs(replica.getRoster(), regionId, nationalView, silentSites));
+    return mayBePartitioned || activeTime.compareTo(discoveryTimeout) < 0 ? Set.of() : silentSites;
   }
 
   @Override

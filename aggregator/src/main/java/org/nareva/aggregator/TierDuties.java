@@ -37,10 +37,13 @@ interface TierDuties extends VersionSource, AutoCloseable {
    * Returns the actions that the leader needs now.
    *
    * @param activeSinceNanos since when the leader has run, with a quorum and without a stall
-   * @param mayBeCutOff whether the leader may be cut off from children that a peer reaches
+   * @param mayBePartitioned whether the leader may be partitioned from children that a peer reaches
    */
   Set<Action> decide(
-      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos, boolean mayBeCutOff);
+      AppliedState.TimedState timed,
+      long activeSinceNanos,
+      long nowNanos,
+      boolean mayBePartitioned);
 
   /** Performs an action of this tier. */
   void perform(Action action) throws IOException, InterruptedException;

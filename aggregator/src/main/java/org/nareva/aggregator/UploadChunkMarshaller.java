@@ -20,16 +20,17 @@ import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.transport.ServerLimits;
 
 /**
  * Parses an upload's chunk with one copy, into a pooled array: its data is valid only until the
  * listener's {@code onMessage} returns. gRPC's marshaller allocates and copies each chunk twice.
  *
- * <p>It must also be the server's first interceptor, as which it releases the array.
+ * <p>It must also be the server's first interceptor: {@link #interceptCall} releases the array.
  */
 final class UploadChunkMarshaller
     implements MethodDescriptor.Marshaller<UploadChunk>, ServerInterceptor {
-  private static final int MAX_MESSAGE_SIZE = Uploads.MAX_CHUNK_SIZE + 64;
+  private static final int MAX_MESSAGE_SIZE = ServerLimits.MAX_UPLOAD_CHUNK_SIZE + 64;
   private static final MethodDescriptor.Marshaller<UploadChunk> COPYING =
       AggregatorGrpc.getUploadMethod().getRequestMarshaller();
 

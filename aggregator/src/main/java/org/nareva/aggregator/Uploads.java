@@ -23,6 +23,7 @@ import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.transport.Refusals;
+import org.nareva.transport.ServerLimits;
 
 /**
  * The upload streams in progress: at most one for each child and {@link #MAX_STREAMS} in all. A
@@ -30,7 +31,6 @@ import org.nareva.transport.Refusals;
  */
 final class Uploads {
   private static final int MAX_STREAMS = 128;
-  static final int MAX_CHUNK_SIZE = 256 * 1024;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
 
   private record OpenUpload(Round round, Child child, PayloadWriter writer) {}
@@ -124,7 +124,7 @@ final class Uploads {
       int length = chunk.getData().size();
       if (chunk.getRound() != upload.round().getNumber()
           || chunk.getOffset() != nextOffset
-          || length > MAX_CHUNK_SIZE
+          || length > ServerLimits.MAX_UPLOAD_CHUNK_SIZE
           || nextOffset < 0
           || nextOffset > size - length) {
         throw new RefusedException(

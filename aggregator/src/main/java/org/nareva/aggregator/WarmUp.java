@@ -48,7 +48,7 @@ final class WarmUp {
         runPublication(spec, state);
       }
     } catch (IOException | RefusedException _) {
-      // The round meets the same failure, and reports it.
+      // The round's own steps fail with the same cause, and report it.
     }
   }
 

@@ -21,10 +21,11 @@ import org.nareva.protocol.v1.PublishChunk;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.transport.ServerLimits;
 
 /** Single attempts at streaming a file to or from one replica, in bounded memory. */
 final class Transfers {
-  private static final int CHUNK_SIZE = 256 * 1024;
+  private static final int CHUNK_SIZE = ServerLimits.MAX_UPLOAD_CHUNK_SIZE;
 
   /** A transfer that is still progressing at this deadline resumes in a new call. */
   private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(30);

@@ -78,8 +78,7 @@ final class Training {
       throw new ExecutionException(
           new TimeoutException("training exceeded its timeout of " + timeout.toMillis() + " ms"));
     } finally {
-      // A command is killed, and its files are deleted, before the site writes its payload or
-      // exits.
+      // A command is killed and its files are deleted before the site writes a payload or exits.
       if (result.cancel(true)
           && Uninterruptibles.tryAcquireUninterruptibly(trainerLock, CLEANUP_TIMEOUT)) {
         trainerLock.release();

@@ -127,6 +127,7 @@ final class Workspace implements AutoCloseable {
       throw new IllegalStateException("the workspace holds no update");
     }
     try (FileChannel channel = spillFile.position(0)) {
+      // No trainer sees this array, so it can stay with the permit.
       values = takeModelBuffer();
       restoreModelBuffer(values);
       ByteBuffer buffer = allocateBuffer();

@@ -7,7 +7,10 @@ import org.nareva.protocol.config.Role;
  * Who may call a server, and how much one caller can make it buffer. gRPC has one message limit for
  * each server, so only the servers that sites cannot call accept large messages.
  */
-record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerConnection) {
+public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerConnection) {
+  /** The most payload bytes in one message of an upload. */
+  public static final int MAX_UPLOAD_CHUNK_SIZE = 256 << 10;
+
   /** Unread bytes that a client buffers for one call. */
   static final int FLOW_CONTROL_WINDOW = 1 << 20;
 
@@ -29,10 +32,11 @@ record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerCo
 
   static ServerLimits getForRole(Role role) {
     return switch (role) {
-      // An upload chunk of 256 KiB.
       case REGION ->
           new ServerLimits(
-              Set.of(Role.SITE, Role.REGION, Role.NATIONAL, Role.OPERATOR), 272 << 10, 16);
+              Set.of(Role.SITE, Role.REGION, Role.NATIONAL, Role.OPERATOR),
+              MAX_UPLOAD_CHUNK_SIZE + (16 << 10),
+              16);
       // A region's offer, at under 1 KiB for each site.
       case NATIONAL ->
           new ServerLimits(Set.of(Role.REGION, Role.NATIONAL, Role.OPERATOR), 16 << 20, 64);

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,7 +17,7 @@ import org.nareva.protocol.config.Schedule;
  * delay to expect of the others. journal/overload.md has the measurements. Not thread-safe.
  */
 public final class SilenceDetector {
-  /** A period in which no site is heard is an outage. This much of each is nobody's silence. */
+  /** An outage is a period without a message from any site. This much of each is not silence. */
   private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** A heartbeat may be delayed by this multiple of the recent delay. */
@@ -58,7 +59,7 @@ public final class SilenceDetector {
   public static Duration computeDiscoveryTimeout(
       Duration siteTimeout, int heardCount, int checkedInCount) {
     Duration timeout = 3 * heardCount < checkedInCount ? SLOW_DISCOVERY_TIMEOUT : DISCOVERY_TIMEOUT;
-    return timeout.compareTo(siteTimeout) > 0 ? timeout : siteTimeout;
+    return Comparators.max(timeout, siteTimeout);
   }
 
   public void recordActivity(String siteId, long nowNanos) {

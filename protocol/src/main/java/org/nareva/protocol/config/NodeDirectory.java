@@ -102,7 +102,6 @@ public final class NodeDirectory {
     boolean hasRun =
         Files.exists(dataDirectory) && (Files.exists(rosterFile) || hasEntries(dataDirectory));
     if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
-
       ConfigFiles.createPrivate(policyFile, SitePolicy.create(roster.getSettings()).toToml());
     }
     writer.write(rosterFile, roster.toBytes().toByteArray());

@@ -1,5 +1,6 @@
 package org.nareva.protocol.config;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /**
@@ -44,7 +45,6 @@ public record Schedule(
 
   /** Returns the longest wait of a child's poll, each of which is a heartbeat. */
   public Duration getHeartbeatInterval() {
-    Duration interval = siteTimeout.dividedBy(3);
-    return interval.compareTo(MAX_HEARTBEAT_INTERVAL) < 0 ? interval : MAX_HEARTBEAT_INTERVAL;
+    return Comparators.min(siteTimeout.dividedBy(3), MAX_HEARTBEAT_INTERVAL);
   }
 }
