@@ -108,9 +108,11 @@ each, and ran with cold caches: a check of a peer's certificate took some 20 µs
 | Code | Payload | CPU for a receipt, s |
 | --- | --- | --- |
 | Before this pass (`0171a8b`) | 10 MB | 0.297, 0.233, 0.221 |
-| After it, without the last row below | 10 MB | 0.200, 0.187, 0.183 |
+| After it, without the last change in the next table | 10 MB | 0.200, 0.187, 0.183 |
+| Before this pass, in a second series | 10 MB | 0.306, 0.248, 0.233 |
+| After it, with quantized releases (`b6e3820`) | 7 MB | 0.166, 0.163, 0.160 |
 
-The second row also includes the relay between followers, 256 KiB upload chunks and a cheaper fingerprint, which have their own entries.
+The last row meets the required 0.19 s. The second row also includes the relay between followers, 256 KiB upload chunks and a cheaper fingerprint, which have their own entries.
 
 The single changes were measured on 16 cores of a machine whose other 16 were overloaded. Equal runs there differ by 20%, which is more than any one change gains,
 so each gain is the affected code's share in one profile before and one after.
