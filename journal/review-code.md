@@ -62,6 +62,23 @@ from the national tier would need no manual step, but that tier would have to ke
 A CSV file was rewritten in 72 ways (separators, encodings, number notations, title rows), the three kinds of TOML file in 79, a workload in 24
 and a signing request in 11. None was misread and none crashed the reader. A workload's syntax errors gave a byte offset, and now give the line.
 
+## Third pass
+
+A third such model read the main sources of `masking`, `privacy`, `transport` and `replication`, and the recent changes to the other
+modules except `audit` and `experiments`. It read almost no tests. It found no bug that affects a promise.
+
+| Finding | Now |
+| --- | --- |
+| The change of a site's heap from 12 to 13 vectors had also changed a key holder's from 512 to 513 MiB | 512 MiB |
+| `JvmCommand` also chose the classes for C2, and repeated options for each role | `CompilerOptions`. The options of every role were compared before and after; only that heap limit differs. |
+| Renaming a class could remove it from C2 without an error | `CompilerPatternsTest`. Every pattern matched. |
+| The client, the aggregator and the server's message limit each had the upload chunk size | `ServerLimits.MAX_UPLOAD_CHUNK_SIZE` |
+| No call used the bulk branch of `PeerClient.startCall`; only tests used `Vectors.subtract` | Removed |
+| Two more hand-written minima and maxima of durations | `Comparators` |
+| A comment said that an append waits for a payload fetch | Corrected |
+| `docs/deployment.md` had key holders dial the national replicas, which refuse that role | Key holders dial nothing. |
+| `docs/privacy-officer.md` gave a site's peak memory as 225 MB, and its download as 16 MB | Measured again on 8 cores over 5 rounds: 338 to 347 MB at 8 sites, and 2.6 MB a round |
+
 ## Left
 
 - `bench` hashes and parses documents with its own code, so that the checker shares no bug with the system.
@@ -69,5 +86,6 @@ and a signing request in 11. None was misread and none crashed the reader. A wor
 - `bench`'s `Attendance` and `Participation` have the same one-line `canDeliver`.
 - The dashboard limits a status reply to 1 MiB, to bound a national replica's heap. A region with hundreds of refused sites in each of 32 rounds
   could exceed that, and would show as unreachable.
+- `PayloadService` holds both ends of the payload calls, so that their encoding is in one file.
 - Verb-only names remain elsewhere, and a few public methods serve only tests (`FederationFile.createLocal`,
-  `NodePlan.withEndpoints`, `SyntheticRecords.getHeldOut`, `Modulus.center`).
+  `NodePlan.withEndpoints`, `SyntheticRecords.getHeldOut`, `Modulus.center`, `Calibration.getHonestCount`).
