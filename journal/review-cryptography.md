@@ -58,12 +58,12 @@ test passed. But gRPC builds its handler from a bare engine, which never calls t
 - **Ratis.** A follower's commit index, the lowered match index, appends that race with votes, the read index, the
   directory fsync in the flush hook, and the recovery of emptied metadata under the fence.
 
-## Second pass, from 8c76f10 to 6b03cc1
+## Second pass, from 8c76f10 to f1ebad3
 
 Another model, which had written none of these changes, read them. It read every change to the main sources of `masking`, `privacy`
 and `transport`, and the key holder in full. In the other modules it read the paths named below, the state transitions, the new calls'
 authorization, enrolment and the JVM options. It did not read `bench`, `simulation`, `experiments`, the dashboard, most of the command
-line, or the detection of silent sites. It compared the code with the quantization proof, and did not check the proof again.
+line, or most of the detection of silent sites. It compared the code with the quantization proof, and did not check the proof again.
 
 It read the source of Ratis 3.3.1 for elections and appends, and of Netty 4.2.17 for the TLS engine and the cumulators. Of BoringSSL it
 saw only excerpts around the key update. gRPC's sources jars could not be downloaded, so its bytecode had to show
