@@ -36,8 +36,9 @@ final class Connection implements EventLoop.Handler {
       target = SocketChannel.open();
       dialer.configureBlocking(false);
       target.configureBlocking(false);
-      link.configureSocket(dialer);
-      link.configureSocket(target);
+      dialer.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      target.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      link.limitBuffers(dialer);
       target.connect(targetAddress);
       var connection = new Connection(dialer, target, link);
       link.handlers.add(connection);

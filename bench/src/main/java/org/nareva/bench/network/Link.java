@@ -54,15 +54,18 @@ public final class Link {
         });
   }
 
-  /** Disables kernel buffer autotuning on a limited link, so that backpressure is prompt. */
+  /**
+   * Disables kernel buffer autotuning towards a limited link's dialer, so that backpressure is
+   * prompt. The socket towards the target keeps it: that one may cross a real network, where a
+   * window of a few segments turns each lost packet into a retransmission timeout.
+   */
   void limitReceiveBuffer(NetworkChannel channel) throws IOException {
     if (upload.isLimited()) {
       channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_SIZE);
     }
   }
 
-  void configureSocket(NetworkChannel channel) throws IOException {
-    channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+  void limitBuffers(NetworkChannel channel) throws IOException {
     limitReceiveBuffer(channel);
     if (upload.isLimited()) {
       channel.setOption(StandardSocketOptions.SO_SNDBUF, SOCKET_BUFFER_SIZE);
