@@ -35,7 +35,7 @@ public sealed interface AggregatorEvent {
   record ChildRefused(long round, String childId, Refusal refusal) implements AggregatorEvent {}
 
   /** The list was committed: a region's seal, or the national manifest. */
-  record Sealed(long round, int siteCount) implements AggregatorEvent {}
+  record Sealed(long round, int childCount, int siteCount) implements AggregatorEvent {}
 
   /** The national tier holds 5 approvals and is about to request the share sums. */
   record Unmasking(long round) implements AggregatorEvent {}

@@ -43,7 +43,10 @@ final class TransitionEvents {
           events.add(
               round.hasRefusal()
                   ? new AggregatorEvent.RoundRefused(number, round.getRefusal())
-                  : new AggregatorEvent.Sealed(number, Rounds.countAcceptedSites(round)));
+                  : new AggregatorEvent.Sealed(
+                      number,
+                      Rounds.getAcceptedChildren(round).size(),
+                      Rounds.countAcceptedSites(round)));
       case CONFIRM_DELIVERY -> events.add(new AggregatorEvent.SummaryDelivered(number));
       case SAVE -> {
         Version version = Rounds.getLatestVersion(after);

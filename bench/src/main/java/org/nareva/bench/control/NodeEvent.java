@@ -26,7 +26,7 @@ public record NodeEvent(
     UPLOADING,
     /** The value is the number of children accepted. */
     ACCEPTED,
-    /** The value is the number of sites listed. */
+    /** The value is the number of children listed. */
     SEALED,
     UNMASKING,
     /** The value is the version. */

@@ -50,19 +50,14 @@ final class TriggerMatcher {
     Kind kind = event.kind();
     return switch (fault.trigger()) {
       case Fault.AfterOpening _ -> false;
-      case Fault.Accepted accepted -> hasAcceptedCount(event) && event.value() >= accepted.count();
+      case Fault.Accepted accepted ->
+          (kind == Kind.ACCEPTED || kind == Kind.OPENED || kind == Kind.SEALED)
+              && event.value() >= accepted.count();
       case Fault.Uploading uploading ->
           kind == Kind.UPLOADING
               && uploadersByRound.getOrDefault(event.round(), Set.of()).size() >= uploading.count();
       case Fault.AtPhase atPhase -> hasReachedPhase(fault, atPhase.phase(), event);
     };
-  }
-
-  /** A national seal counts sites, not children. */
-  private static boolean hasAcceptedCount(NodeEvent event) {
-    return event.kind() == Kind.ACCEPTED
-        || event.kind() == Kind.OPENED
-        || (event.kind() == Kind.SEALED && !event.group().equals(Roster.NATIONAL_GROUP));
   }
 
   private static boolean hasReachedPhase(Fault fault, Fault.Phase phase, NodeEvent event) {

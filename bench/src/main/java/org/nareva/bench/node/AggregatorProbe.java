@@ -59,7 +59,7 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
       case AggregatorEvent.ChildAccepted accepted ->
           reportTrigger(Kind.ACCEPTED, accepted.round(), accepted.acceptedCount(), "");
       case AggregatorEvent.Sealed sealed ->
-          reportTrigger(Kind.SEALED, sealed.round(), sealed.siteCount(), "");
+          reportTrigger(Kind.SEALED, sealed.round(), sealed.childCount(), "");
       case AggregatorEvent.Unmasking unmasking ->
           reportTrigger(Kind.UNMASKING, unmasking.round(), 0, "");
       case AggregatorEvent.VersionSaved saved ->

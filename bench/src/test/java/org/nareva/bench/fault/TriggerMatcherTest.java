@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.nareva.bench.control.NodeEvent;
 import org.nareva.bench.control.NodeEvent.Kind;
@@ -32,13 +31,10 @@ class TriggerMatcherTest {
   }
 
   @Test
-  void acceptedFiresAtRegionalSealThatListsEnoughSites() {
+  void acceptedFiresAtSealThatListsEnoughChildren() {
     TriggerMatcher matcher = createMatcher(new Fault.Accepted(10));
-    LongFunction<NodeEvent> createSeal =
-        siteCount -> new NodeEvent(0, Kind.SEALED, "replica", "region0", 2, siteCount, "");
-    assertThat(matcher.takeDueFaults(createEvent(Kind.SEALED, 2, 10, ""))).isEmpty();
-    assertThat(matcher.takeDueFaults(createSeal.apply(9))).isEmpty();
-    assertThat(matcher.takeDueFaults(createSeal.apply(10))).hasSize(1);
+    assertThat(matcher.takeDueFaults(createEvent(Kind.SEALED, 2, 9, ""))).isEmpty();
+    assertThat(matcher.takeDueFaults(createEvent(Kind.SEALED, 2, 10, ""))).hasSize(1);
   }
 
   @Test
