@@ -106,11 +106,14 @@ public record Placement(
         });
   }
 
+  /**
+   * Assigns {@code items} in turn. With consecutive ranges, all of a region's traffic would share
+   * the path between one pair of machines, which hospitals do not.
+   */
   private static <T> List<List<T>> splitEvenly(List<T> items, int count) {
-    long size = items.size();
     return IntStream.range(0, count)
-        .mapToObj(i -> items.subList((int) (i * size / count), (int) ((i + 1) * size / count)))
-        .map(List::copyOf)
+        .mapToObj(first -> IntStream.iterate(first, i -> i < items.size(), i -> i + count))
+        .map(indices -> indices.mapToObj(items::get).toList())
         .toList();
   }
 }
