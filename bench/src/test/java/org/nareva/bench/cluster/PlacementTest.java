@@ -37,6 +37,7 @@ class PlacementTest {
             hostsByGroup.computeIfAbsent(plan.groupId(), _ -> new HashSet<>()).add(host);
           } else if (plan.role() == Role.SITE) {
             assertThat(plan.nodeIds()).hasSize(150);
+            assertThat(plan.nodeIds()).filteredOn(id -> id.startsWith("region0-")).hasSize(25);
             siteCounts.merge(host, plan.nodeIds().size(), Integer::sum);
           }
         });
