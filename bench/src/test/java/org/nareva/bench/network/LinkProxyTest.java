@@ -106,7 +106,8 @@ class LinkProxyTest {
     Thread.sleep(500);
 
     assertThat(sender).isNotDone();
-    assertThat(sentBytes).hasValueLessThan(2_000_000);
+    // The link could carry 25 MB by now. Linux autotunes the target's send buffer up to 4 MiB.
+    assertThat(sentBytes).hasValueLessThan(2_000_000 + (4 << 20));
   }
 
   @Test
