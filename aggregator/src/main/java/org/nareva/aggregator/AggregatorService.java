@@ -256,7 +256,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       status.setConnectedChildren(presence.countConnected(replica.getSchedule().siteTimeout()));
     }
     return status
-        .setReady(status.getReady() && replica.hasAllPayloads())
+        .setReady(status.getReady() && replica.group.hasAllPayloads())
         .setView(Rounds.createView(round))
         .setCheckedInSites(Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())

@@ -69,7 +69,6 @@ final class Replica implements AutoCloseable {
   private final Map<List<Set<String>>, CommandBatcher> batchers = new ConcurrentHashMap<>();
 
   private volatile @Nullable RoundSpec verifiedSpec;
-  private volatile boolean hadAllPayloads;
 
   Replica(NodeConfig config, AggregatorOptions options) throws IOException {
     this.config = config;
@@ -102,20 +101,6 @@ final class Replica implements AutoCloseable {
 
   Payloads getPayloads() {
     return group.getPayloads();
-  }
-
-  /**
-   * Returns whether this disk has held every payload in use since the replica became ready. It
-   * becomes ready without those that no reachable peer has. Later payloads have their majority
-   * whether or not they have arrived here yet.
-   */
-  boolean hasAllPayloads() {
-    if (!hadAllPayloads
-        && group.isReady()
-        && applied.getPayloadsInUse().stream().allMatch(getPayloads()::contains)) {
-      hadAllPayloads = true;
-    }
-    return hadAllPayloads;
   }
 
   /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */

@@ -25,6 +25,7 @@ final class PayloadBacklog {
   private final Set<BlobId> missing = ConcurrentHashMap.newKeySet();
   private PayloadUsage usage = new PayloadUsage(Long.MIN_VALUE, Set.of(), Set.of());
   private volatile long fetchedIndex = Long.MIN_VALUE;
+  private volatile boolean wasEmpty;
 
   PayloadBacklog(BlobStore store, List<PeerClient> peers, int majority, StateAdapter state) {
     this.store = store;
@@ -54,6 +55,19 @@ final class PayloadBacklog {
 
   boolean isMissing(BlobId id) {
     return missing.contains(id);
+  }
+
+  /** Returns whether the backlog has been empty once, and no payload that arrived is gone. */
+  boolean hasAllPayloads() {
+    if (!wasEmpty && findMissing().isEmpty()) {
+      wasEmpty = true;
+    }
+    return wasEmpty
+        && refreshUsage().inUse().stream().allMatch(id -> store.contains(id) || !isExpected(id));
+  }
+
+  private synchronized boolean isExpected(BlobId id) {
+    return refreshUsage().inUse().contains(id) && !isMissing(id);
   }
 
   /** Returns whether {@link #fetchMissing} has succeeded for the current applied state. */

@@ -355,6 +355,11 @@ final class RaftReplica implements ReplicaGroup {
   }
 
   @Override
+  public boolean hasAllPayloads() {
+    return isReady() && backlog.hasAllPayloads();
+  }
+
+  @Override
   public boolean isReady() {
     return ready && !stopping.get();
   }

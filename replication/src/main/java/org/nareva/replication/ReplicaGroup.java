@@ -38,6 +38,12 @@ public interface ReplicaGroup extends AutoCloseable {
    */
   boolean isReady();
 
+  /**
+   * Returns whether this replica is ready and a whole copy. It becomes ready without payloads that
+   * no reachable peer has. New payloads that are still on their way here do not count.
+   */
+  boolean hasAllPayloads();
+
   long getTerm();
 
   long getAppliedIndex();
