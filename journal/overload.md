@@ -63,6 +63,9 @@ replica's first round, and keeping the measured delays across an election.
 Those two runs were to compare fewer probes for a successor, because a follower in the largest region spent about 10 s of CPU on its event loops and
 handlers, against the leader's 22 s. The load made the comparison worthless, so that change was dropped.
 
+On 2 cores that were nearly idle, `tenth.json` refused no region. Round 1 still reached its deadline, with 110 of 126 sites; the others took 60 to 62 s with all.
+The whole `main.json` on 32 cores then included every eligible site in five rounds, at a load average of up to 660.
+
 ## The tail of a round
 
 The end of a long poll counted as activity, although the site sends nothing then, which added up to 1 s. A new leader waited `site_timeout` plus 2 s; it now

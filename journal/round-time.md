@@ -15,7 +15,9 @@ largest part of the round.
 | Sparse BF16 | 3.1 MB | Built. |
 
 Soft-thresholding already leaves two thirds of the weights at zero. Its own gain: 4.02 to 0.76 bytes a value in rounds after the first, or 10 s for a straggler.
-Its cost in AUC was not isolated. One demo run ended at 0.707, against 0.710 to 0.714 in three runs of `baseline`, with fresh noise in each.
+One demo run ended at an AUC of 0.707, against 0.710 to 0.714 in three runs of `baseline`, which suggested a cost. That was only fresh noise.
+`experiments/run org.nareva.experiments.download.TrainingCopyCost 10 5` trains 48 sites in memory for 10 rounds, with the same records and noise from both downloads.
+Over five seeds the final AUC changed by -0.000005 to +0.000004.
 
 ## Runs of `main.json`
 
@@ -98,6 +100,29 @@ One run each of 12 rounds with 8 sites at 4M values, at the same time on a loade
 G1 keeps the headroom that 6,000 sites' shares or an operator's model need. In one run each of the small workload, the largest replica's RSS went from 304 MiB (round 396) to 354 (round 1,414)
 with the serial collector. With G1 it varied between 276 and 316 MiB from round 428 on, and was 298 at round 1,500. That run's national CPU was 790 s against 495, at a later commit and under another load, while the other roles' rose by 4 to 16%.
 So G1 or the C1 list may cost CPU in a long run of small rounds; this was not isolated.
+
+## At full size with 7 MB payloads
+
+The first run on 97 machines after quantization, the relay and the faster failover was worse than any with 12.6 MB payloads. Rounds in seconds, with delay:
+
+| Change | Rounds |
+| --- | --- |
+| None (`0c1f360`) | 25.2, 34.8, 25.3, 19.2, 43.4 |
+| The link proxy's outer socket keeps the kernel's buffer autotuning | 17.8, 20.1, 19.9, 14.3, 17.1. Three hosts still ran other work at first. |
+| The same, `main-national-failover.json` | 22.4, 27.2, 28.8 |
+| A region's sites are spread over all site hosts | 17.8, 18.1, 18.9, 14.2, 13.3; 16.0, 16.2, 18.7, 15.0, 13.2; 20.0, 15.2, 19.3, 14.8, 13.6 |
+| The same, `main-national-failover.json` | 17.1, 18.1, 17.7 |
+
+**Both changes are in the benchmark, not in the product.** So the fall from 32.1 to 20.0 s is not the product's gain alone: the older code was not run again with them.
+
+The median region had finished at 9 s. The tail was single sites that drew their release after 6.6, 13 or 26 s, the sums of TCP's doubling timeouts. The proxy had fixed its socket
+buffers at 128 KiB, a few segments at an MTU of 60,000, and one leader retransmitted about 4% of its packets. The losses fit the placement: consecutive sites shared a host, so a
+region's traffic crossed one pair of machines. With the sites spread, no release in rounds 2 to 5 of the first run was drawn later than 4.1 s. `many-sites` and `main-readmission` ran before that second change.
+
+The first guess was a regression in the client's download retries. The stalls did show two properties of the product, which remain:
+
+- A site does not replace a stalled connection until it times out, after 20 to 30 s. A second connection would end that sooner, but adds handshakes when a leader is merely overloaded.
+- The adaptive site timeout kept every stalled site in its round. It also waits longer for one that stalls and then drops out: 14 s in the 43.4 s round.
 
 ## Not done
 
