@@ -96,10 +96,10 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
     };
   }
 
-  /** Uploads are held from a third on, before the half at which {@code mid_upload} sites stop. */
+  /** Uploads are held from 40% on, before the half at which {@code mid_upload} sites stop. */
   private boolean isHoldPoint(AggregatorEvent.UploadProgressed upload) {
     return uploadTriggerRounds.contains(upload.round())
-        && upload.offset() >= upload.size() / 3
+        && upload.offset() >= upload.size() * 2 / 5
         && upload.offset() < upload.size();
   }
 
