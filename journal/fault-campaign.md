@@ -133,3 +133,10 @@ file. That workload is a test, and it and seed 18 pass.
   trigger never occurred. The sample of seeds needs 8 cores too. The other three named workloads passed there.
   Both restrictions were lifted later: the first was a bug after all ([overload.md](overload.md)).
 - Whole groups cut off, paused or killed for 45 to 70 s, past a 20 s deadline, cost those regions the round and broke no promise.
+
+## Found by the whole test suite after the speed work
+
+- **A replica that lost files stayed ready.** Followers may now lag in payloads, so readiness had become a flag that was set once. `RestoreTest` failed. The replica now
+  distinguishes a payload that is on its way from one that it held and lost.
+- **A named failure had become too weak.** Uploads were held at a third. With 7 MB payloads all 40 resumed at exactly 2 MiB, and the test requires more. The test is
+  unchanged, and uploads are now held at 40%.

@@ -51,3 +51,24 @@ replicas that each receive, hash and fsync every upload, and a replicated pairwi
 
 conda-forge had no `flwr`, and the newest source that we could get was a development snapshot of 1.30.0. Its parameter
 `num_shares` = 11 counts the site itself, so what we had called 11 neighbours is 10. The method is in the docs.
+
+## Limited links, with 20-bit payloads
+
+`experiments/workloads/dropout-{0,10,30}.json`: 100 Mbit/s, 30 ms, 2 sites at 10 Mbit/s, dropouts after masking, 3 rounds,
+complete graph, commit `e10d126`. The three workloads of one design ran together, 3 s apart, on an otherwise idle machine.
+
+| Dropout | Design | Rounds 2 and 3, s | Round 1, s | Refused | Site CPU, s | Regional CPU, s | National and key holder CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0% | Pairwise | 11.05 (11.40) | 10.6 (13.0) | 0 of 9 | 70 (95) | 19 (24) | |
+| 0% | Nareva | 12.00 (12.37) | 16.1 (17.2) | 0 of 9 | 60 (66) | 71 (79) | 51 (57) |
+| 10% | Pairwise | 11.25 (11.79) | 11.3 (14.2) | 0 of 9 | 71 (90) | 21 (24) | |
+| 10% | Nareva | 11.95 (12.09) | 14.3 (15.1) | 0 of 9 | 57 (68) | 66 (82) | 51 (52) |
+| 30% | Pairwise | 11.51 (11.64) | 11.2 (13.5) | 0 of 9 | 69 (82) | 21 (26) | |
+| 30% | Nareva | 11.92 (12.10) | 14.0 (15.9) | 0 of 9 | 60 (71) | 57 (67) | 49 (52) |
+
+CPU is the total for three rounds, and much of it is JIT compilation. These runs predate the tuning of the regional JVM.
+At every dropout rate, a site uploads 2.508 bytes a value with pairwise masking and
+2.512 with Nareva, and downloads 0.553 and 0.557. Round 1 has a smaller model, which is all zeros.
+
+A straggler's link accounts for about 10 s of a round. After the last upload, pairwise masking takes 0.2, 0.4 and 0.7 s, to
+expand 40, 180 and 364 masks. Nareva takes 0.9 s at every rate, to forward, approve, unmask and save on a majority.
