@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
@@ -254,6 +255,9 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     ReplicaStatus.Builder status = createLeaderStatus();
     if (status.getLeader()) {
       status.setConnectedChildren(presence.countConnected(replica.getSchedule().siteTimeout()));
+    }
+    if (replica.tier == Tier.NATIONAL) {
+      OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
     }
     return status
         .setReady(status.getReady() && replica.group.hasAllPayloads())

@@ -12,7 +12,6 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
@@ -87,7 +86,7 @@ record FederationStatus(
         newest.map(ReplicaStatus::getLatestVersion).orElse(null),
         national.getPaused(),
         national.getPauseCause(),
-        findFinishCause(roster, national),
+        national.getFinishCause().isEmpty() ? null : national.getFinishCause(),
         national.getView().getBarredSitesList(),
         Stream.concat(Stream.of(Roster.NATIONAL_GROUP), roster.getRegionIds().stream())
             .map(id -> createGroup(id, roster.getReplicas(id), replies))
@@ -112,21 +111,6 @@ record FederationStatus(
         result.getSiteCount(),
         result.hasRefusal() ? new Cause(result.getRefusal()) : null,
         refusedChildren);
-  }
-
-  /** Returns why no further version will be trained, or null if one may be. */
-  static @Nullable String findFinishCause(Roster roster, ReplicaStatus national) {
-    if (national.getRecentRoundsCount() == 0) {
-      return null;
-    }
-    RoundResult last = national.getRecentRoundsList().getLast();
-    if (last.getRefusal().getReason() == Reason.BUDGET_EXHAUSTED) {
-      return "too few sites have privacy budget left";
-    }
-    long maxRounds = roster.getSettings().schedule().maxRounds();
-    return maxRounds > 0 && last.getRound() >= maxRounds
-        ? "round " + maxRounds + " was the last that max_rounds allows"
-        : null;
   }
 
   private static Group createGroup(String id, List<Member> members, NodeStatuses replies) {

@@ -149,10 +149,10 @@ final class UpCommand implements Callable<Integer> {
           Output.toSingleLine(leader.getPauseCause()), directory);
     }
     reportedPaused = leader.getPaused();
-    String finishCause = FederationStatus.findFinishCause(roster, leader);
-    if (finishCause != null && !reportedFinished) {
+    String finishCause = leader.getFinishCause();
+    if (!finishCause.isEmpty() && !reportedFinished) {
       out.printf("Training has finished: %s. Models are served until Ctrl-C.%n", finishCause);
     }
-    reportedFinished = finishCause != null;
+    reportedFinished = !finishCause.isEmpty();
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.EndedRound;
@@ -41,6 +42,7 @@ record DashboardJson(
             .put("site_count", roster.getSites().size())
             .put("latest_version", Math.max(0, state.getVersionsCount() - 1))
             .put("pause_cause", state.getPauseCause())
+            .put("finish_cause", OpeningPolicy.findFinishCause(state, roster).orElse(""))
             .put("key_threshold", Roster.KEY_THRESHOLD)
             .put("validation_problem", scores.problem());
     state.getBarredSitesList().forEach(json.putArray("barred_sites")::add);

@@ -65,16 +65,12 @@ public final class NationalPolicy {
   }
 
   private static Optional<Command> decideOpening(GroupState state, Inputs inputs) {
-    Schedule schedule = inputs.getSchedule();
-    long previous = Math.max(state.getRound().getNumber(), state.getSkippedThroughRound());
-    if (!state.getPauseCause().isEmpty()
-        || (schedule.maxRounds() > 0 && previous >= schedule.maxRounds())
-        || (previous > 0 && !hasElapsed(inputs.sinceOpening(), schedule.period()))) {
+    if (!OpeningPolicy.isOpeningDue(state, inputs.roster(), inputs.sinceOpening())) {
       return Optional.empty();
     }
     return Optional.of(
         Commands.createNationalOpen(
-            previous + 1,
+            OpeningPolicy.getPreviousRound(state) + 1,
             inputs.roster(),
             Versions.getTrainingModel(Rounds.getLatestVersion(state)),
             state.getBarredSitesList()));

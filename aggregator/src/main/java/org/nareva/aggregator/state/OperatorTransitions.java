@@ -21,8 +21,11 @@ final class OperatorTransitions {
       case SET_PAUSED -> {
         if (request.getSetPaused()) {
           next.setPauseCause("paused by an operator");
-        } else if (!state.getPauseCause().isEmpty()) {
-          next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
+        } else {
+          next.setRetryAfterRound(state.getRound().getNumber());
+          if (!state.getPauseCause().isEmpty()) {
+            next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
+          }
         }
       }
       case READMIT_SITE ->

@@ -50,6 +50,7 @@ function listNotices(state) {
   const newestRefusal = state.refusals.find((row) => row.round === state.history.at(-1)?.round && !row.subject);
   return [
     !state.current && `${state.served_by} cannot reach a national leader, so this page may be out of date.`,
+    state.finish_cause && `Training has finished: ${state.finish_cause}.`,
     state.pause_cause && `Training is paused: ${state.pause_cause}.`,
     newestRefusal && `Round ${newestRefusal.round} was refused: ${newestRefusal.detail}.`,
     countReachable(state.key_holders) < state.key_threshold && `Fewer than ${state.key_threshold} key holders answer, so no round can be saved.`,

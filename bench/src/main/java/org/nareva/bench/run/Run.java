@@ -129,11 +129,7 @@ final class Run implements ClusterListener {
   }
 
   private void runRounds() throws RunFailedException, InterruptedException {
-    cluster
-        .getOperatorClient(Roster.NATIONAL_GROUP)
-        .control(
-            ControlRequest.newBuilder().setSetPaused(false).build(),
-            SLACK.plus(cluster.getOutageAllowance()));
+    resumeTraining();
     Duration roundTimeout = computeRoundTimeout();
     while (log.getEndedRound() < workload.rounds()) {
       long round = log.getEndedRound() + 1;
@@ -150,6 +146,14 @@ final class Run implements ClusterListener {
         SETTLE_TIMEOUT);
   }
 
+  private void resumeTraining() throws InterruptedException {
+    cluster
+        .getOperatorClient(Roster.NATIONAL_GROUP)
+        .control(
+            ControlRequest.newBuilder().setSetPaused(false).build(),
+            SLACK.plus(cluster.getOutageAllowance()));
+  }
+
   private boolean hasRoundEnded(long round) throws InterruptedException {
     if (log.getEndedRound() < round
         && System.nanoTime() - lastStatusNanos > STATUS_INTERVAL_NANOS) {
@@ -160,6 +164,15 @@ final class Run implements ClusterListener {
           .filter(status -> status.getLeader() && status.getPaused())
           .filter(status -> status.getView().getRound() < workload.rounds())
           .forEach(status -> waiter.recordFailure("training paused: " + status.getPauseCause()));
+      // A finished federation opens one more round for each resume, and the workload needs all.
+      if (statuses.stream()
+          .filter(status -> status.getLeader() && !status.getPaused())
+          .anyMatch(
+              status ->
+                  !status.getFinishCause().isEmpty()
+                      && status.getView().getRound() < workload.rounds())) {
+        resumeTraining();
+      }
     }
     return log.getEndedRound() >= round;
   }

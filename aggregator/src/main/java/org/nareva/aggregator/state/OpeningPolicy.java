@@ -1,0 +1,72 @@
+package org.nareva.aggregator.state;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Reason;
+
+/** Decides whether and when the national tier opens its next round. */
+public final class OpeningPolicy {
+  /** The number of consecutive refused rounds that causes the first backoff. */
+  private static final int BACKOFF_THRESHOLD = 3;
+
+  private static final Duration FIRST_BACKOFF = Duration.ofSeconds(1);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(30);
+
+  private OpeningPolicy() {}
+
+  /** Returns why training has finished. A new roster or a resume can start it again. */
+  public static Optional<String> findFinishCause(GroupState state, Roster roster) {
+    if (Rounds.isInProgress(state.getRound())) {
+      return Optional.empty();
+    }
+    List<Reason> reasons = getConsecutiveRefusals(state, roster);
+    if (!reasons.isEmpty() && reasons.getFirst() == Reason.BUDGET_EXHAUSTED) {
+      return Optional.of("too few sites have privacy budget left");
+    }
+    long maxRounds = roster.getSettings().schedule().maxRounds();
+    return maxRounds > 0 && getPreviousRound(state) >= maxRounds
+        ? Optional.of("round " + maxRounds + " was the last that max_rounds allows")
+        : Optional.empty();
+  }
+
+  /** Returns whether a round should open, {@code sinceOpening} after the previous one did. */
+  static boolean isOpeningDue(GroupState state, Roster roster, Duration sinceOpening) {
+    if (!state.getPauseCause().isEmpty() || findFinishCause(state, roster).isPresent()) {
+      return false;
+    }
+    Duration interval =
+        Comparators.max(
+            roster.getSettings().schedule().period(),
+            computeBackoff(getConsecutiveRefusals(state, roster).size()));
+    return getPreviousRound(state) == 0 || sinceOpening.compareTo(interval) >= 0;
+  }
+
+  static long getPreviousRound(GroupState state) {
+    return Math.max(state.getRound().getNumber(), state.getSkippedThroughRound());
+  }
+
+  /**
+   * Returns the reasons of the rounds refused since the last version or resume, newest first. There
+   * are none until a round has tried {@code roster}.
+   */
+  private static List<Reason> getConsecutiveRefusals(GroupState state, Roster roster) {
+    if (state.getRound().getRosterVersion() != roster.getVersion()) {
+      return List.of();
+    }
+    return state.getRecentRoundsList().reversed().stream()
+        .takeWhile(result -> result.hasRefusal() && result.getRound() > state.getRetryAfterRound())
+        .map(result -> result.getRefusal().getReason())
+        .toList();
+  }
+
+  private static Duration computeBackoff(int refusalCount) {
+    return refusalCount < BACKOFF_THRESHOLD
+        ? Duration.ZERO
+        : Comparators.min(
+            FIRST_BACKOFF.multipliedBy(1L << (refusalCount - BACKOFF_THRESHOLD)), MAX_BACKOFF);
+  }
+}
