@@ -33,7 +33,8 @@ public final class RefusedException extends RuntimeException {
   /** Returns whether the same request can succeed later or at another replica. */
   public boolean isRetryable() {
     return switch (getReason()) {
-      case NOT_LEADER, BUSY, ROUND_NOT_READY, WRONG_OFFSET, STORAGE_FAILURE -> true;
+      case NOT_LEADER, BUSY, ROUND_NOT_READY, WRONG_OFFSET, STORAGE_FAILURE, PROTOCOL_MISMATCH ->
+          true;
       default -> false;
     };
   }

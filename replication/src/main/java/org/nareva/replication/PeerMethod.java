@@ -1,6 +1,6 @@
 package org.nareva.replication;
 
-/** The calls between replicas. A call's code on the wire never changes. */
+/** The calls between replicas. Each protocol version has its own range of codes on the wire. */
 enum PeerMethod {
   REQUEST_VOTE(1),
   APPEND_ENTRIES(2),
@@ -13,9 +13,16 @@ enum PeerMethod {
   READ_PAYLOAD(9),
   GET_FAILOVER_STATUS(10);
 
+  static final int PROTOCOL_VERSION = 2;
+  private static final int CODES_PER_VERSION = 32;
+
   final byte code;
 
-  PeerMethod(int code) {
-    this.code = (byte) code;
+  PeerMethod(int index) {
+    code = (byte) ((PROTOCOL_VERSION - 1) * CODES_PER_VERSION + index);
+  }
+
+  static int getProtocolVersion(byte code) {
+    return code / CODES_PER_VERSION + 1;
   }
 }

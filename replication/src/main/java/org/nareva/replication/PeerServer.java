@@ -22,6 +22,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ final class PeerServer {
   private final ServerSocketChannel listener;
   private final ExecutorService handlerPool;
   private final Thread acceptor;
+  private final AtomicBoolean mismatchLogged = new AtomicBoolean();
 
   /** Oldest first. */
   private final Queue<FrameChannel> channels = new ConcurrentLinkedQueue<>();
@@ -130,6 +132,7 @@ final class PeerServer {
 
   /** Returns the reply, or null if a handler thread has taken over {@code request}. */
   private byte @Nullable [] dispatchCall(FrameChannel channel, Frame request) throws IOException {
+    requireProtocolVersion(PeerMethod.getProtocolVersion(request.code()));
     Handler handler = handlersByCode.get(request.code());
     if (handler == null) {
       throw new IOException("unknown method code " + request.code());
@@ -144,6 +147,18 @@ final class PeerServer {
       }
     }
     return reply;
+  }
+
+  private void requireProtocolVersion(int peerVersion) throws IOException {
+    if (peerVersion != PeerMethod.PROTOCOL_VERSION) {
+      String message =
+          "%s uses protocol version %d and refuses a replica that uses %d; upgrade Nareva on the older one"
+              .formatted(config.selfId(), PeerMethod.PROTOCOL_VERSION, peerVersion);
+      if (mismatchLogged.compareAndSet(false, true)) {
+        LOGGER.warn(message);
+      }
+      throw new IOException(message);
+    }
   }
 
   @FunctionalInterface

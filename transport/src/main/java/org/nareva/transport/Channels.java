@@ -50,7 +50,8 @@ public final class Channels {
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
             .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .keepAliveWithoutCalls(true)
-            .intercept(reconnector)
+            .intercept(
+                reconnector, new ProtocolVersion.ClientCheck(config.getSelf().id(), target.id()))
             .build();
     reconnector.watchChannel(channel);
     return channel;

@@ -63,6 +63,7 @@ public final class RpcServer implements AutoCloseable {
     // The interceptor that is added last runs first.
     builder.intercept(new RefusalInterceptor());
     interceptors.reversed().forEach(builder::intercept);
+    builder.intercept(new ProtocolVersion.ServerCheck(config.getSelf().id()));
     builder.intercept(new AdmissionInterceptor(config::getRoster, limits));
     builder.intercept(new RefusalInterceptor());
     try {

@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import io.grpc.ClientInterceptor;
 import io.grpc.Grpc;
 import io.grpc.HttpConnectProxiedSocketAddress;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Server;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
@@ -181,11 +184,17 @@ class RpcServerTest {
 
   /** Opens a channel that trusts the server, so that only the server can refuse. */
   private ManagedChannel openCustomChannel(SslContextBuilder tls) throws SSLException {
+    return openCustomChannel(tls, List.of(new ProtocolVersion.ClientCheck(SITE_ID, SERVER_ID)));
+  }
+
+  private ManagedChannel openCustomChannel(
+      SslContextBuilder tls, List<ClientInterceptor> interceptors) throws SSLException {
     NodeConfig config = federation.loadNode(SERVER_ID);
     tls.trustManager(Tls.createTrustManager(config::getRoster, _ -> true));
     return registerChannel(
         NettyChannelBuilder.forAddress(config.getApiListenAddress().toSocketAddress())
             .sslContext(tls.build())
+            .intercept(interceptors)
             .build());
   }
 
@@ -253,6 +262,7 @@ class RpcServerTest {
                     federation.loadNode(SERVER_ID).getApiListenAddress().toSocketAddress())
                 .sslContext(Tls.createClientContext(site, SERVER_ID))
                 .eventLoopGroup(EventLoops.GROUP)
+                .intercept(new ProtocolVersion.ClientCheck(SITE_ID, SERVER_ID))
                 .channelFactory(() -> socket, InetSocketAddress.class)
                 .build());
     getStatus(channel);
@@ -271,6 +281,42 @@ class RpcServerTest {
 
     assertThat(getStatus(openCustomChannel(createClientTls(identity))).getNodeId())
         .isEqualTo(SITE_ID);
+  }
+
+  @Test
+  void refusesClientOfProtocolVersion1() throws SSLException {
+    Identity identity = federation.loadNode(SITE_ID).getIdentity();
+
+    assertThatThrownBy(() -> getStatus(openCustomChannel(createClientTls(identity), List.of())))
+        .hasMessageContaining("PROTOCOL_MISMATCH")
+        .hasMessageEndingWith("upgrade Nareva on " + SITE_ID);
+    assertThat(admittedCallCount).hasValue(0);
+  }
+
+  @Test
+  void refusesServerOfProtocolVersion1() throws IOException {
+    NodeConfig config = federation.loadNode(SERVER_ID);
+    server.close();
+    Server oldServer =
+        NettyServerBuilder.forAddress(config.getApiListenAddress().toSocketAddress())
+            .sslContext(Tls.createServerContext(config))
+            .addService(
+                new AggregatorGrpc.AggregatorImplBase() {
+                  @Override
+                  public void getStatus(
+                      StatusRequest request, StreamObserver<ReplicaStatus> response) {
+                    response.onNext(ReplicaStatus.newBuilder().setLeader(true).build());
+                    response.onCompleted();
+                  }
+                })
+            .build()
+            .start();
+    resources.add(oldServer::shutdownNow);
+
+    Throwable failure = catchThrowable(() -> getStatus(openSiteChannel()));
+
+    assertThat(getReason(failure)).isEqualTo(Reason.PROTOCOL_MISMATCH);
+    assertThat(failure).hasMessageEndingWith("upgrade Nareva on " + SERVER_ID);
   }
 
   @Test

@@ -44,6 +44,17 @@ public final class GroupTransitions {
    */
   public static GroupState apply(Tier tier, GroupState state, Command command) {
     requireFormatVersion(command.getFormatVersion());
+    return applyKind(tier, upgradeFormat(state, command.getFormatVersion()), command);
+  }
+
+  /** Every replica upgrades its state at the same entry: the first of the newer format. */
+  private static GroupState upgradeFormat(GroupState state, int formatVersion) {
+    return formatVersion > state.getFormatVersion()
+        ? state.toBuilder().setFormatVersion(formatVersion).build()
+        : state;
+  }
+
+  private static GroupState applyKind(Tier tier, GroupState state, Command command) {
     long round = command.getRound();
     return switch (command.getKindCase()) {
       case START_TERM -> state;
@@ -69,9 +80,9 @@ public final class GroupTransitions {
 
   /** Stops a replica that would otherwise misread data written by a newer release. */
   public static void requireFormatVersion(int formatVersion) {
-    if (formatVersion != Commands.FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > Commands.FORMAT_VERSION) {
       throw new IllegalStateException(
-          "aggregator log has format_version=%d; this release reads %d"
+          "aggregator log has format_version=%d; this release reads 1 to %d"
               .formatted(formatVersion, Commands.FORMAT_VERSION));
     }
   }

@@ -177,7 +177,10 @@ class GroupTransitionsTest {
   @Test
   void unknownFormatVersionStopsTheReplica() {
     assertThatIllegalStateException()
-        .isThrownBy(() -> region.apply(region.createOpen(1, 9).setFormatVersion(2)));
+        .isThrownBy(
+            () ->
+                region.apply(
+                    region.createOpen(1, 9).setFormatVersion(Commands.FORMAT_VERSION + 1)));
   }
 
   private void refuseRound(long round, boolean integrityFailure) {

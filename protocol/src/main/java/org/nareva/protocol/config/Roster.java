@@ -38,7 +38,7 @@ public final class Roster {
   /** Every header repeats the name. */
   private static final int MAX_NAME_SIZE = 128;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String DOMAIN = "nareva.roster.v1";
 
   private final Signed signed;
@@ -137,8 +137,8 @@ public final class Roster {
           "roster is damaged or is not signed by root_public_key; get a new copy");
       RosterDocument document = RosterDocument.parseFrom(signed.getBody());
       ConfigException.require(
-          document.getFormatVersion() == FORMAT_VERSION,
-          "roster has format version %d, and this release reads %d; upgrade Nareva",
+          document.getFormatVersion() >= 1 && document.getFormatVersion() <= FORMAT_VERSION,
+          "roster has format version %d, and this release reads 1 to %d; upgrade Nareva",
           document.getFormatVersion(),
           FORMAT_VERSION);
       return new Roster(signed, document);
