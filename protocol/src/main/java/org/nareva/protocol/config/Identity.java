@@ -130,7 +130,11 @@ public final class Identity {
 
   /** Signs the serialized {@code body}. The result is deterministic. */
   public Signed sign(String domain, MessageLite body) {
-    return Signatures.sign(signingKey, domain, body.toByteString());
+    return sign(domain, body.toByteString());
+  }
+
+  public Signed sign(String domain, ByteString body) {
+    return Signatures.sign(signingKey, domain, body);
   }
 
   static X509Certificate parseCertificate(byte[] der) throws GeneralSecurityException {
