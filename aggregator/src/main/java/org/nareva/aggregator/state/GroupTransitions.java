@@ -27,8 +27,9 @@ import org.nareva.protocol.v1.Version;
  * a round has one spec and one list, and a version must extend the hash chain.
  */
 public final class GroupTransitions {
+  /** Has the oldest format, because the log that follows may be of any. */
   public static final GroupState INITIAL_STATE =
-      GroupState.newBuilder().setFormatVersion(Commands.FORMAT_VERSION).build();
+      GroupState.newBuilder().setFormatVersion(1).build();
 
   private static final int RECENT_ROUND_COUNT = 32;
 
