@@ -26,7 +26,7 @@ public final class KeyHolderNode implements AutoCloseable {
           "node %s has role %s; expected KEY_HOLDER"
               .formatted(config.getSelf().id(), config.getSelf().role()));
     }
-    var state = new KeyHolderState(config.getIdentity(), config::getRoster, new SecureRandom());
+    var state = new KeyHolderState(config::getMembership, new SecureRandom());
     return new KeyHolderNode(
         RpcServer.start(
             config, List.of(new KeyHolderService(config, state, listener)), interceptors));

@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.NodeConfig.Membership;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.KeyHolderStatus;
@@ -25,8 +26,7 @@ import org.nareva.protocol.v1.Signed;
  * a restored key could approve a second manifest. A restart is a new instance.
  */
 public final class KeyHolderState {
-  private final Identity identity;
-  private final Supplier<Roster> roster;
+  private final Supplier<Membership> membership;
   private final RandomGenerator random;
   private @Nullable HolderRound current;
 
@@ -37,13 +37,16 @@ public final class KeyHolderState {
    *     whose state does not reveal its earlier output
    */
   public KeyHolderState(Identity identity, Roster roster, RandomGenerator random) {
-    this(identity, () -> roster, random);
+    this(
+        () -> new Membership(roster, roster.findMember(identity.getId()).orElseThrow(), identity),
+        random);
   }
 
-  /** Each key judges its round by the roster that was current when the key was generated. */
-  KeyHolderState(Identity identity, Supplier<Roster> roster, RandomGenerator random) {
-    this.identity = identity;
-    this.roster = roster;
+  /**
+   * Each key judges its round by the roster and identity that were current when it was generated.
+   */
+  KeyHolderState(Supplier<Membership> membership, RandomGenerator random) {
+    this.membership = membership;
     this.random = random;
   }
 
@@ -60,7 +63,8 @@ public final class KeyHolderState {
       if (current != null) {
         current.eraseKeyAndShares();
       }
-      current = new HolderRound(identity, roster.get(), round, random);
+      Membership latest = membership.get();
+      current = new HolderRound(latest.identity(), latest.roster(), round, random);
     }
     return current.getKeyDocument();
   }
@@ -83,8 +87,8 @@ public final class KeyHolderState {
   public synchronized KeyHolderStatus getStatus() {
     KeyHolderStatus.Builder status =
         KeyHolderStatus.newBuilder()
-            .setNodeId(identity.getId())
-            .setRosterVersion(roster.get().getVersion());
+            .setNodeId(membership.get().self().id())
+            .setRosterVersion(membership.get().roster().getVersion());
     if (current != null) {
       status
           .setRound(current.getRound())
@@ -97,7 +101,8 @@ public final class KeyHolderState {
   private HolderRound getCurrent() {
     if (current == null) {
       throw new RefusedException(
-          Reason.UNKNOWN_ROUND_KEY, identity.getId() + " has issued no round key since it started");
+          Reason.UNKNOWN_ROUND_KEY,
+          membership.get().self().id() + " has issued no round key since it started");
     }
     return current;
   }

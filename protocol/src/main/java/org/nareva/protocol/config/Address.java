@@ -2,11 +2,16 @@ package org.nareva.protocol.config;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
 
 /** A host name or IP address, and a TCP port. */
 public record Address(String host, int port) {
   public static final String LOOPBACK_HOST = "127.0.0.1";
+  private static final int MAX_HOST_NAME_LENGTH = 253;
 
   public Address {
     ConfigException.require(
@@ -23,6 +28,41 @@ public record Address(String host, int port) {
     HostAndPort parsed = HostAndPort.fromString(text.strip());
     ConfigException.require(parsed.hasPort(), "expected \"host:port\", not \"%s\"", text);
     return new Address(parsed.getHost(), parsed.getPort());
+  }
+
+  /**
+   * Requires that other nodes can dial this address. The constructor accepts more, because listen
+   * addresses and stored rosters use it too.
+   */
+  public Address requireDialable() {
+    if (InetAddresses.isInetAddress(host) && !host.contains("%")) {
+      InetAddress literal = InetAddresses.forString(host);
+      ConfigException.require(
+          !literal.isAnyLocalAddress()
+              && !literal.isMulticastAddress()
+              && !InetAddresses.isMaximum(literal)
+              && !(literal instanceof Inet6Address && literal.isLinkLocalAddress()),
+          "other nodes cannot dial the wildcard, multicast, broadcast or link-local host \"%s\";"
+              + " give the machine's own name or address, and set the listen host separately",
+          host);
+    } else {
+      ConfigException.require(
+          isValidHostName(),
+          "host \"%s\" is not an IP address without a zone, or a host name of RFC 1123: labels of"
+              + " 1 to 63 letters, digits and inner hyphens, without _",
+          host);
+    }
+    return this;
+  }
+
+  /** gRPC parses a host as {@link URI} does. DNS limits the lengths. */
+  private boolean isValidHostName() {
+    try {
+      var _ = new URI(null, null, host, port, null, null, null);
+    } catch (URISyntaxException _) {
+      return false;
+    }
+    return host.length() <= MAX_HOST_NAME_LENGTH && !host.matches("[\\d.]+|.*(:|[^.]{64}).*");
   }
 
   /** Resolves the host, anew at each call. */

@@ -68,7 +68,9 @@ public record EnrolmentRequest(
       throw new GeneralSecurityException("the signature or certificate is not the member's");
     }
     return new EnrolmentRequest(
-        member,
+        member.withKeyMetadata(
+            KeyMetadata.fromCertificate(
+                certificate, member.keyMetadata().renewedCertificateHash())),
         document.getRootPublicKey(),
         certificate.getNotAfter().toInstant(),
         Hashes.toHex(Hashes.compute(signed.getBody())));

@@ -30,7 +30,8 @@ public record Member(
     @Nullable Address raftAddress,
     ByteString certificateHash,
     ByteString signingKey,
-    List<ByteString> formerSigningKeys) {
+    List<ByteString> formerSigningKeys,
+    KeyMetadata keyMetadata) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
   public Member {
@@ -68,17 +69,29 @@ public record Member(
   }
 
   /** Returns whether the roster lists exactly the keys of {@code identity} for this member. */
-  boolean hasKeysOf(Identity identity) {
+  public boolean hasKeysOf(Identity identity) {
     return computeCertificateHash(identity.getCertificate()).equals(certificateHash)
         && identity.getPublicSigningKey().equals(signingKey);
   }
 
   Member withKeysOf(Identity identity) {
     return fromMessage(
-        toMessage().toBuilder()
-            .setCertificateHash(computeCertificateHash(identity.getCertificate()))
-            .setSigningKey(identity.getPublicSigningKey())
-            .build());
+            toMessage().toBuilder()
+                .setCertificateHash(computeCertificateHash(identity.getCertificate()))
+                .setSigningKey(identity.getPublicSigningKey())
+                .build())
+        .withKeyMetadata(KeyMetadata.fromCertificate(identity.getCertificate(), certificateHash));
+  }
+
+  Member withKeyMetadata(KeyMetadata metadata) {
+    return fromMessage(metadata.writeTo(toMessage().toBuilder()).build());
+  }
+
+  /** Returns whether the node that runs as {@code previous} can switch to this entry's keys. */
+  boolean isRenewalOf(Member previous) {
+    return keyMetadata.renewedCertificateHash().equals(previous.certificateHash)
+        && Objects.equals(apiAddress, previous.apiAddress)
+        && Objects.equals(raftAddress, previous.raftAddress);
   }
 
   /** Returns the hash by which a roster pins {@code certificate}. */
@@ -107,11 +120,13 @@ public record Member(
         message.getRaftAddress().isEmpty() ? null : Address.parse(message.getRaftAddress()),
         message.getCertificateHash(),
         message.getSigningKey(),
-        message.getFormerSigningKeysList());
+        message.getFormerSigningKeysList(),
+        KeyMetadata.fromMessage(message));
   }
 
   RosterMember toMessage() {
-    return RosterMember.newBuilder()
+    return keyMetadata
+        .writeTo(RosterMember.newBuilder())
         .setId(id)
         .setRole(role.name())
         .setGroup(group)

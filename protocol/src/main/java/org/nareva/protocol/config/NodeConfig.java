@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -22,7 +23,7 @@ public final class NodeConfig {
 
   private final Path file;
   private final NodeDirectory directory;
-  private final Identity identity;
+  private final PeerObservations peers = new PeerObservations();
   private final @Nullable Address apiListenAddress;
   private final @Nullable Address raftListenAddress;
   private final @Nullable HttpConfig http;
@@ -35,8 +36,13 @@ public final class NodeConfig {
 
   private volatile Membership membership;
 
-  /** {@code self} is from the last roster that listed this node. */
-  private record Membership(Roster roster, Member self) {}
+  /**
+   * A roster and the keys that this node uses under it.
+   *
+   * @param self from the last roster that listed this node
+   * @param identity the keys of {@code self}, or the previous ones if this node does not have those
+   */
+  public record Membership(Roster roster, Member self, Identity identity) {}
 
   private record DialOverrides(Map<String, Address> api, Map<String, Address> raft) {
     static DialOverrides read(TomlTable table, Predicate<String> isKnown) {
@@ -51,8 +57,8 @@ public final class NodeConfig {
     directory = new NodeDirectory(this.file, table);
     Roster roster = directory.loadRoster();
     Member self = table.get("id").convert(roster::requireMember);
-    identity = directory.loadIdentity(self);
-    membership = new Membership(roster, self);
+    membership = new Membership(roster, self, directory.loadIdentity(self));
+    peers.recordCertificate(self, membership.identity().getCertificate());
     apiListenAddress = readListenAddress(table, "api_listen", self.apiAddress());
     raftListenAddress = readListenAddress(table, "raft_listen", self.raftAddress());
     http = self.role().isAggregator() ? table.readTable("http", NodeConfig::readHttp) : null;
@@ -87,8 +93,39 @@ public final class NodeConfig {
     return file;
   }
 
+  /** Returns the current keys, which a renewal changes. Do not keep the result. */
   public Identity getIdentity() {
-    return identity;
+    return membership.identity();
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  /** Reads all keys in this node's directory: former, current and not yet listed. */
+  public List<Identity> listIdentities() {
+    return directory.listIdentities();
+  }
+
+  /** Returns the keys of {@code entry}, which may be from any roster, if this node has them. */
+  public Optional<Identity> findIdentity(Member entry) {
+    return Optional.of(getIdentity())
+        .filter(entry::hasKeysOf)
+        .or(() -> listIdentities().stream().filter(entry::hasKeysOf).findAny());
+  }
+
+  public CertificateExpiry getCertificateExpiry() {
+    Identity identity = getIdentity();
+    return CertificateExpiry.of(identity.getId(), identity.getCertificate());
+  }
+
+  public PeerObservations getPeers() {
+    return peers;
+  }
+
+  /** Returns the file that {@code enrol install} replaces. */
+  public Path getInstalledRosterFile() {
+    return directory.getRosterFile();
   }
 
   /** Returns the current roster. Call it for each decision, and do not keep the result. */
@@ -97,7 +134,8 @@ public final class NodeConfig {
   }
 
   /**
-   * Verifies a roster file, and if its version is higher, stores it and then uses it.
+   * Verifies a roster file, and if its version is higher, stores it and then uses it, with the keys
+   * that it lists for this node.
    *
    * @return whether the roster changed
    * @throws ConfigException if the root did not sign it, or a running node cannot switch to it
@@ -110,8 +148,18 @@ public final class NodeConfig {
     }
     RosterRules.requireCompatible(getRoster(), next);
     directory.storeRoster(next, writer);
-    membership = new Membership(next, next.findMember(identity.getId()).orElse(getSelf()));
+    membership = createMembership(next);
     return true;
+  }
+
+  /** Looks again for the roster's keys, if this node could not read them when it adopted it. */
+  public synchronized void reloadIdentity() {
+    membership = createMembership(getRoster());
+  }
+
+  private Membership createMembership(Roster roster) {
+    Member self = roster.findMember(getSelf().id()).orElse(getSelf());
+    return new Membership(roster, self, findIdentity(self).orElse(getIdentity()));
   }
 
   /** Reads a roster file, which this node's pinned root must have signed. */
@@ -211,7 +259,7 @@ public final class NodeConfig {
     Map<String, Address> addresses = new HashMap<>();
     for (String id : table.getKeys()) {
       ConfigException.require(isKnown.test(id), "\"%s\" is not in the roster", id);
-      addresses.put(id, table.get(id).asAddress());
+      addresses.put(id, table.get(id).convert(text -> Address.parse(text).requireDialable()));
     }
     return addresses;
   }

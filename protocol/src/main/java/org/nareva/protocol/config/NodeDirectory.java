@@ -1,11 +1,15 @@
 package org.nareva.protocol.config;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -144,20 +148,37 @@ public final class NodeDirectory {
     writer.write(dataDirectory.resolve(ROSTER_FILE_NAME), roster.toBytes().toByteArray());
   }
 
-  /** Returns the keys that the roster lists for {@code self}. */
-  Identity loadIdentity(Member self) {
+  /** Returns every set of keys that can be loaded: former, current and not yet listed. */
+  List<Identity> listIdentities() {
+    List<Identity> identities = new ArrayList<>();
+    for (Path directory : Iterables.concat(listRenewalDirectories(), List.of(path))) {
+      try {
+        identities.add(Identity.load(id, directory));
+      } catch (ConfigException _) {
+        // Administrators delete former private keys.
+      }
+    }
+    return identities;
+  }
+
+  private List<Path> listRenewalDirectories() {
     try (DirectoryStream<Path> renewals =
         Files.newDirectoryStream(path, KEY_DIRECTORY_PREFIX + "*")) {
-      for (Path renewal : renewals) {
-        if (Files.exists(EnrolmentRequest.getFile(renewal, id))) {
-          Identity identity = Identity.load(id, renewal);
-          if (self.hasKeysOf(identity)) {
-            return identity;
-          }
-        }
-      }
+      return Streams.stream(renewals)
+          .filter(renewal -> Files.exists(EnrolmentRequest.getFile(renewal, id)))
+          .toList();
     } catch (IOException e) {
       throw new ConfigException("cannot list " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the keys that the roster lists for {@code self}. */
+  Identity loadIdentity(Member self) {
+    for (Path renewal : listRenewalDirectories()) {
+      Identity identity = Identity.load(id, renewal);
+      if (self.hasKeysOf(identity)) {
+        return identity;
+      }
     }
     Identity identity = Identity.load(id, path);
     ConfigException.require(

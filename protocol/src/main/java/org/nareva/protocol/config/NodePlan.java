@@ -1,5 +1,6 @@
 package org.nareva.protocol.config;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,10 @@ public record NodePlan(
 
   /** The address that the roster publishes, and the one that the node binds. */
   public record Endpoint(Address rosterAddress, Address listenAddress) {
+    public Endpoint {
+      rosterAddress.requireDialable();
+    }
+
     public Endpoint(Address address) {
       this(address, address);
     }
@@ -76,7 +81,8 @@ public record NodePlan(
         raft == null ? null : raft.rosterAddress(),
         Member.computeCertificateHash(identity.getCertificate()),
         identity.getPublicSigningKey(),
-        List.of());
+        List.of(),
+        KeyMetadata.fromCertificate(identity.getCertificate(), ByteString.EMPTY));
   }
 
   public NodePlan withEndpoints(@Nullable Endpoint newApi, @Nullable Endpoint newRaft) {

@@ -8,6 +8,8 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.RosterMember;
 
@@ -47,7 +49,8 @@ public final class RosterDraft {
 
   /** Lists keys that nobody has, so that the member keeps its id until it is replaced. */
   public void revokeMember(String id) {
-    putReplacement(getMember(id).withKeysOf(Identity.generate(id)));
+    putReplacement(
+        getMember(id).withKeysOf(Identity.generate(id)).withKeyMetadata(KeyMetadata.REVOKED));
   }
 
   public void removeMember(String id) {
@@ -113,7 +116,18 @@ public final class RosterDraft {
         "the certificate of %s expired at %s; ask for a new request",
         request.member().id(),
         request.expiry());
+    requireDialableAddresses(request.member());
     return request.member();
+  }
+
+  /** An address that is already listed may stay, because its peers may have dial overrides. */
+  private void requireDialableAddresses(Member requested) {
+    Member current = members.get(requested.id());
+    if (current == null || !requested.isRenewalOf(current)) {
+      Stream.of(requested.apiAddress(), requested.raftAddress())
+          .filter(Objects::nonNull)
+          .forEach(Address::requireDialable);
+    }
   }
 
   private void putReplacement(Member next) {

@@ -101,7 +101,12 @@ public final class RosterRules {
         "group %s must keep the replica ids %s; use --replace or --revoke for one of them",
         groupId,
         getIds(before));
-    long changedCount = after.stream().filter(replica -> !before.contains(replica)).count();
+    // A renewed replica keeps running, with its disk.
+    long changedCount =
+        after.stream()
+            .filter(replica -> !before.contains(replica))
+            .filter(replica -> !replica.isRenewalOf(previous.requireMember(replica.id())))
+            .count();
     int limit = Math.max(1, (before.size() - 1) / 2);
     ConfigException.require(
         changedCount <= limit,
