@@ -86,10 +86,10 @@ final class VersionJson {
           json.put("origin", "republished")
               .put("operator", version.getOperatorId())
               .put("republished_version", version.getRepublishedVersion());
-      case RESTORED ->
-          json.put("origin", "restored")
-              .put("republished_version", version.getRepublishedVersion())
-              .put("gap_size", version.getGapSize());
+      case RESTORED -> {
+        json.put("origin", "restored").put("republished_version", version.getRepublishedVersion());
+        version.getLostVersionsList().forEach(json.putArray("lost_versions")::add);
+      }
       case UNRECOGNIZED -> json.put("origin", "unknown");
     }
   }
