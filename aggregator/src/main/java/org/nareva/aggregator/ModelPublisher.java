@@ -10,6 +10,7 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
@@ -126,6 +127,7 @@ final class ModelPublisher {
     FloatTensors model;
     try {
       model = ModelFile.requireFinite(Safetensors.readFloats(file.newInput(), file.size()));
+      ModelDescription.requirePublishable(model, replica.getRoster().getSettings().records());
     } catch (InvalidTensorFileException e) {
       throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
     }

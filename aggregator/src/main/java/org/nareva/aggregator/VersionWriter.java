@@ -11,10 +11,13 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
@@ -39,7 +42,7 @@ final class VersionWriter {
             .readInitialModel()
             .map(ServerOptimizer::createInitial)
             .orElseGet(() -> ServerOptimizer.createInitial(settings.dimension()));
-    Version version = putModel(initial).build();
+    Version version = putModel(describeAsPublic(initial)).build();
     Initialize.Builder initialize =
         Initialize.newBuilder()
             .setVersion(version.toByteString())
@@ -72,7 +75,8 @@ final class VersionWriter {
       files.startWrite(Version.Builder::setApprovals, outcome.approvals()::writeTo);
       BlobRef previousState = Rounds.getLatestVersion(state).getOptimizerState();
       files.startModelWrites(
-          step.apply(replica.getPayloads().getVerified(Blobs.toId(previousState))));
+          step.apply(replica.getPayloads().getVerified(Blobs.toId(previousState)))
+              .withDescription(ModelDescriptions.create(roster, Privacy.NOISED)));
       version =
           files
               .awaitWrites(createVersion())
@@ -99,7 +103,12 @@ final class VersionWriter {
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
   Version.Builder putSupplied(FloatTensors model) throws IOException, InterruptedException {
-    return putModel(ServerOptimizer.createInitial(model));
+    Checkpoint initial = ServerOptimizer.createInitial(model);
+    return putModel(ModelDescription.isAttached(model) ? describeAsPublic(initial) : initial);
+  }
+
+  private Checkpoint describeAsPublic(Checkpoint initial) {
+    return initial.withDescription(ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC));
   }
 
   Version.Builder createVersion() {

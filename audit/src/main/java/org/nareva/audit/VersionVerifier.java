@@ -19,12 +19,14 @@ import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
+import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
@@ -76,8 +78,8 @@ final class VersionVerifier {
     String expectedHash = settings.initialModelSha256();
     require(
         expectedHash == null
-            ? matchesModel(ServerOptimizer.createInitial(settings.dimension()))
-            : expectedHash.equals(Hashes.toHex(version.getWeights().getHash()))
+            ? matchesModel(ServerOptimizer.createInitial(settings.dimension()), Privacy.PUBLIC)
+            : expectedHash.equals(runCheck(Rule.MODEL, this::computeInitialHash))
                 && runCheck(Rule.MODEL, this::matchesSuppliedModel),
         number,
         Rule.MODEL,
@@ -132,7 +134,7 @@ final class VersionVerifier {
             roster, manifest.getSpec().getCalibration(), aggregate, manifest.getHeaders().size());
     Path previousState = history.getFile(number - 1, Artifact.OPTIMIZER_STATE);
     require(
-        runCheck(Rule.MODEL, () -> matchesModel(step.apply(previousState))),
+        runCheck(Rule.MODEL, () -> matchesModel(step.apply(previousState), Privacy.NOISED)),
         number,
         Rule.MODEL,
         "the weights or the optimizer state are not the server step from version %d",
@@ -258,11 +260,22 @@ final class VersionVerifier {
 
   private boolean matchesSuppliedModel() throws IOException {
     FloatTensors model = Safetensors.readFloats(getFile(Artifact.WEIGHTS));
-    return matchesModel(ServerOptimizer.createInitial(model));
+    return matchesModel(ServerOptimizer.createInitial(model), Privacy.PUBLIC);
   }
 
-  private boolean matchesModel(Checkpoint checkpoint) throws IOException {
-    return computeHash(checkpoint.weights()).equals(version.getWeights().getHash())
+  /** Returns the hash by which a roster names an initial model, which omits its description. */
+  private String computeInitialHash() throws IOException {
+    FloatTensors model = Safetensors.readFloats(getFile(Artifact.WEIGHTS));
+    return Hashes.toHex(computeHash(ServerOptimizer.createInitial(model).weights()));
+  }
+
+  /** The weights have the roster's description, or none, as in format 1. */
+  private boolean matchesModel(Checkpoint checkpoint, Privacy privacy) throws IOException {
+    FloatTensors described =
+        ModelDescriptions.create(suppliedRoster, privacy).attachTo(checkpoint.weights());
+    ByteString weightsHash = version.getWeights().getHash();
+    return (computeHash(described).equals(weightsHash)
+            || computeHash(checkpoint.weights()).equals(weightsHash))
         && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
   }
 

@@ -7,8 +7,12 @@ import java.nio.file.Path;
 import org.nareva.model.CachedRecords;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.FineTuning;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
+import org.nareva.model.Safetensors;
+import org.nareva.protocol.ModelDescriptions;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,7 +45,10 @@ final class FinetuneCommand extends ScoringCommand {
         new CachedRecords(
             new CsvRecords(csvFile, schema, weights.length), Runtime.getRuntime().maxMemory() / 4);
     float[] adapted = FineTuning.fitWeights(weights, records, priorDeviation);
-    DurableFiles.write(output, stream -> ModelFile.write(stream, adapted));
+    FloatTensors model =
+        ModelDescriptions.create(options.loadConfig().getRoster(), Privacy.UNNOISED)
+            .attachTo(ModelFile.createTensors(adapted));
+    DurableFiles.write(output, stream -> Safetensors.writeFloats(stream, model));
     out.printf(
         "Saved %s, adapted to %d records. It has no privacy guarantee: keep it at the site.%n",
         output, records.getRecordCount());

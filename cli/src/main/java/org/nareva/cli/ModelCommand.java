@@ -12,7 +12,8 @@ import picocli.CommandLine.Command;
       PredictCommand.class,
       PublishCommand.Publish.class,
       PublishCommand.Republish.class,
-      FinetuneCommand.class
+      FinetuneCommand.class,
+      DeclareModelCommand.class
     })
 final class ModelCommand {
   private ModelCommand() {}

@@ -13,9 +13,13 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
+import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
-import org.nareva.model.ModelFile;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.Safetensors;
+import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.NodeConfig;
@@ -107,17 +111,14 @@ abstract class PublishCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
       NodeConfig config = options.loadOperatorConfig();
-      FloatTensors model = ModelFile.readFinite(modelFile);
-      int dimension = config.getRoster().getSettings().dimension();
-      if (model.values().length != dimension) {
-        throw new IllegalArgumentException(
-            "%s has %d floating-point values, but the federation's dimension is %d"
-                .formatted(modelFile, model.values().length, dimension));
-      }
+      FloatTensors model = ModelFiles.readForPublication(config, modelFile, options.getTimeout());
+      Checkpoint initial =
+          ServerOptimizer.createInitial(model)
+              .withDescription(ModelDescriptions.create(config.getRoster(), Privacy.PUBLIC));
       Path canonicalFile = Files.createTempFile("nareva-model", ".safetensors");
       try {
         try (OutputStream output = Files.newOutputStream(canonicalFile)) {
-          ModelFile.writeCanonical(output, model);
+          Safetensors.writeFloats(output, initial.weights());
         }
         BlobRef file = Blobs.toRef(BlobId.compute(canonicalFile));
         return publishModel(config, PublishRequest.newBuilder().setFile(file), canonicalFile);

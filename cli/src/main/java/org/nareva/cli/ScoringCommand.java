@@ -5,8 +5,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
-import org.nareva.model.FloatTensors;
-import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
@@ -37,19 +35,8 @@ abstract class ScoringCommand extends VersionCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = options.loadConfig();
-    RecordSchema schema = config.getRoster().getSettings().records();
-    if (schema == null) {
-      throw new ConfigException(
-          "the federation has no [records] table that describes CSV columns; this command scores only the built-in model, and 'nareva model get' downloads any other");
-    }
+    RecordSchema schema = requireSchema(config);
     float[] weights = readWeights(config);
-    int dimension = config.getRoster().getSettings().dimension();
-    if (weights.length != dimension) {
-      throw new IllegalArgumentException(
-          "the model has %d weights, but the federation's dimension is %d"
-              .formatted(weights.length, dimension));
-    }
-
     PrintWriter out = spec.commandLine().getOut();
     scoreRecords(weights, schema, out);
     if (out.checkError()) {
@@ -58,13 +45,13 @@ abstract class ScoringCommand extends VersionCommand {
     return ExitCode.OK;
   }
 
-  private static float[] readBuiltInModel(Path file) throws IOException {
-    FloatTensors model = ModelFile.readFinite(file);
-    if (!ModelFile.isBuiltIn(model)) {
-      throw new IllegalArgumentException(
-          "this command needs the built-in model, which is one vector called \"weights\"; score your own model with your own code");
+  static RecordSchema requireSchema(NodeConfig config) {
+    RecordSchema schema = config.getRoster().getSettings().records();
+    if (schema == null) {
+      throw new ConfigException(
+          "the federation has no [records] table that describes CSV columns; this command is only for the built-in model, and 'nareva model get' downloads any other");
     }
-    return model.values();
+    return schema;
   }
 
   private float[] readWeights(NodeConfig config) throws IOException, InterruptedException {
@@ -72,14 +59,14 @@ abstract class ScoringCommand extends VersionCommand {
       if (versionNumber != null) {
         throw new IllegalArgumentException("give --model or --version, not both");
       }
-      return readBuiltInModel(modelFile);
+      return ModelFiles.readForScoring(config, modelFile, options.getTimeout()).values();
     }
     Path directory = Files.createTempDirectory("nareva-model");
     try {
       Path file = directory.resolve("model.safetensors");
       Version version = saveWeights(config, file);
       spec.commandLine().getErr().println("Using version " + version.getNumber());
-      return readBuiltInModel(file);
+      return ModelFiles.readBuiltIn(config, file).values();
     } finally {
       DurableFiles.deleteRecursively(directory);
     }

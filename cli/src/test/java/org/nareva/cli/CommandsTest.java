@@ -15,9 +15,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.model.CsvRecords;
+import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ReadmissionTrainer;
+import org.nareva.model.Safetensors;
+import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import tools.jackson.databind.JsonNode;
 
@@ -52,7 +56,12 @@ class CommandsTest {
 
   private static void writeModel(String name, float[] weights) throws IOException {
     try (OutputStream output = Files.newOutputStream(directory.resolve(name))) {
-      ModelFile.write(output, weights);
+      Roster roster =
+          new FederationDirectory(directory.resolve("federation")).loadOperator().getRoster();
+      Safetensors.writeFloats(
+          output,
+          ModelDescriptions.create(roster, Privacy.NOISED)
+              .attachTo(ModelFile.createTensors(weights)));
     }
   }
 

@@ -47,7 +47,7 @@ public final class ModelFile {
     return model;
   }
 
-  /** Writes the bytes that a version saved from {@code model} has as its weights. */
+  /** Writes the weights of a version saved from {@code model}, without a description. */
   public static void writeCanonical(OutputStream output, FloatTensors model) throws IOException {
     Safetensors.writeFloats(output, ServerOptimizer.createInitial(model).weights());
   }

@@ -2,10 +2,17 @@ package org.nareva.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param categorical columns with one category in a cell
  * @param numeric columns with a number in a cell
  * @param codeLists columns with any number of codes in a cell
+ * @param codeSystems by column, for any of {@code categorical} and {@code codeLists}
+ * @param encoding the version of the rules that map cells to features, which weights depend on
  */
 public record RecordSchema(
     @JsonProperty("label") String label,
@@ -25,7 +34,13 @@ public record RecordSchema(
     @JsonProperty("negative_values") List<String> negativeValues,
     @JsonProperty("categorical") List<String> categorical,
     @JsonProperty("numeric") List<String> numeric,
-    @JsonProperty("code_lists") List<String> codeLists) {
+    @JsonProperty("code_lists") List<String> codeLists,
+    @JsonProperty("code_systems") Map<String, CodeSystem> codeSystems,
+    @JsonProperty("encoding") int encoding) {
+  /** The encoding of format-1 rosters and models, which compares numeric codes by value. */
+  public static final int FIRST_ENCODING = 1;
+
+  public static final int LATEST_ENCODING = 2;
 
   public RecordSchema {
     positiveValues = List.copyOf(positiveValues);
@@ -33,6 +48,7 @@ public record RecordSchema(
     categorical = List.copyOf(categorical);
     numeric = List.copyOf(numeric);
     codeLists = List.copyOf(codeLists);
+    codeSystems = Collections.unmodifiableMap(new TreeMap<>(codeSystems));
     List<String> columns =
         Stream.of(List.of(label), categorical, numeric, codeLists).flatMap(List::stream).toList();
     Set<String> names = new HashSet<>();
@@ -58,23 +74,107 @@ public record RecordSchema(
             "\"" + value + "\" is in both positive_values and negative_values");
       }
     }
+    if (encoding < FIRST_ENCODING || encoding > LATEST_ENCODING) {
+      throw new IllegalArgumentException("encoding must be 1 or 2, got " + encoding);
+    }
+    if (encoding == FIRST_ENCODING && !codeSystems.isEmpty()) {
+      throw new IllegalArgumentException(
+          "code_systems needs encoding 2, but this federation's model has encoding 1");
+    }
+    Set<String> undeclared = normalizeNames(categorical);
+    undeclared.addAll(normalizeNames(codeLists));
+    for (String column : codeSystems.keySet()) {
+      if (!undeclared.remove(CellText.normalizeColumnName(column))) {
+        throw new IllegalArgumentException(
+            "code_systems column \"%s\" is repeated, or is in neither categorical nor code_lists"
+                .formatted(column));
+      }
+    }
   }
 
-  /** Creates a schema with defaults for null lists: labels 1 and 0, and no columns of that kind. */
-  @JsonCreator
+  /** As {@link #fromJson}, with the latest encoding and no code systems. */
   public static RecordSchema create(
+      String label,
+      @Nullable List<String> positiveValues,
+      @Nullable List<String> negativeValues,
+      @Nullable List<String> categorical,
+      @Nullable List<String> numeric,
+      @Nullable List<String> codeLists) {
+    return fromJson(
+        label,
+        positiveValues,
+        negativeValues,
+        categorical,
+        numeric,
+        codeLists,
+        Map.of(),
+        LATEST_ENCODING);
+  }
+
+  /**
+   * Creates a schema with defaults for null parameters: labels 1 and 0, no columns of that kind,
+   * and the encoding of a format-1 roster, which states none.
+   */
+  @JsonCreator
+  static RecordSchema fromJson(
       @JsonProperty(value = "label", required = true) String label,
       @JsonProperty("positive_values") @Nullable List<String> positiveValues,
       @JsonProperty("negative_values") @Nullable List<String> negativeValues,
       @JsonProperty("categorical") @Nullable List<String> categorical,
       @JsonProperty("numeric") @Nullable List<String> numeric,
-      @JsonProperty("code_lists") @Nullable List<String> codeLists) {
+      @JsonProperty("code_lists") @Nullable List<String> codeLists,
+      @JsonProperty("code_systems") @Nullable Map<String, CodeSystem> codeSystems,
+      @JsonProperty("encoding") @Nullable Integer encoding) {
     return new RecordSchema(
         label,
         Objects.requireNonNullElse(positiveValues, List.of("1")),
         Objects.requireNonNullElse(negativeValues, List.of("0")),
         Objects.requireNonNullElse(categorical, List.of()),
         Objects.requireNonNullElse(numeric, List.of()),
-        Objects.requireNonNullElse(codeLists, List.of()));
+        Objects.requireNonNullElse(codeLists, List.of()),
+        Objects.requireNonNullElse(codeSystems, Map.of()),
+        Objects.requireNonNullElse(encoding, FIRST_ENCODING));
+  }
+
+  Optional<CodeSystem> findCodeSystem(String column) {
+    return Optional.ofNullable(normalizeCodeSystems().get(CellText.normalizeColumnName(column)));
+  }
+
+  /** Describes the first key that gives other labels or features than in {@code expected}. */
+  Optional<String> findDifference(RecordSchema expected) {
+    Map<String, Object> expectedValues = expected.normalizeValues();
+    return normalizeValues().entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(expectedValues.get(entry.getKey())))
+        .map(
+            entry ->
+                "its records.%s is %s, expected %s"
+                    .formatted(
+                        entry.getKey(), entry.getValue(), expectedValues.get(entry.getKey())))
+        .findFirst();
+  }
+
+  private Map<String, Object> normalizeValues() {
+    Map<String, Object> values = new LinkedHashMap<>();
+    values.put("label", CellText.normalizeColumnName(label));
+    values.put("positive_values", CellText.normalizeCategories(positiveValues));
+    values.put("negative_values", CellText.normalizeCategories(negativeValues));
+    values.put("categorical", normalizeNames(categorical));
+    values.put("numeric", normalizeNames(numeric));
+    values.put("code_lists", normalizeNames(codeLists));
+    values.put("encoding", encoding);
+    values.put("code_systems", normalizeCodeSystems());
+    return values;
+  }
+
+  private Map<String, CodeSystem> normalizeCodeSystems() {
+    Map<String, CodeSystem> systems = new TreeMap<>();
+    codeSystems.forEach((name, system) -> systems.put(CellText.normalizeColumnName(name), system));
+    return systems;
+  }
+
+  private static Set<String> normalizeNames(List<String> columns) {
+    return columns.stream()
+        .map(CellText::normalizeColumnName)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

@@ -144,7 +144,7 @@ class MarkedRecordsTest {
         Settings.DEFAULT_CLIP_NORM,
         1,
         TrainingSettings.DEFAULT,
-        new RecordSchema(
+        RecordSchema.create(
             "readmitted",
             List.of("yes"),
             List.of("no"),
