@@ -4,77 +4,63 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import org.nareva.protocol.Hashes;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.site.LedgerEntry.Origin;
-import org.sqlite.SQLiteConfig;
+import org.nareva.storage.DurableFiles;
 
 /**
- * A site's durable record of its privacy spend. The format is in {@code docs/site.md}.
+ * A site's durable record of its privacy spend: a database and its {@link HighWaterMark}.
  *
- * <p>Each write is one statement, hence one transaction, and is fsynced before it returns. The site
- * holds its data directory's lock, so it is the only writer and can keep the state in memory. After
- * a failed write, whose outcome is unknown, the state is read again from the database.
+ * <p>Each write is fsynced before it returns. The site holds its data directory's lock, so it is
+ * the only writer and can keep the state in memory.
  */
 public final class Ledger implements AutoCloseable {
   public static final String FILE_NAME = "ledger.db";
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = LedgerSchema.FORMAT_VERSION;
 
-  private static final String CREATE_SITE = "CREATE TABLE site (site_id TEXT NOT NULL) STRICT";
-  private static final String CREATE_RELEASES =
-      """
-      CREATE TABLE releases (
-        id INTEGER PRIMARY KEY,
-        round INTEGER NOT NULL,
-        origin TEXT NOT NULL CHECK (origin IN ('drawn', 'adopted')),
-        cost INTEGER NOT NULL,
-        total_spent INTEGER NOT NULL,
-        payload_sha256 TEXT NOT NULL,
-        header BLOB NOT NULL,
-        recorded_at TEXT NOT NULL,
-        receipt BLOB
-      ) STRICT""";
-  private static final int BUSY_TIMEOUT_MILLIS = 10_000;
-  private static final int CACHE_PAGE_COUNT = 16;
+  private final Path dataDirectory;
+  private final LedgerLoader loader;
+  private final SqlConnection database;
 
-  private final Path file;
-  private final Connection connection;
-  private LedgerState state = LedgerState.EMPTY;
-  private boolean stateLoaded;
+  /** Null after a failed write, whose outcome is unknown. */
+  private @Nullable LedgerState state;
 
-  private Ledger(Path dataDirectory, SQLiteConfig config) throws IOException {
-    file = dataDirectory.resolve(FILE_NAME);
-    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
-    config.setCacheSize(CACHE_PAGE_COUNT);
-    try {
-      connection = config.createConnection("jdbc:sqlite:" + file.toUri());
-    } catch (SQLException failure) {
-      throw wrapFailure(failure);
-    }
+  private Ledger(Path dataDirectory) throws IOException {
+    this.dataDirectory = dataDirectory;
+    loader = new LedgerLoader(dataDirectory.resolve(FILE_NAME));
+    database = new SqlConnection(loader.file(), SqlConnection.Mode.READ_WRITE);
   }
 
-  /** Opens the ledger of {@code siteId} for writing, and creates it if it does not exist. */
+  /** Opens the ledger of {@code siteId} for writing. Creates it, or migrates it from format 1. */
   static Ledger open(Path dataDirectory, String siteId) throws IOException {
-    var config = new SQLiteConfig();
-    config.setJournalMode(SQLiteConfig.JournalMode.WAL);
-    config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-    var ledger = new Ledger(dataDirectory, config);
+    Path file = dataDirectory.resolve(FILE_NAME);
+    if (Files.notExists(file)) {
+      createDatabase(file, siteId);
+    }
+    // Verified first, because a connection that can write also discards a corrupt log.
+    LedgerContents contents = new LedgerLoader(file).loadContents();
+    requireOwner(file, contents.siteId(), siteId);
+    var ledger = new Ledger(dataDirectory);
     try {
-      ledger.initializeSchema(siteId);
-      ledger.checkpointLog();
-      ledger.getState();
+      if (ledger.loader.selectFormatVersion(ledger.database) < FORMAT_VERSION) {
+        LedgerSchema.createTables(ledger.database, siteId, contents.entries());
+      }
+      ledger.synchronizeMark(contents);
+      // SQLite recovers a commit that a killed process wrote but never fsynced, and does not fsync
+      // it. The site would send that release. A checkpoint writes it again, and fsyncs it.
+      if (!ledger.database.checkpointLog(/* waitForReaders= */ true)) {
+        throw new IOException(
+            "cannot checkpoint " + file + ": another process holds a transaction");
+      }
       return ledger;
     } catch (IOException | RuntimeException failure) {
       ledger.close();
@@ -83,181 +69,152 @@ public final class Ledger implements AutoCloseable {
   }
 
   /**
-   * Returns every entry in order of insertion, without writing. The site may be running.
+   * Returns the contents that {@link #open} would give, without writing. The site may be running.
    *
    * @throws NoSuchFileException if {@code dataDirectory} has no ledger
    */
-  public static List<LedgerEntry> readEntries(Path dataDirectory) throws IOException {
-    if (!Files.exists(dataDirectory.resolve(FILE_NAME))) {
-      throw new NoSuchFileException(dataDirectory.resolve(FILE_NAME).toString());
-    }
-    var config = new SQLiteConfig();
-    config.setReadOnly(true);
-    try (var ledger = new Ledger(dataDirectory, config)) {
-      return ledger.hasSchema() ? ledger.selectEntries() : List.of();
-    }
+  public static LedgerContents readContents(Path dataDirectory) throws IOException {
+    // A running site writes the mark last, so this order never finds the mark ahead.
+    Optional<LedgerEntry> mark = HighWaterMark.readEntry(dataDirectory);
+    Path file = dataDirectory.resolve(FILE_NAME);
+    LedgerContents contents =
+        mark.isPresent() && Files.notExists(file)
+            ? new LedgerContents(mark.get().getHeader().getSiteId(), List.of(), List.of(), null)
+            : new LedgerLoader(file).loadContents();
+    return mark.isPresent() && isBehindMark(dataDirectory, contents, mark.get())
+        ? contents.withEntry(mark.get())
+        : contents;
   }
 
-  /** Returns the spend and the last release, like {@link #readEntries} without writing. */
+  /** Returns the entries of {@link #readContents}. */
+  public static List<LedgerEntry> readEntries(Path dataDirectory) throws IOException {
+    return readContents(dataDirectory).entries();
+  }
+
+  /** Returns the state of {@link #readContents}. */
   public static LedgerState readState(Path dataDirectory) throws IOException {
-    return foldEntries(readEntries(dataDirectory));
+    return readContents(dataDirectory).computeState();
   }
 
   synchronized LedgerState getState() throws IOException {
-    if (!stateLoaded) {
-      state = foldEntries(selectEntries());
-      stateLoaded = true;
-    }
-    return state;
+    return state == null ? synchronizeMark(loader.loadContents()) : state;
   }
 
   /** Commits a new release and its spend. Refuses one that {@link LedgerState#canRecord} does. */
-  synchronized void recordRelease(Signed signedHeader, long cap) throws IOException {
+  synchronized void recordRelease(Signed signedHeader, long cap, TrainingOutcome training)
+      throws IOException {
     Header header = SiteHeader.parse(signedHeader);
-    if (!getState().canRecord(header, cap)) {
+    LedgerState current = getState();
+    if (!current.canRecord(header, cap)) {
       throw new IllegalStateException(
           "round %d with total %d does not continue round %d with total %d within the cap %d"
               .formatted(
                   header.getRound(),
                   header.getTotalSpent(),
-                  state.getLastRound(),
-                  state.totalSpent(),
+                  current.getLastRound(),
+                  current.totalSpent(),
                   cap));
     }
-    insertEntry(Origin.DRAWN, signedHeader);
+    appendEntry(
+        new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training));
+  }
+
+  synchronized void recordRelease(Signed signedHeader, long cap) throws IOException {
+    recordRelease(signedHeader, cap, TrainingOutcome.UNKNOWN);
   }
 
   /** Commits a header that this site signed earlier. The caller has verified the signature. */
   synchronized void adoptHeader(Signed signedHeader) throws IOException {
-    insertEntry(Origin.ADOPTED, signedHeader);
+    appendEntry(new LedgerEntry(Origin.ADOPTED, signedHeader, Instant.now().toString(), null));
+  }
+
+  /** Commits the {@code entries} that a comparison with the aggregators gave, and its time. */
+  synchronized void recordReconciliation(List<LedgerEntry> entries) throws IOException {
+    for (LedgerEntry entry : entries) {
+      appendEntry(entry);
+    }
+    LedgerSchema.updateReconciledAt(database, Instant.now().toString());
+    database.checkpointLog(/* waitForReaders= */ false);
   }
 
   synchronized void recordReceipt(LedgerEntry entry, Receipt receipt) throws IOException {
-    commitEntry(
-        new LedgerEntry(entry.origin(), entry.signedHeader(), entry.recordedAt(), receipt),
-        "UPDATE releases SET receipt = ? WHERE header = ?",
-        receipt.toByteArray(),
-        entry.signedHeader().toByteArray());
+    LedgerState nextState = getState().withEntry(entry.withReceipt(receipt));
+    state = null;
+    LedgerSchema.updateReceipt(database, entry, receipt);
+    state = nextState;
+    database.checkpointLog(/* waitForReaders= */ false);
+  }
+
+  /** Commits a note, unless {@code round} already has one of this {@code kind}. */
+  synchronized void recordNote(long round, LedgerNote.Kind kind) throws IOException {
+    LedgerSchema.insertNote(database, new LedgerNote(round, kind, Instant.now().toString()));
+    database.checkpointLog(/* waitForReaders= */ false);
   }
 
   @Override
   public synchronized void close() throws IOException {
-    try {
-      connection.close();
-    } catch (SQLException failure) {
-      throw wrapFailure(failure);
+    database.close();
+  }
+
+  private void appendEntry(LedgerEntry entry) throws IOException {
+    LedgerState previous = getState();
+    // The log holds at most one entry. It is normally empty here, so a release is not delayed.
+    database.checkpointLog(/* waitForReaders= */ false);
+    state = null;
+    LedgerSchema.insertEntry(database, entry);
+    if (entry.getHeader().getTotalSpent() >= previous.totalSpent()) {
+      HighWaterMark.writeEntry(dataDirectory, entry);
     }
+    state = previous.withEntry(entry);
   }
 
-  private void insertEntry(Origin origin, Signed signedHeader) throws IOException {
-    var entry = new LedgerEntry(origin, signedHeader, Instant.now().toString(), null);
-    Header header = entry.getHeader();
-    commitEntry(
-        entry,
-        "INSERT INTO releases (round, origin, cost, total_spent, payload_sha256, header,"
-            + " recorded_at) VALUES (?, ?, ?, ?, ?, ?, ?)",
-        header.getRound(),
-        origin.name().toLowerCase(Locale.ROOT),
-        header.getCost(),
-        header.getTotalSpent(),
-        Hashes.toHex(header.getPayload().getHash()),
-        signedHeader.toByteArray(),
-        entry.recordedAt());
-  }
-
-  private void commitEntry(LedgerEntry entry, String sql, Object... parameters) throws IOException {
-    LedgerState nextState = getState().withEntry(entry);
-    stateLoaded = false;
-    executeUpdate(sql, parameters);
-    state = nextState;
-    stateLoaded = true;
-  }
-
-  private void initializeSchema(String siteId) throws IOException {
-    if (!hasSchema()) {
-      executeUpdate("BEGIN IMMEDIATE");
-      executeUpdate(CREATE_SITE);
-      executeUpdate(CREATE_RELEASES);
-      executeUpdate("INSERT INTO site VALUES (?)", siteId);
-      executeUpdate("PRAGMA user_version = " + FORMAT_VERSION);
-      executeUpdate("COMMIT");
+  /** Raises the database or the mark, whichever is behind, and returns the new state. */
+  private synchronized LedgerState synchronizeMark(LedgerContents stored) throws IOException {
+    Optional<LedgerEntry> mark = HighWaterMark.readEntry(dataDirectory);
+    LedgerState result = stored.computeState();
+    if (mark.isPresent() && isBehindMark(dataDirectory, stored, mark.get())) {
+      LedgerSchema.insertEntry(database, mark.get());
+      result = result.withEntry(mark.get());
+    } else if (result.totalSpent() > mark.map(Ledger::getTotalSpent).orElse(0L)) {
+      HighWaterMark.writeEntry(
+          dataDirectory,
+          Collections.max(stored.entries(), Comparator.comparingLong(Ledger::getTotalSpent)));
     }
-    String ownerId = selectValue("SELECT site_id FROM site");
+    state = result;
+    return result;
+  }
+
+  private static long getTotalSpent(LedgerEntry entry) {
+    return entry.getHeader().getTotalSpent();
+  }
+
+  private static boolean isBehindMark(Path dataDirectory, LedgerContents contents, LedgerEntry mark)
+      throws IOException {
+    Header header = mark.getHeader();
+    requireOwner(
+        dataDirectory.resolve(HighWaterMark.FILE_NAME), header.getSiteId(), contents.siteId());
+    return contents.computeState().isBehind(header);
+  }
+
+  private static void requireOwner(Path file, String ownerId, String siteId) throws IOException {
     if (!ownerId.equals(siteId)) {
       throw new IOException("%s belongs to site %s, not to %s".formatted(file, ownerId, siteId));
     }
   }
 
-  /**
-   * SQLite recovers a commit that a killed process wrote but never fsynced, and does not fsync it.
-   * The site would send that release. A checkpoint writes it again, and fsyncs it.
-   */
-  private void checkpointLog() throws IOException {
-    if (!selectValue("PRAGMA wal_checkpoint(FULL)").equals("0")) {
-      throw new IOException("cannot checkpoint " + file + ": another process holds a transaction");
+  /** Creates {@code file} atomically, so that a database without tables is always corrupt. */
+  private static void createDatabase(Path file, String siteId) throws IOException {
+    Path temporary = file.resolveSibling("ledger" + DurableFiles.TEMPORARY_SUFFIX);
+    // SQLite would apply the log of a deleted database to the new one.
+    for (String suffix : List.of("-wal", "-shm", "-journal")) {
+      Files.deleteIfExists(Path.of(file + suffix));
+      Files.deleteIfExists(Path.of(temporary + suffix));
     }
-  }
-
-  /** Returns false for a new database, and throws for an unknown format. */
-  private boolean hasSchema() throws IOException {
-    int version = Integer.parseInt(selectValue("PRAGMA user_version"));
-    if (version != 0 && version != FORMAT_VERSION) {
-      throw new IOException(
-          "%s has format version %d, expected %d".formatted(file, version, FORMAT_VERSION));
+    Files.deleteIfExists(temporary);
+    try (var database = new SqlConnection(temporary, SqlConnection.Mode.READ_WRITE)) {
+      LedgerSchema.createTables(database, siteId, List.of());
+      database.checkpointLog(/* waitForReaders= */ true);
     }
-    return version != 0;
-  }
-
-  private List<LedgerEntry> selectEntries() throws IOException {
-    try (Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                "SELECT origin, header, recorded_at, receipt FROM releases ORDER BY id")) {
-      List<LedgerEntry> entries = new ArrayList<>();
-      while (rows.next()) {
-        byte[] receipt = rows.getBytes("receipt");
-        entries.add(
-            new LedgerEntry(
-                Origin.valueOf(rows.getString("origin").toUpperCase(Locale.ROOT)),
-                Signed.parseFrom(rows.getBytes("header")),
-                rows.getString("recorded_at"),
-                receipt == null ? null : Receipt.parseFrom(receipt)));
-      }
-      return entries;
-    } catch (SQLException | IOException failure) {
-      throw wrapFailure(failure);
-    }
-  }
-
-  private String selectValue(String sql) throws IOException {
-    try (Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery(sql)) {
-      return rows.next() ? rows.getString(1) : "";
-    } catch (SQLException failure) {
-      throw wrapFailure(failure);
-    }
-  }
-
-  private void executeUpdate(String sql, Object... parameters) throws IOException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
-      statement.executeUpdate();
-    } catch (SQLException failure) {
-      throw wrapFailure(failure);
-    }
-  }
-
-  private IOException wrapFailure(Exception failure) {
-    return new IOException("cannot use the ledger " + file + ": " + failure.getMessage(), failure);
-  }
-
-  private static LedgerState foldEntries(List<LedgerEntry> entries) {
-    LedgerState result = LedgerState.EMPTY;
-    for (LedgerEntry entry : entries) {
-      result = result.withEntry(entry);
-    }
-    return result;
+    DurableFiles.move(temporary, file);
   }
 }

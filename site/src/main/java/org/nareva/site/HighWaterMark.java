@@ -1,0 +1,62 @@
+package org.nareva.site;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.site.LedgerEntry.Origin;
+import org.nareva.storage.DurableFiles;
+
+/**
+ * A copy of the ledger entry with the highest total, outside SQLite. It exposes a database that is
+ * consistent but old, as after a damaged write-ahead log or a restored backup.
+ */
+final class HighWaterMark {
+  /** Not matched by {@code ledger.db*}, so restoring a backup does not replace it. */
+  static final String FILE_NAME = "ledger.hwm";
+
+  private HighWaterMark() {}
+
+  /** Writes the SHA-256 of the body, then the body: origin, time and header, length-prefixed. */
+  static void writeEntry(Path dataDirectory, LedgerEntry entry) throws IOException {
+    ByteString.Output buffer = ByteString.newOutput();
+    CodedOutputStream output = CodedOutputStream.newInstance(buffer);
+    output.writeStringNoTag(entry.origin().name());
+    output.writeStringNoTag(entry.recordedAt());
+    output.writeMessageNoTag(entry.signedHeader());
+    output.flush();
+    ByteString body = buffer.toByteString();
+    DurableFiles.write(
+        dataDirectory.resolve(FILE_NAME), Hashes.compute(body).concat(body).toByteArray());
+  }
+
+  /** Returns the entry as a database that lacks it must record it, or empty without a file. */
+  static Optional<LedgerEntry> readEntry(Path dataDirectory) throws IOException {
+    Path file = dataDirectory.resolve(FILE_NAME);
+    ByteString content;
+    try {
+      content = ByteString.copyFrom(Files.readAllBytes(file));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+    ByteString body = content.substring(Math.min(content.size(), Hashes.LENGTH));
+    if (!content.startsWith(Hashes.compute(body))) {
+      throw new CorruptLedgerException(file, "its checksum is wrong");
+    }
+    CodedInputStream input = body.newCodedInput();
+    Origin origin = Origin.valueOf(input.readString());
+    String recordedAt = input.readString();
+    return Optional.of(
+        new LedgerEntry(
+            origin == Origin.DRAWN ? Origin.ADOPTED : origin,
+            Signed.parseFrom(input.readBytes()),
+            recordedAt,
+            null));
+  }
+}

@@ -1,0 +1,39 @@
+package org.nareva.site;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.site.LedgerEntry.Origin;
+
+/**
+ * A verified ledger at one time. Both lists are in order of insertion.
+ *
+ * @param reconciledAt the ISO 8601 instant of the last comparison with the aggregators' records
+ */
+public record LedgerContents(
+    String siteId,
+    List<LedgerEntry> entries,
+    List<LedgerNote> notes,
+    @Nullable String reconciledAt) {
+
+  public LedgerState computeState() {
+    LedgerState state = LedgerState.EMPTY;
+    for (LedgerEntry entry : entries) {
+      state = state.withEntry(entry);
+    }
+    return state;
+  }
+
+  /** Returns the cost of the {@link Origin#ASSUMED} entries, in units of 1e-12 rho. */
+  public long computeAssumedSpend() {
+    return entries.stream()
+        .filter(entry -> entry.origin() == Origin.ASSUMED)
+        .mapToLong(entry -> entry.getHeader().getCost())
+        .sum();
+  }
+
+  LedgerContents withEntry(LedgerEntry entry) {
+    return new LedgerContents(
+        siteId, Stream.concat(entries.stream(), Stream.of(entry)).toList(), notes, reconciledAt);
+  }
+}

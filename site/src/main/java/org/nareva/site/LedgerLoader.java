@@ -1,0 +1,136 @@
+package org.nareva.site;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.site.LedgerEntry.Origin;
+import org.nareva.site.SqlConnection.Mode;
+
+/** Reads and verifies the ledger database {@code file}, of format 1 or 2, without changing it. */
+record LedgerLoader(Path file) {
+  /**
+   * Returns the committed contents. The site may be running.
+   *
+   * @throws NoSuchFileException if the file does not exist
+   * @throws CorruptLedgerException if it fails verification
+   */
+  LedgerContents loadContents() throws IOException {
+    // SQLite takes an empty file for a new database, and deletes its write-ahead log.
+    require(Files.size(file) > 0, "it is empty");
+    byte[] log = readLog();
+    long checkpointedTotal = log.length == 0 ? 0 : readCheckpointedTotal();
+    try (var database = new SqlConnection(file, Mode.READ_ONLY)) {
+      LedgerContents contents = selectContents(database);
+      require(
+          selectFormatVersion(database) > 1 || !WalVerifier.isCorrupt(log),
+          "its write-ahead log has an invalid frame before later transactions");
+      require(
+          contents.computeState().totalSpent() >= checkpointedTotal,
+          "its write-ahead log belongs to an older copy");
+      return contents;
+    }
+  }
+
+  int selectFormatVersion(SqlConnection database) throws IOException {
+    int version = Integer.parseInt(database.selectValue("PRAGMA user_version"));
+    require(version > 0, "it has no format version");
+    if (version > LedgerSchema.FORMAT_VERSION) {
+      throw new IOException(
+          "%s has format version %d, expected at most %d"
+              .formatted(file, version, LedgerSchema.FORMAT_VERSION));
+    }
+    return version;
+  }
+
+  private byte[] readLog() throws IOException {
+    try {
+      return Files.readAllBytes(Path.of(file + "-wal"));
+    } catch (NoSuchFileException _) {
+      return new byte[0];
+    }
+  }
+
+  /** SQLite applies any log that is beside the file, even one that predates a restored backup. */
+  private long readCheckpointedTotal() throws IOException {
+    try (var database = new SqlConnection(file, Mode.IMMUTABLE)) {
+      return selectContents(database).computeState().totalSpent();
+    } catch (CorruptLedgerException _) {
+      return 0; // The file alone is inconsistent until a checkpoint has finished.
+    }
+  }
+
+  private LedgerContents selectContents(SqlConnection database) throws IOException {
+    database.executeUpdate("BEGIN"); // One snapshot, until the connection closes.
+    boolean isFormat1 = selectFormatVersion(database) == 1;
+    require(database.selectValue("PRAGMA integrity_check").equals("ok"), "integrity_check failed");
+    String siteId = database.selectValue("SELECT site_id FROM site");
+    try {
+      List<LedgerEntry> entries =
+          database.selectRows(
+              "SELECT round, origin, cost, total_spent, header, recorded_at, receipt, %s AS training"
+                      .formatted(isFormat1 ? "'U'" : "training")
+                  + " FROM releases ORDER BY id",
+              this::parseEntry);
+      if (isFormat1) {
+        return new LedgerContents(siteId, entries, List.of(), null);
+      }
+      String digest = "";
+      for (LedgerEntry entry : entries) {
+        digest = LedgerSchema.extendDigest(digest, entry);
+      }
+      require(
+          digest.equals(database.selectValue("SELECT digest FROM site")),
+          "its releases do not match their digest");
+      String reconciledAt = database.selectValue("SELECT IFNULL(reconciled_at, '') FROM site");
+      return new LedgerContents(
+          siteId,
+          entries,
+          database.selectRows(
+              "SELECT round, kind, recorded_at FROM notes ORDER BY rowid", LedgerLoader::parseNote),
+          reconciledAt.isEmpty() ? null : reconciledAt);
+    } catch (InvalidProtocolBufferException | RefusedException | IllegalArgumentException e) {
+      throw new CorruptLedgerException(file, "a row cannot be parsed: " + e.getMessage());
+    }
+  }
+
+  private LedgerEntry parseEntry(ResultSet row) throws SQLException, IOException {
+    byte[] receipt = row.getBytes("receipt");
+    var entry =
+        new LedgerEntry(
+            Origin.valueOf(row.getString("origin").toUpperCase(Locale.ROOT)),
+            Signed.parseFrom(row.getBytes("header")),
+            row.getString("recorded_at"),
+            receipt == null ? null : Receipt.parseFrom(receipt),
+            TrainingOutcome.parseCode(row.getString("training")));
+    Header header = entry.getHeader();
+    require(
+        header.getRound() == row.getLong("round")
+            && header.getCost() == row.getLong("cost")
+            && header.getTotalSpent() == row.getLong("total_spent"),
+        "a row differs from its header");
+    return entry;
+  }
+
+  private static LedgerNote parseNote(ResultSet row) throws SQLException {
+    return new LedgerNote(
+        row.getLong("round"),
+        LedgerNote.Kind.valueOf(row.getString("kind")),
+        row.getString("recorded_at"));
+  }
+
+  private void require(boolean condition, String problem) throws CorruptLedgerException {
+    if (!condition) {
+      throw new CorruptLedgerException(file, problem);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.nareva.site;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Receipt;
+
+/** The ledger's tables, as in {@code docs/site.md}, and every statement that writes them. */
+final class LedgerSchema {
+  static final int FORMAT_VERSION = 2;
+
+  private static final List<String> CREATE_STATEMENTS =
+      List.of(
+          "DROP TABLE IF EXISTS site",
+          "DROP TABLE IF EXISTS releases",
+          "CREATE TABLE site (site_id TEXT NOT NULL, digest TEXT NOT NULL, reconciled_at TEXT) STRICT",
+          """
+          CREATE TABLE releases (
+            id INTEGER PRIMARY KEY,
+            round INTEGER NOT NULL,
+            origin TEXT NOT NULL CHECK (origin IN ('drawn', 'adopted', 'assumed')),
+            cost INTEGER NOT NULL,
+            total_spent INTEGER NOT NULL,
+            payload_sha256 TEXT NOT NULL,
+            header BLOB NOT NULL,
+            recorded_at TEXT NOT NULL,
+            receipt BLOB,
+            training TEXT NOT NULL
+          ) STRICT""",
+          """
+          CREATE TABLE notes (
+            round INTEGER NOT NULL,
+            kind TEXT NOT NULL,
+            recorded_at TEXT NOT NULL,
+            UNIQUE (round, kind)
+          ) STRICT""",
+          "PRAGMA user_version = " + FORMAT_VERSION);
+
+  private LedgerSchema() {}
+
+  /** Creates the tables with {@code entries} in one transaction, replacing those of format 1. */
+  static void createTables(SqlConnection database, String siteId, List<LedgerEntry> entries)
+      throws IOException {
+    database.runTransaction(
+        () -> {
+          for (String statement : CREATE_STATEMENTS) {
+            database.executeUpdate(statement);
+          }
+          database.executeUpdate("INSERT INTO site VALUES (?, '', NULL)", siteId);
+          for (LedgerEntry entry : entries) {
+            insertRow(database, entry);
+          }
+        });
+  }
+
+  static void insertEntry(SqlConnection database, LedgerEntry entry) throws IOException {
+    database.runTransaction(() -> insertRow(database, entry));
+  }
+
+  static void updateReceipt(SqlConnection database, LedgerEntry entry, Receipt receipt)
+      throws IOException {
+    database.executeUpdate(
+        "UPDATE releases SET receipt = ?"
+            + " WHERE id = (SELECT id FROM releases WHERE header = ? ORDER BY id DESC LIMIT 1)",
+        receipt.toByteArray(),
+        entry.signedHeader().toByteArray());
+  }
+
+  static void insertNote(SqlConnection database, LedgerNote note) throws IOException {
+    database.executeUpdate(
+        "INSERT OR IGNORE INTO notes VALUES (?, ?, ?)",
+        note.round(),
+        note.kind().name(),
+        note.recordedAt());
+  }
+
+  static void updateReconciledAt(SqlConnection database, String instant) throws IOException {
+    database.executeUpdate("UPDATE site SET reconciled_at = ?", instant);
+  }
+
+  /** Returns the next value of the hash chain over the entries. It starts as an empty string. */
+  static String extendDigest(String digest, LedgerEntry entry) {
+    String fields =
+        String.join(
+            ",", digest, entry.origin().name(), entry.recordedAt(), entry.training().getCode());
+    return Hashes.toHex(
+        Hashes.compute(
+            ByteString.copyFromUtf8(fields).concat(entry.signedHeader().toByteString())));
+  }
+
+  private static void insertRow(SqlConnection database, LedgerEntry entry) throws IOException {
+    Header header = entry.getHeader();
+    database.executeUpdate(
+        "INSERT INTO releases (round, origin, cost, total_spent, payload_sha256, header,"
+            + " recorded_at, training) VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+        header.getRound(),
+        entry.origin().name().toLowerCase(Locale.ROOT),
+        header.getCost(),
+        header.getTotalSpent(),
+        Hashes.toHex(header.getPayload().getHash()),
+        entry.signedHeader().toByteArray(),
+        entry.recordedAt(),
+        entry.training().getCode());
+    if (entry.receipt() != null) {
+      updateReceipt(database, entry, entry.receipt());
+    }
+    database.executeUpdate(
+        "UPDATE site SET digest = ?",
+        extendDigest(database.selectValue("SELECT digest FROM site"), entry));
+  }
+}
