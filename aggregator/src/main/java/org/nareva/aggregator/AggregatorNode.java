@@ -94,7 +94,7 @@ public final class AggregatorNode implements AutoCloseable {
         replica.tier == Tier.NATIONAL
             ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
             : null;
-    closers.push(ReadApi.start(replica.config.getHttp(), duties, dashboard)::close);
+    closers.push(ReadApi.start(replica.config, duties, dashboard)::close);
     closers.push(new LeaderLoop(replica, duties, sum, uploads, handover)::close);
   }
 }

@@ -218,7 +218,7 @@ final class Replica implements AutoCloseable {
                 .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())
                 .toSocketAddress(),
         config.getDataDirectory(),
-        Tls.createKeyManager(config.getIdentity()),
+        Tls.createKeyManager(config),
         Tls.createTrustManager(
             config::getRoster,
             peer -> peer.role() == self.role() && peer.group().equals(self.group())),

@@ -1,6 +1,7 @@
 package org.nareva.replication;
 
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
+import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
@@ -77,11 +78,16 @@ final class PeerNetwork implements AutoCloseable {
   }
 
   private SslContext buildTls(SslContextBuilder builder) throws IOException {
-    return builder
-        .sslProvider(SslProvider.OPENSSL)
-        .trustManager(config.trustManager())
-        .protocols("TLSv1.3")
-        .build();
+    var context =
+        (OpenSslContext)
+            builder
+                .sslProvider(SslProvider.OPENSSL)
+                .trustManager(config.trustManager())
+                .protocols("TLSv1.3")
+                .build();
+    // A resumed session would keep the certificates from before a renewal.
+    context.sessionContext().setSessionCacheEnabled(false);
+    return context;
   }
 
   /** Platform threads: virtual threads are not preempted, so busy ones would delay heartbeats. */

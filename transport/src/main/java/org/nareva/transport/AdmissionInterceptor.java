@@ -7,6 +7,8 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +25,7 @@ import org.nareva.protocol.v1.Reason;
 
 /**
  * Identifies the caller before any request is read. The roster is consulted for each call, so a
- * removed certificate is refused on its open connections too.
+ * removed or expired certificate is refused on its open connections too.
  */
 final class AdmissionInterceptor implements ServerInterceptor {
   private final Supplier<Roster> roster;
@@ -53,11 +55,11 @@ final class AdmissionInterceptor implements ServerInterceptor {
 
   private Member identifyCaller(SSLSession session) {
     try {
-      return roster
-          .get()
-          .findCertificateOwner((X509Certificate) session.getPeerCertificates()[0])
-          .orElseThrow(() -> new SSLPeerUnverifiedException("not listed"));
-    } catch (SSLPeerUnverifiedException e) {
+      return Tls.authenticatePeer(
+          roster.get(), (X509Certificate) session.getPeerCertificates()[0], _ -> true);
+    } catch (CertificateExpiredException e) {
+      throw new RefusedException(Reason.UNAUTHORIZED, String.valueOf(e.getMessage()));
+    } catch (SSLPeerUnverifiedException | CertificateException e) {
       throw new RefusedException(Reason.UNAUTHORIZED, "client certificate is not in the roster");
     }
   }

@@ -1,9 +1,11 @@
 package org.nareva.transport;
 
+import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.ProxyDetector;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -29,15 +31,34 @@ public final class Channels {
   }
 
   static ManagedChannel open(NodeConfig config, Member target, ProxyDetector proxy) {
-    return new MemberChannel(config, target, member -> dialMember(config, member, proxy));
+    return new MemberChannel(
+        config,
+        target,
+        member ->
+            dialMember(
+                config,
+                member,
+                proxy,
+                Tls.createClientContext(config, member.id()),
+                new AuthenticationFailureInterceptor(config, member)));
   }
 
-  private static ManagedChannel dialMember(NodeConfig config, Member target, ProxyDetector proxy) {
+  /** Returns whether a connection to {@code target} goes through {@code HTTPS_PROXY}. */
+  public static boolean isProxied(NodeConfig config, Member target) {
+    return ProxySettings.parse(System.getenv()).isProxied(config.getApiDialAddress(target));
+  }
+
+  static ManagedChannel dialMember(
+      NodeConfig config,
+      Member target,
+      ProxyDetector proxy,
+      SslContext tls,
+      ClientInterceptor interceptor) {
     Address address = config.getApiDialAddress(target);
     Reconnector reconnector = new Reconnector();
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(address.host(), address.port())
-            .sslContext(Tls.createClientContext(config, target.id()))
+            .sslContext(tls)
             .eventLoopGroup(EventLoops.GROUP)
             .channelFactory(EventLoops::createChannel, InetSocketAddress.class)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -51,7 +72,9 @@ public final class Channels {
             .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .keepAliveWithoutCalls(true)
             .intercept(
-                reconnector, new ProtocolVersion.ClientCheck(config.getSelf().id(), target.id()))
+                reconnector,
+                interceptor,
+                new ProtocolVersion.ClientCheck(config.getSelf().id(), target.id()))
             .build();
     reconnector.watchChannel(channel);
     return channel;

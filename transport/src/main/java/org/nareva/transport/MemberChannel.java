@@ -5,43 +5,50 @@ import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Roster;
 
 /**
- * A channel to one member under the current roster. When the member's entry changes, the next call
- * closes the old connection with its calls, and dials the new address and certificate.
+ * A channel to one member under the current roster. When the member's entry or this node's keys
+ * change, or either certificate expires, the next call closes the old connection with its calls,
+ * and dials again.
  */
 final class MemberChannel extends ManagedChannel {
+  /** Everything that the outcome of a handshake depends on. */
+  private record HandshakeInputs(
+      Member target, Identity identity, boolean listed, boolean expired) {}
+
   private final NodeConfig config;
   private final Function<Member, ManagedChannel> dialer;
-  private Roster roster;
-  private Member target;
+  private HandshakeInputs inputs;
   private ManagedChannel delegate;
 
   MemberChannel(NodeConfig config, Member target, Function<Member, ManagedChannel> dialer) {
     this.config = config;
     this.dialer = dialer;
-    roster = config.getRoster();
-    this.target = roster.findMember(target.id()).orElse(target);
-    delegate = dialer.apply(this.target);
+    inputs = readInputs(config, target);
+    delegate = dialer.apply(inputs.target());
+  }
+
+  private static HandshakeInputs readInputs(NodeConfig config, Member lastTarget) {
+    Optional<Member> listed = config.getRoster().findMember(lastTarget.id());
+    // The trust manager refuses a member that is no longer listed.
+    Member target = listed.orElse(lastTarget);
+    boolean expired = Tls.findExpiredCertificate(config, target, Instant.now()).isPresent();
+    return new HandshakeInputs(target, config.getIdentity(), listed.isPresent(), expired);
   }
 
   private synchronized ManagedChannel getDelegate() {
-    Roster current = config.getRoster();
-    if (current.getVersion() != roster.getVersion() && !delegate.isShutdown()) {
-      roster = current;
-      Optional<Member> listed = current.findMember(target.id());
-      if (!listed.equals(Optional.of(target))) {
-        // The trust manager refuses a member that is no longer listed.
-        target = listed.orElse(target);
-        delegate.shutdownNow();
-        delegate = dialer.apply(target);
-      }
+    HandshakeInputs current = readInputs(config, inputs.target());
+    if (!current.equals(inputs) && !delegate.isShutdown()) {
+      inputs = current;
+      delegate.shutdownNow();
+      delegate = dialer.apply(current.target());
     }
     return delegate;
   }

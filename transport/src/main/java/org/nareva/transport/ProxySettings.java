@@ -65,6 +65,11 @@ final class ProxySettings implements ProxyDetector {
     return builder.build();
   }
 
+  boolean isProxied(Address target) {
+    return proxy != null
+        && !isDirect(InetSocketAddress.createUnresolved(target.host(), target.port()));
+  }
+
   private boolean isDirect(InetSocketAddress target) {
     String host = target.getHostString().toLowerCase(Locale.ROOT).replaceAll("[\\[\\]]", "");
     return new Address(host, target.getPort()).isLoopback()

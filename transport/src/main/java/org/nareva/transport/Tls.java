@@ -7,43 +7,113 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
+import java.security.KeyStore.PrivateKeyEntry;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Date;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
+import org.nareva.transport.LeafTrustManager.LeafCheck;
 
 /** Mutual TLS in which the roster, not a certificate chain or a host name, identifies the peer. */
 public final class Tls {
   private Tls() {}
 
   public static X509ExtendedKeyManager createKeyManager(Identity identity) {
-    return new IdentityKeyManager(identity);
+    return createKeyManager(() -> createKeyEntry(identity));
   }
 
-  /** Trusts a certificate if the current roster pins it for an {@code admitted} member. */
+  /** Follows the renewals of the node's certificate. */
+  public static X509ExtendedKeyManager createKeyManager(NodeConfig config) {
+    return createKeyManager(() -> createKeyEntry(config.getIdentity()));
+  }
+
+  /** Calls {@code currentEntry} in each handshake. */
+  public static X509ExtendedKeyManager createKeyManager(Supplier<PrivateKeyEntry> currentEntry) {
+    return new RenewableKeyManager(currentEntry);
+  }
+
+  private static PrivateKeyEntry createKeyEntry(Identity identity) {
+    return new PrivateKeyEntry(
+        identity.getTlsKey(), new X509Certificate[] {identity.getCertificate()});
+  }
+
+  /** Trusts a valid certificate if the current roster pins it for an {@code admitted} member. */
   public static X509ExtendedTrustManager createTrustManager(
       Supplier<Roster> roster, Predicate<Member> admitted) {
-    return new RosterTrustManager(roster, admitted);
+    return new LeafTrustManager(leaf -> authenticatePeer(roster.get(), leaf, admitted));
+  }
+
+  /** Also records each member's certificate, valid or not. */
+  private static X509ExtendedTrustManager createRecordingTrustManager(
+      NodeConfig config, Predicate<Member> admitted) {
+    return new LeafTrustManager(
+        leaf -> {
+          Roster roster = config.getRoster();
+          roster
+              .findCertificateOwner(leaf)
+              .ifPresent(owner -> config.getPeers().recordCertificate(owner, leaf));
+          authenticatePeer(roster, leaf, admitted);
+        });
+  }
+
+  static Member authenticatePeer(Roster roster, X509Certificate leaf, Predicate<Member> admitted)
+      throws CertificateException {
+    Member peer =
+        roster
+            .findCertificateOwner(leaf)
+            .orElseThrow(() -> new CertificateException("peer certificate is not in the roster"));
+    CertificateExpiry expiry = CertificateExpiry.of(peer.id(), leaf);
+    Instant now = Instant.now();
+    if (expiry.isExpired(now)) {
+      throw new CertificateExpiredException(expiry.describeState(now));
+    }
+    leaf.checkValidity(Date.from(now));
+    if (!admitted.test(peer)) {
+      throw new CertificateException("peer " + peer.id() + " is not expected on this connection");
+    }
+    return peer;
+  }
+
+  /** Returns this node's certificate if it has expired, or else {@code peer}'s if that has. */
+  public static Optional<CertificateExpiry> findExpiredCertificate(
+      NodeConfig config, Member peer, Instant now) {
+    return Optional.of(config.getCertificateExpiry())
+        .filter(own -> own.isExpired(now))
+        .or(() -> config.getPeers().findExpiry(peer).filter(other -> other.isExpired(now)));
   }
 
   static SslContext createServerContext(NodeConfig config) {
     return buildContext(
-        SslContextBuilder.forServer(createKeyManager(config.getIdentity()))
+        SslContextBuilder.forServer(createKeyManager(config))
             .clientAuth(ClientAuth.REQUIRE)
-            .trustManager(createTrustManager(config::getRoster, _ -> true)));
+            .trustManager(createRecordingTrustManager(config, _ -> true)));
   }
 
   static SslContext createClientContext(NodeConfig config, String serverId) {
     return buildContext(
         SslContextBuilder.forClient()
-            .keyManager(createKeyManager(config.getIdentity()))
+            .keyManager(createKeyManager(config))
             .trustManager(
-                createTrustManager(config::getRoster, member -> member.id().equals(serverId))));
+                createRecordingTrustManager(config, member -> member.id().equals(serverId))));
+  }
+
+  static SslContext createClientContext(Identity identity, LeafCheck serverCheck) {
+    return buildContext(
+        SslContextBuilder.forClient()
+            .keyManager(createKeyManager(identity))
+            .trustManager(new LeafTrustManager(serverCheck)));
   }
 
   static SslContext buildContext(SslContextBuilder builder) {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
+import org.nareva.protocol.config.HttpsCredentials;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
@@ -32,14 +34,16 @@ public final class ReadApi implements AutoCloseable {
   private static final String LATEST = "latest";
 
   private final HttpConfig config;
+  private final @Nullable HttpsCredentials credentials;
   private final VersionSource source;
   private final VersionJson json;
   private final @Nullable Dashboard dashboard;
   private final Javalin server;
 
-  private ReadApi(HttpConfig config, VersionSource source, @Nullable Dashboard dashboard) {
+  private ReadApi(NodeConfig node, VersionSource source, @Nullable Dashboard dashboard) {
     this.dashboard = dashboard;
-    this.config = config;
+    config = node.getHttp();
+    credentials = node.findHttpsCredentials().orElse(null);
     this.source = source;
     json = new VersionJson(source);
     server = Javalin.create(this::configureServer);
@@ -47,12 +51,13 @@ public final class ReadApi implements AutoCloseable {
 
   /** Starts the server, which also serves and closes {@code dashboard}. */
   public static ReadApi start(
-      HttpConfig config, VersionSource source, @Nullable Dashboard dashboard) throws IOException {
+      NodeConfig config, VersionSource source, @Nullable Dashboard dashboard) throws IOException {
     ReadApi api = new ReadApi(config, source, dashboard);
     try {
       api.server.start();
     } catch (JavalinException e) {
-      throw new IOException("cannot serve HTTP at " + config.listen() + ": " + e.getMessage(), e);
+      throw new IOException(
+          "cannot serve HTTP at " + config.getHttp().listen() + ": " + e.getMessage(), e);
     }
     return api;
   }
@@ -71,7 +76,8 @@ public final class ReadApi implements AutoCloseable {
     javalin.startup.startupWatcherEnabled = false;
     javalin.http.compressionStrategy = CompressionStrategy.NONE;
     javalin.jetty.threadPool = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
-    javalin.jetty.addConnector((jetty, http) -> Connectors.create(jetty, http, config));
+    javalin.jetty.addConnector(
+        (jetty, http) -> Connectors.create(jetty, http, config, credentials));
     javalin.routes.before(this::requireCredential);
     javalin.routes.get("/v1/models/{version}", this::sendDescription);
     javalin.routes.get("/v1/models/{version}/{artifact}", this::sendArtifact);

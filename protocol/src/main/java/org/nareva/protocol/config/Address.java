@@ -34,7 +34,7 @@ public record Address(String host, int port) {
    * Requires that other nodes can dial this address. The constructor accepts more, because listen
    * addresses and stored rosters use it too.
    */
-  public Address requireDialable() {
+  void requireDialable() {
     if (InetAddresses.isInetAddress(host) && !host.contains("%")) {
       InetAddress literal = InetAddresses.forString(host);
       ConfigException.require(
@@ -52,7 +52,6 @@ public record Address(String host, int port) {
               + " 1 to 63 letters, digits and inner hyphens, without _",
           host);
     }
-    return this;
   }
 
   /** gRPC parses a host as {@link URI} does. DNS limits the lengths. */

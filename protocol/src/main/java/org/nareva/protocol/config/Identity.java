@@ -12,7 +12,6 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
-import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
@@ -33,9 +32,6 @@ public final class Identity {
   private static final String SIGNING_KEY_FILE = "signing.key";
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** RFC 5280, section 4.1.2.5: no expiry. A certificate is valid while the roster lists it. */
-  private static final Instant NO_EXPIRY = Instant.parse("9999-12-31T23:59:59Z");
-
   private final String id;
   private final PrivateKey tlsKey;
   private final X509Certificate certificate;
@@ -54,7 +50,7 @@ public final class Identity {
 
   /** Generates new keys and a self-signed certificate that does not expire. */
   public static Identity generate(String id) {
-    return generate(id, NO_EXPIRY);
+    return generate(id, CertificateExpiry.NEVER);
   }
 
   public static Identity generate(String id, Instant expiry) {
@@ -117,15 +113,7 @@ public final class Identity {
 
   /** Returns whether the TLS key is the one that the certificate certifies. */
   public boolean hasMatchingTlsKey() {
-    try {
-      Signature signature = Signature.getInstance("SHA256withECDSA");
-      signature.initSign(tlsKey);
-      byte[] proof = signature.sign();
-      signature.initVerify(certificate);
-      return signature.verify(proof);
-    } catch (GeneralSecurityException _) {
-      return false;
-    }
+    return KeyPairs.isMatching(tlsKey, certificate.getPublicKey());
   }
 
   /** Signs the serialized {@code body}. The result is deterministic. */

@@ -27,6 +27,7 @@ public final class NodeConfig {
   private final @Nullable Address apiListenAddress;
   private final @Nullable Address raftListenAddress;
   private final @Nullable HttpConfig http;
+  private final @Nullable HttpsCredentials httpsCredentials;
   private final DialOverrides dial;
   private final @Nullable SitePolicy policy;
   private final @Nullable RecordsConfig records;
@@ -62,6 +63,10 @@ public final class NodeConfig {
     apiListenAddress = readListenAddress(table, "api_listen", self.apiAddress());
     raftListenAddress = readListenAddress(table, "raft_listen", self.raftAddress());
     http = self.role().isAggregator() ? table.readTable("http", NodeConfig::readHttp) : null;
+    httpsCredentials =
+        http == null || http.certificate() == null || http.key() == null
+            ? null
+            : new HttpsCredentials(http.certificate(), http.key());
     // An override for a member that a later roster removed must not stop this node.
     Predicate<String> isKnown = id -> roster.getVersion() > 1 || roster.findMember(id).isPresent();
     dial = table.readTable("dial", overrides -> DialOverrides.read(overrides, isKnown));
@@ -193,6 +198,18 @@ public final class NodeConfig {
     return requirePresent(http, getSelf(), "HTTP port");
   }
 
+  public Optional<HttpsCredentials> findHttpsCredentials() {
+    return Optional.ofNullable(httpsCredentials);
+  }
+
+  public Optional<CertificateExpiry> findHttpsExpiry() {
+    return findHttpsCredentials()
+        .map(
+            https ->
+                new CertificateExpiry(
+                    getSelf().id(), CertificateExpiry.Kind.HTTPS, https.loadExpiry()));
+  }
+
   public Address getApiDialAddress(Member target) {
     return dial.api()
         .getOrDefault(target.id(), requirePresent(target.apiAddress(), target, "API port"));
@@ -259,7 +276,7 @@ public final class NodeConfig {
     Map<String, Address> addresses = new HashMap<>();
     for (String id : table.getKeys()) {
       ConfigException.require(isKnown.test(id), "\"%s\" is not in the roster", id);
-      addresses.put(id, table.get(id).convert(text -> Address.parse(text).requireDialable()));
+      addresses.put(id, table.get(id).asAddress());
     }
     return addresses;
   }

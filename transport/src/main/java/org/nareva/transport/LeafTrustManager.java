@@ -4,40 +4,31 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.ResumableX509ExtendedTrustManag
 import java.net.Socket;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
-import org.nareva.protocol.config.Member;
-import org.nareva.protocol.config.Roster;
 
 /**
- * Checks the leaf certificate, whose key the handshake proves, against the roster's hashes. A
- * resumed session skips the check methods, so Netty calls the resume methods instead.
+ * Checks only the leaf certificate, whose key the handshake proves. A resumed session skips the
+ * check methods, so Netty calls the resume methods instead.
  */
-final class RosterTrustManager extends X509ExtendedTrustManager
+final class LeafTrustManager extends X509ExtendedTrustManager
     implements ResumableX509ExtendedTrustManager {
-  private final Supplier<Roster> roster;
-  private final Predicate<Member> admitted;
+  @FunctionalInterface
+  interface LeafCheck {
+    void checkCertificate(X509Certificate leaf) throws CertificateException;
+  }
 
-  RosterTrustManager(Supplier<Roster> roster, Predicate<Member> admitted) {
-    this.roster = roster;
-    this.admitted = admitted;
+  private final LeafCheck check;
+
+  LeafTrustManager(LeafCheck check) {
+    this.check = check;
   }
 
   private void checkChain(X509Certificate[] chain) throws CertificateException {
     if (chain.length == 0) {
       throw new CertificateException("peer sent no certificate");
     }
-    Member peer =
-        roster
-            .get()
-            .findCertificateOwner(chain[0])
-            .orElseThrow(() -> new CertificateException("peer certificate is not in the roster"));
-    chain[0].checkValidity();
-    if (!admitted.test(peer)) {
-      throw new CertificateException("peer " + peer.id() + " is not expected on this connection");
-    }
+    check.checkCertificate(chain[0]);
   }
 
   @Override

@@ -1,0 +1,93 @@
+package org.nareva.client;
+
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.nareva.protocol.config.CertificateExpiry;
+import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.RosterFile;
+import org.nareva.transport.RosterChannels;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes the newer roster between this node and each server with which authentication has failed.
+ *
+ * <p>After a renewal, a node with the old roster and one with the new refuse each other, so the
+ * ordinary exchange cannot reach the node that needs it most. This node does not know which of its
+ * certificates the server's roster lists, and tries each valid one.
+ */
+public record RosterRecovery(NodeConfig config, Duration timeout) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RosterRecovery.class);
+
+  /** Returns when every attempt has ended. Does nothing if no authentication has failed. */
+  public void exchangeRosters() throws InterruptedException {
+    List<Member> servers =
+        config.getPeers().drainAuthenticationFailures().stream()
+            .flatMap(id -> config.getRoster().findMember(id).stream())
+            .toList();
+    if (servers.isEmpty()) {
+      return;
+    }
+    Member self = config.getSelf();
+    List<Callable<Object>> attempts = new ArrayList<>();
+    for (Identity identity : listValidIdentities()) {
+      for (Member server : servers) {
+        if (server.role() == Role.KEY_HOLDER) {
+          if (self.role() == Role.NATIONAL) {
+            attempts.add(Executors.callable(() -> sendRoster(server, identity)));
+          }
+        } else if (server.role() == Role.NATIONAL || server.group().equals(self.group())) {
+          attempts.add(Executors.callable(() -> fetchRoster(server, identity)));
+        }
+      }
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      executor.invokeAll(attempts);
+    }
+  }
+
+  private List<Identity> listValidIdentities() {
+    Instant now = Instant.now();
+    return config.listIdentities().stream()
+        .filter(each -> !CertificateExpiry.of(each.getId(), each.getCertificate()).isExpired(now))
+        .toList();
+  }
+
+  private void fetchRoster(Member replica, Identity identity) {
+    ManagedChannel channel = RosterChannels.openToReplica(config, replica, identity);
+    try {
+      new RosterFetcher(config).fetchRoster(new Replica(replica.id(), channel), timeout);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private void sendRoster(Member holder, Identity identity) {
+    Roster roster = config.getRoster();
+    ManagedChannel channel = RosterChannels.openToKeyHolder(config, holder, identity);
+    try {
+      var stub = KeyHolderGrpc.newBlockingStub(channel).withDeadlineAfter(timeout);
+      if (stub.getStatus(KeyHolderStatusRequest.getDefaultInstance()).getRosterVersion()
+          < roster.getVersion()) {
+        var _ = stub.setRoster(RosterFile.newBuilder().setContent(roster.toBytes()).build());
+      }
+    } catch (StatusRuntimeException e) {
+      LOGGER.debug("{} cannot send the roster to {}", identity.getId(), holder.id(), e);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+}

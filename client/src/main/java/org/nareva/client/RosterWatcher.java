@@ -1,0 +1,123 @@
+package org.nareva.client;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.FileStamp;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Roster;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a running node the rosters that its ordinary connections cannot deliver: one that an
+ * administrator has installed, and one from {@link RosterRecovery}.
+ */
+public final class RosterWatcher implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RosterWatcher.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** A state of the installed roster file, and the round in progress when it was first seen. */
+  private record Installation(FileStamp stamp, OptionalLong round) {}
+
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final NodeConfig config;
+  private final Supplier<OptionalLong> roundInProgress;
+  private final Thread fileThread;
+  private final Thread recoveryThread;
+  private @Nullable Installation installation;
+  private @Nullable FileStamp adoptedStamp;
+
+  private RosterWatcher(NodeConfig config, Supplier<OptionalLong> roundInProgress) {
+    this.config = config;
+    this.roundInProgress = roundInProgress;
+    fileThread = createLoop("use its roster and keys", this::reloadFiles);
+    recoveryThread =
+        createLoop(
+            "exchange rosters", new RosterRecovery(config, EXCHANGE_TIMEOUT)::exchangeRosters);
+  }
+
+  /**
+   * Starts watching.
+   *
+   * @param roundInProgress the round that a change of this node's roster would refuse for other
+   *     nodes too; an installed roster waits for its end
+   */
+  public static RosterWatcher start(NodeConfig config, Supplier<OptionalLong> roundInProgress) {
+    var watcher = new RosterWatcher(config, roundInProgress);
+    watcher.fileThread.start();
+    watcher.recoveryThread.start();
+    return watcher;
+  }
+
+  private void reloadFiles() throws IOException {
+    Path file = config.getInstalledRosterFile();
+    FileStamp stamp = FileStamp.read(file);
+    if (!stamp.equals(adoptedStamp) && !isWaitingForRound(stamp)) {
+      Roster roster = config.readRoster(file);
+      if (config.adoptRoster(roster.toBytes(), DurableFiles::write)) {
+        LOGGER.info(
+            "{} now uses roster {} from {}", config.getSelf().id(), roster.getVersion(), file);
+      }
+      adoptedStamp = stamp;
+    }
+    config.reloadIdentity();
+  }
+
+  /** A node whose certificate has expired would never learn that its round has ended. */
+  private boolean isWaitingForRound(FileStamp stamp) {
+    OptionalLong round = roundInProgress.get();
+    if (installation == null || !installation.stamp().equals(stamp)) {
+      installation = new Installation(stamp, round);
+    }
+    return round.isPresent()
+        && round.equals(installation.round())
+        && !config.getCertificateExpiry().isExpired(Instant.now());
+  }
+
+  private Thread createLoop(String action, Step step) {
+    return Thread.ofVirtual()
+        .name(config.getSelf().id() + "-roster-watcher")
+        .unstarted(() -> repeatStep(action, step));
+  }
+
+  private void repeatStep(String action, Step step) {
+    String lastFailure = "";
+    try {
+      while (true) {
+        Thread.sleep(INTERVAL);
+        try {
+          step.run();
+          lastFailure = "";
+        } catch (IOException | RuntimeException e) {
+          if (!e.toString().equals(lastFailure)) {
+            lastFailure = e.toString();
+            LOGGER.warn("{} cannot {}: {}", config.getSelf().id(), action, lastFailure);
+          }
+        }
+      }
+    } catch (InterruptedException _) {
+      // The node is closing.
+    }
+  }
+
+  /** No write to the data directory follows this call. */
+  @Override
+  public void close() {
+    fileThread.interrupt();
+    recoveryThread.interrupt();
+    Uninterruptibles.joinUninterruptibly(fileThread);
+    Uninterruptibles.joinUninterruptibly(recoveryThread);
+  }
+}

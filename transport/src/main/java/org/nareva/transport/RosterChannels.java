@@ -1,0 +1,79 @@
+package org.nareva.transport;
+
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import java.security.cert.CertificateException;
+import java.util.List;
+import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.transport.LeafTrustManager.LeafCheck;
+
+/**
+ * Opens channels that carry only a roster, between nodes whose rosters pin different certificates.
+ * The server authenticates {@code identity} as on any connection. The client checks the server
+ * less, because the root's signature authenticates a roster.
+ */
+public final class RosterChannels {
+  private RosterChannels() {}
+
+  /** Permits {@code GetRoster}. Accepts any certificate, which only a newer roster may list. */
+  public static ManagedChannel openToReplica(NodeConfig config, Member replica, Identity identity) {
+    return openChannel(
+        config, replica, identity, _ -> {}, List.of(AggregatorGrpc.getGetRosterMethod()));
+  }
+
+  /**
+   * Permits {@code GetStatus} and {@code SetRoster}. Accepts the holder's listed certificate and
+   * the one that it renewed, also after their expiry.
+   */
+  public static ManagedChannel openToKeyHolder(
+      NodeConfig config, Member holder, Identity identity) {
+    LeafCheck check =
+        leaf -> {
+          if (!List.of(holder.certificateHash(), holder.keyMetadata().renewedCertificateHash())
+              .contains(Member.computeCertificateHash(leaf))) {
+            throw new CertificateException("peer certificate is not one of " + holder.id());
+          }
+        };
+    return openChannel(
+        config,
+        holder,
+        identity,
+        check,
+        List.of(KeyHolderGrpc.getGetStatusMethod(), KeyHolderGrpc.getSetRosterMethod()));
+  }
+
+  private static ManagedChannel openChannel(
+      NodeConfig config,
+      Member server,
+      Identity identity,
+      LeafCheck serverCheck,
+      List<MethodDescriptor<?, ?>> permittedMethods) {
+    return Channels.dialMember(
+        config,
+        server,
+        ProxySettings.parse(System.getenv()),
+        Tls.createClientContext(identity, serverCheck),
+        new MethodFilter(permittedMethods));
+  }
+
+  private record MethodFilter(List<MethodDescriptor<?, ?>> permittedMethods)
+      implements ClientInterceptor {
+    @Override
+    public <Q, R> ClientCall<Q, R> interceptCall(
+        MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+      if (!permittedMethods.contains(method)) {
+        throw new IllegalArgumentException(
+            "a roster channel does not permit " + method.getFullMethodName());
+      }
+      return next.newCall(method, options);
+    }
+  }
+}
