@@ -28,6 +28,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.PollRequest;
@@ -49,7 +50,6 @@ import org.nareva.transport.Refusals;
  */
 public final class GroupClient implements Upstream {
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
-  private static final int MAX_UPLOADS_AFTER_HASH_MISMATCH = 2;
 
   /** Polls ask every replica this often, so that one leader cannot withhold a new roster. */
   private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(1);
@@ -134,39 +134,36 @@ public final class GroupClient implements Upstream {
 
   @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
-    for (int mismatchCount = 0; ; mismatchCount++) {
-      try {
-        Operation operation = createOperation("Upload", Operation.NO_TIMEOUT);
-        return operation.callLeader(target -> reserveAndUpload(operation, target, offer, payload));
-      } catch (RefusedException refusal) {
-        if (refusal.getReason() != Reason.HASH_MISMATCH
-            || mismatchCount == MAX_UPLOADS_AFTER_HASH_MISMATCH) {
-          throw refusal;
-        }
-        // If the file is intact, the group's copy was damaged, and the group has discarded it.
-        requireIntactPayload(offer, payload, refusal);
-      }
-    }
+    Operation operation = createOperation("Upload", Operation.NO_TIMEOUT);
+    return operation.callLeader(target -> reserveAndUpload(operation, target, offer, payload));
   }
 
   @Override
   public void download(BlobRef blob, long offset, Sink sink)
       throws IOException, InterruptedException {
-    download(blob, offset, sink, Operation.NO_TIMEOUT);
+    downloadBlob(blob, offset, sink, Operation.NO_TIMEOUT, /* forRound= */ true);
   }
 
   /**
-   * Downloads for as long as bytes keep arriving.
+   * Downloads as a reader, without the capacity reserved for rounds, for as long as bytes arrive.
    *
    * @throws UnavailableException once {@code stallTimeout} passes without a byte
    */
   public void download(BlobRef blob, long offset, Sink sink, Duration stallTimeout)
+      throws IOException, InterruptedException {
+    downloadBlob(blob, offset, sink, stallTimeout, /* forRound= */ false);
+  }
+
+  private void downloadBlob(
+      BlobRef blob, long offset, Sink sink, Duration stallTimeout, boolean forRound)
       throws IOException, InterruptedException {
     if (offset < 0 || offset > blob.getSize()) {
       throw new IllegalArgumentException(
           "offset %d is outside [0, %d]".formatted(offset, blob.getSize()));
     }
     Operation operation = createOperation("Download", stallTimeout);
+    DownloadRequest.Builder request =
+        DownloadRequest.newBuilder().setBlob(blob).setForRound(forRound);
     var nextOffset = new AtomicLong(offset);
     Sink countingSink =
         data -> {
@@ -177,7 +174,8 @@ public final class GroupClient implements Upstream {
     operation.callAnyReplica(
         target -> {
           if (nextOffset.get() < blob.getSize()) {
-            Transfers.downloadBlob(target, blob, nextOffset.get(), countingSink);
+            Transfers.downloadBlob(
+                target, request.setOffset(nextOffset.get()).build(), countingSink);
           }
           return blob;
         });
@@ -277,19 +275,13 @@ public final class GroupClient implements Upstream {
     try {
       return Transfers.uploadPayload(target, offer, payload, offset, operation::recordProgress);
     } catch (StatusException failure) {
-      // This is also the answer to a first hash mismatch. A second one would be final.
-      if (Refusals.find(failure).filter(r -> r.getReason() == Reason.WRONG_OFFSET).isPresent()) {
-        requireIntactPayload(offer, payload, failure);
+      // A group answers a first hash mismatch with WRONG_OFFSET, and a second with HASH_MISMATCH.
+      Reason reason = Refusals.find(failure).map(RefusedException::getReason).orElse(null);
+      if ((reason == Reason.WRONG_OFFSET || reason == Reason.HASH_MISMATCH)
+          && !BlobId.compute(payload).equals(Blobs.toId(offer.getPayload()))) {
+        throw new IOException(payload + " does not have the offered hash", failure);
       }
       throw failure;
-    }
-  }
-
-  private static void requireIntactPayload(Offer offer, Path payload, Exception cause)
-      throws IOException {
-
-    if (!BlobId.compute(payload).equals(Blobs.toId(offer.getPayload()))) {
-      throw new IOException(payload + " does not have the offered hash", cause);
     }
   }
 

@@ -82,13 +82,13 @@ final class Transfers {
     }
   }
 
-  /** Passes {@code blob} from {@code startOffset} to its end to {@code sink}. */
-  static void downloadBlob(Target target, BlobRef blob, long startOffset, Upstream.Sink sink)
+  /** Passes the requested blob, from the requested offset to its end, to {@code sink}. */
+  static void downloadBlob(Target target, DownloadRequest request, Upstream.Sink sink)
       throws IOException, StatusException, InterruptedException {
     try (var call = new ReplicaCall<>(target, AggregatorGrpc.getDownloadMethod(), STREAM_TIMEOUT)) {
-      call.sendOnlyRequest(
-          DownloadRequest.newBuilder().setBlob(blob).setOffset(startOffset).build());
-      long offset = startOffset;
+      call.sendOnlyRequest(request);
+      BlobRef blob = request.getBlob();
+      long offset = request.getOffset();
       for (DownloadChunk chunk; (chunk = call.receiveResponse()) != null; ) {
         ByteString data = chunk.getData();
         offset += data.size();

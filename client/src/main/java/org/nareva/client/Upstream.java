@@ -43,7 +43,7 @@ public interface Upstream extends AutoCloseable {
 
   /**
    * Passes each byte of {@code blob} from {@code offset} on to {@code sink} exactly once. The
-   * caller checks the hash.
+   * caller checks the hash. The download uses the capacity that is reserved for rounds.
    *
    * @throws IOException if {@code sink} throws it
    */

@@ -141,7 +141,9 @@ final class FakeGroup implements AutoCloseable {
           runLeaderStep("accept", uploaded.size());
           if (!Hashes.compute(uploaded).equals(offer.getPayload().getHash())) {
             uploaded = ByteString.EMPTY;
-            throw new RefusedException(Reason.HASH_MISMATCH, "the payload has another hash");
+            throw new RefusedException(
+                getSteps("accept").size() == 1 ? Reason.WRONG_OFFSET : Reason.HASH_MISMATCH,
+                "the payload has another hash");
           }
           receipt =
               Receipt.newBuilder()

@@ -225,15 +225,17 @@ class GroupClientTest {
     assertThatThrownBy(() -> client.deliver(offer, payload)).isInstanceOf(IOException.class);
   }
 
-  /** A real group answers the first mismatch this way, and refuses the child after the second. */
+  @Test
+  void doesNotRetryFinalHashMismatch() {
+    refuseOnce(step -> step.name().equals("accept"), Reason.HASH_MISMATCH);
+
+    assertRefused(() -> client.deliver(offer, payload), Reason.HASH_MISMATCH);
+    assertThat(group.getSteps("reserve")).hasSize(1);
+  }
+
   @Test
   void doesNotSendCorruptPayloadTwice() throws Exception {
     Files.write(payload, new byte[content.size()]);
-    runOnce(
-        step -> step.name().equals("accept"),
-        () -> {
-          throw new RefusedException(Reason.WRONG_OFFSET, "the bytes do not match the hash");
-        });
 
     assertThatThrownBy(() -> client.deliver(offer, payload)).isInstanceOf(IOException.class);
     assertThat(group.getSteps("reserve")).hasSize(1);
