@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import java.util.Set;
 import org.nareva.protocol.v1.Reachability;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Version;
@@ -49,6 +50,12 @@ public sealed interface AggregatorEvent {
   record RoundRefused(long round, Refusal refusal) implements AggregatorEvent {}
 
   record SiteBarred(long round, String siteId) implements AggregatorEvent {}
+
+  record SiteSuspended(long round, String siteId, long lastRound) implements AggregatorEvent {}
+
+  /** A key holder reports that it cannot open shares. Either it or those sites are faulty. */
+  record SharesUnopenable(long round, String holderId, Set<String> siteIds)
+      implements AggregatorEvent {}
 
   /** No round will open until an operator resumes training. */
   record Paused(String cause) implements AggregatorEvent {}

@@ -1,9 +1,12 @@
 package org.nareva.aggregator;
 
+import com.google.common.collect.ImmutableMap;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +19,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.nareva.aggregator.state.ShareVerdict;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundKeys;
 import org.nareva.protocol.RoundSpec;
@@ -127,42 +133,42 @@ final class KeyHolders implements AutoCloseable {
   }
 
   /**
-   * Gives each holder its shares of a summary, and returns the sites whose shares cannot be opened.
-   *
-   * <p>A holder that does not answer gets the shares again before it approves. One that opens none
-   * of a region's 8 or more sites is taken to be faulty itself, if 5 others opened some.
+   * Gives each holder its shares of a summary, and returns the sites that each reports as
+   * unopenable, by holder id. It waits for every holder unless 5 have opened all shares. One that
+   * does not answer gets the shares again before it approves.
    */
-  Set<String> relayShares(RoundSpec spec, List<Signed> headers, ShareBundle shares)
+  Map<String, Set<String>> relayShares(RoundSpec spec, List<Signed> headers, ShareBundle shares)
       throws InterruptedException {
-    List<List<String>> replies =
+    List<Map.Entry<String, Set<String>>> reports =
         callAll(
             spec.getHolderKeys().size(),
+            replies ->
+                ShareVerdict.hasCleanQuorum(replies.stream().map(Map.Entry::getValue).toList()),
             RELAY_LINGER,
-            index -> deliverShares(spec, index, headers, shares));
-    List<List<String>> credibleReplies =
-        replies.stream().filter(sites -> sites.size() < headers.size()).toList();
-    Set<String> unopenableSites = new TreeSet<>();
-    (credibleReplies.size() >= Roster.KEY_THRESHOLD ? credibleReplies : replies)
-        .forEach(unopenableSites::addAll);
-    return unopenableSites;
+            index ->
+                Map.entry(
+                    spec.getHolderKeys().get(index).holder().id(),
+                    deliverShares(spec, index, headers, shares)));
+    return ImmutableMap.copyOf(reports);
   }
 
   /**
    * Sends the holder at {@code keyIndex} of the spec its shares, and returns what it cannot open.
    */
-  List<String> deliverShares(
+  Set<String> deliverShares(
       RoundSpec spec, int keyIndex, List<Signed> headers, ShareBundle shares) {
     ShareDelivery.Builder delivery =
         ShareDelivery.newBuilder().setSpec(spec.getBytes()).addAllHeaders(headers);
     shares.getSitesList().forEach(site -> delivery.addSealedShares(site.getSealedShares(keyIndex)));
     Member holder = spec.getHolderKeys().get(keyIndex).holder();
-    List<String> reported =
-        call(holder, CALL_TIMEOUT, stub -> stub.deliverShares(delivery.build()))
-            .getUnopenableSitesList();
+    Set<String> reported =
+        new HashSet<>(
+            call(holder, CALL_TIMEOUT, stub -> stub.deliverShares(delivery.build()))
+                .getUnopenableSitesList());
     return shares.getSitesList().stream()
         .map(site -> site.getSiteId())
         .filter(reported::contains)
-        .toList();
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /**
@@ -187,11 +193,18 @@ final class KeyHolders implements AutoCloseable {
     channels.values().forEach(ManagedChannel::shutdownNow);
   }
 
-  /**
-   * Runs {@code count} calls at once and returns the successful results in index order. Once 5 have
-   * succeeded it waits at most {@code linger} for the others, which then continue unobserved.
-   */
   private static <T> List<T> callAll(int count, Duration linger, IntFunction<T> call)
+      throws InterruptedException {
+    return callAll(count, results -> results.size() >= Roster.KEY_THRESHOLD, linger, call);
+  }
+
+  /**
+   * Runs {@code count} calls at once and returns the successful results in index order. Once they
+   * satisfy {@code isQuorum} it waits at most {@code linger} for the others, which then continue
+   * unobserved.
+   */
+  private static <T> List<T> callAll(
+      int count, Predicate<Collection<T>> isQuorum, Duration linger, IntFunction<T> call)
       throws InterruptedException {
     record Reply<R>(int index, Optional<R> result) {}
     BlockingQueue<Reply<T>> queue = new LinkedBlockingQueue<>();
@@ -212,16 +225,16 @@ final class KeyHolders implements AutoCloseable {
     Map<Integer, T> results = new TreeMap<>();
     long lingerEndNanos = 0;
     for (int received = 0; received < count; received++) {
-      boolean hasThreshold = results.size() >= Roster.KEY_THRESHOLD;
+      boolean hasQuorum = isQuorum.test(results.values());
       Reply<T> reply =
-          hasThreshold
+          hasQuorum
               ? queue.poll(lingerEndNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
               : queue.take();
       if (reply == null) {
         break;
       }
       reply.result().ifPresent(result -> results.put(reply.index(), result));
-      if (!hasThreshold) {
+      if (!hasQuorum) {
         lingerEndNanos = System.nanoTime() + linger.toNanos();
       }
     }

@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -49,6 +51,8 @@ final class ManifestUnmasking implements AutoCloseable {
 
   private record Unmasked(int point, List<Integer> shareSum) implements Reply {}
 
+  private record Unopenable(String holderId, Set<String> siteIds) implements Reply {}
+
   /** {@code isFinal} is false while the holder's thread keeps retrying. */
   private record Failed(String holderId, Reason reason, boolean isFinal) implements Reply {}
 
@@ -68,6 +72,7 @@ final class ManifestUnmasking implements AutoCloseable {
   private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
   private final CompletableFuture<Approvals> quorum = new CompletableFuture<>();
   private final List<Thread> threads = new ArrayList<>();
+  private final Map<String, Set<String>> shareReports = new TreeMap<>();
 
   /** Starts asking for approvals. */
   ManifestUnmasking(Replica replica, KeyHolders keyHolders, Round round) {
@@ -79,6 +84,7 @@ final class ManifestUnmasking implements AutoCloseable {
     manifestHash = Hashes.compute(manifest);
     for (int index = 0; index < spec.getHolderKeys().size(); index++) {
       int keyIndex = index;
+      shareReports.put(spec.getHolderKeys().get(index).holder().id(), Set.of());
       threads.add(Thread.startVirtualThread(() -> askHolder(keyIndex)));
     }
   }
@@ -120,7 +126,9 @@ final class ManifestUnmasking implements AutoCloseable {
             return new Outcome(manifest, quorum.join(), result.get());
           }
         }
+        case Unopenable report -> shareReports.put(report.holderId(), report.siteIds());
         case Failed failed -> {
+          shareReports.remove(failed.holderId(), Set.<String>of());
           failures.put(failed.holderId(), failed.reason());
           activeCount -= failed.isFinal() ? 1 : 0;
         }
@@ -136,6 +144,11 @@ final class ManifestUnmasking implements AutoCloseable {
         Reason.TOO_FEW_KEY_HOLDERS,
         "%d approvals and %d share sums; 5 are required; failures: %s"
             .formatted(approvals.getApprovalsCount(), shareSums.size(), failures));
+  }
+
+  /** Returns the unopenable sites by holder id, without the holders that failed in another way. */
+  Map<String, Set<String>> getShareReports() {
+    return shareReports;
   }
 
   @Override
@@ -170,13 +183,19 @@ final class ManifestUnmasking implements AutoCloseable {
     try {
       approval = approve.run();
     } catch (RefusedException e) {
-      if (e.getReason() != Reason.MISSING_SHARES) {
+      if (e.getReason() != Reason.MISSING_SHARES && e.getReason() != Reason.INVALID_SHARES) {
         throw e;
       }
+      Set<String> unopenableSites = new TreeSet<>();
       for (Child region : Rounds.getAcceptedChildren(round)) {
-        keyHolders.deliverShares(
-            spec, keyIndex, region.getOffer().getHeadersList(), replica.readShares(region, spec));
+        unopenableSites.addAll(
+            keyHolders.deliverShares(
+                spec,
+                keyIndex,
+                region.getOffer().getHeadersList(),
+                replica.readShares(region, spec)));
       }
+      replies.add(new Unopenable(holder.id(), unopenableSites));
       approval = approve.run();
     }
     String signerId =

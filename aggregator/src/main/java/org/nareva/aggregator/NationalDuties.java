@@ -6,6 +6,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.nareva.aggregator.state.Action;
@@ -13,6 +15,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.ShareVerdict;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
@@ -27,6 +30,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
@@ -79,8 +83,9 @@ final class NationalDuties implements TierDuties {
   private List<Header> verifyHeaders(String regionId, List<Signed> documents, RoundSpec spec) {
     List<Header> headers = SiteHeader.verifyRegion(regionId, documents, spec, replica.getRoster());
     for (Header header : headers) {
-      if (replica.getRound().getBarredSitesList().contains(header.getSiteId())) {
-        throw new RefusedException(Reason.SITE_BARRED, header.getSiteId() + " is barred");
+      Optional<Refusal> exclusion = Rounds.findExclusion(replica.getRound(), header.getSiteId());
+      if (exclusion.isPresent()) {
+        throw new RefusedException(exclusion.get());
       }
     }
     return headers;
@@ -89,14 +94,34 @@ final class NationalDuties implements TierDuties {
   @Override
   public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)
       throws InterruptedException {
-    Set<String> unopenableSites = keyHolders.relayShares(spec, offer.getHeadersList(), shares);
-    for (String siteId : unopenableSites) {
-      replica.commit(Commands.forRound(spec.getRound()).setBarSite(siteId).build());
-    }
-    if (!unopenableSites.isEmpty()) {
+    Set<String> excludedSites =
+        commitVerdict(
+            spec.getRound(),
+            keyHolders.relayShares(spec, offer.getHeadersList(), shares),
+            offer.getHeadersCount());
+    if (!excludedSites.isEmpty()) {
       throw new RefusedException(
-          Reason.INVALID_SHARES, "key holders cannot open the shares of " + unopenableSites);
+          Reason.INVALID_SHARES, "key holders cannot open the shares of " + excludedSites);
     }
+  }
+
+  /** Bars or suspends sites as the holders' {@code reports} require, and returns those sites. */
+  private Set<String> commitVerdict(long round, Map<String, Set<String>> reports, int siteCount)
+      throws InterruptedException {
+    reports.forEach(
+        (holderId, siteIds) -> {
+          if (!siteIds.isEmpty()) {
+            replica.listener.accept(new AggregatorEvent.SharesUnopenable(round, holderId, siteIds));
+          }
+        });
+    ShareVerdict verdict = ShareVerdict.decide(reports, siteCount);
+    for (String siteId : verdict.barredSites()) {
+      replica.commit(Commands.forRound(round).setBarSite(siteId).build());
+    }
+    for (String siteId : verdict.suspendedSites()) {
+      replica.commit(Commands.forRound(round).setSuspendSite(siteId).build());
+    }
+    return verdict.getExcludedSites();
   }
 
   @Override
@@ -211,6 +236,8 @@ final class NationalDuties implements TierDuties {
       try {
         outcome = unmasking.unmask(maskedTotal);
       } catch (RefusedException e) {
+        // Summaries that each had a quorum of holders may have none in common.
+        commitVerdict(number, unmasking.getShareReports(), Rounds.countAcceptedSites(round));
         replica.commit(Commands.forRound(number).setRefuse(e.getRefusal()).build());
         return;
       }

@@ -55,6 +55,12 @@ final class TransitionEvents {
       }
       case PUBLISH_MODEL ->
           events.add(new AggregatorEvent.ModelPublished(number, Rounds.getLatestVersion(after)));
+      case SUSPEND_SITE -> {
+        String siteId = command.getSuspendSite();
+        events.add(
+            new AggregatorEvent.SiteSuspended(
+                number, siteId, after.getSuspensionsOrThrow(siteId).getLastRound()));
+      }
       case BAR_SITE -> events.add(new AggregatorEvent.SiteBarred(number, command.getBarSite()));
       default -> {}
     }

@@ -21,6 +21,7 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
   private final Counter acceptances;
   private final Counter completedRounds;
   private final Counter failedSteps;
+  private final Counter unopenableShares;
   private final Timer roundDuration;
   private volatile Opening opening = new Opening(0, 0);
 
@@ -30,6 +31,7 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
     acceptances = meters.getCounter("acceptances");
     completedRounds = meters.getCounter("rounds.completed");
     failedSteps = meters.getCounter("step.failures");
+    unopenableShares = meters.getCounter("unopenable.shares");
     roundDuration = meters.getTimer("round.duration");
     meters.registerRefusals("round");
     meters.registerRefusals("child");
@@ -68,6 +70,7 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
       case AggregatorEvent.RoundRefused e -> meters.countRefusal("round", e.refusal());
       case AggregatorEvent.SummaryDelivered e -> recordCompletion(e.round());
       case AggregatorEvent.VersionSaved e -> recordCompletion(e.round());
+      case AggregatorEvent.SharesUnopenable e -> unopenableShares.increment(e.siteIds().size());
       case AggregatorEvent.StepFailed _ -> failedSteps.increment();
       default -> {}
     }

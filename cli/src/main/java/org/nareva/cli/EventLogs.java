@@ -79,6 +79,11 @@ public final class EventLogs {
           log.warn("round {}: refused: {}", e.round(), Output.formatRefusal(e.refusal()));
       case AggregatorEvent.SiteBarred e ->
           log.warn("round {}: barred {} until it is readmitted", e.round(), e.siteId());
+      case AggregatorEvent.SiteSuspended e ->
+          log.warn("round {}: suspended {} through round {}", e.round(), e.siteId(), e.lastRound());
+      case AggregatorEvent.SharesUnopenable e ->
+          log.warn(
+              "round {}: {} reports unopenable shares of {}", e.round(), e.holderId(), e.siteIds());
       case AggregatorEvent.Paused e ->
           log.warn("training paused: {}", Output.toSingleLine(e.cause()));
       case AggregatorEvent.StepFailed e -> {

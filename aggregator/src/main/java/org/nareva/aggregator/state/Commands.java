@@ -58,6 +58,7 @@ public final class Commands {
             nationalView.getRosterVersion(),
             nationalView.getModel(),
             nationalView.getBarredSitesList());
+    open.putAllSuspendedSites(nationalView.getSuspendedSitesMap());
     roster.getSites(regionId).forEach(site -> open.addChildren(createChild(site.id(), 1)));
     return forRound(nationalView.getRound()).setOpen(open).build();
   }

@@ -72,6 +72,7 @@ public final class GroupTransitions {
       case SAVE -> saveVersion(state, round, command.getSave());
       case REFUSE -> refuseRound(tier, state, round, command.getRefuse());
       case BAR_SITE -> barSite(state, command.getBarSite());
+      case SUSPEND_SITE -> Suspensions.suspendSite(state, round, command.getSuspendSite());
       case CONTROL -> OperatorTransitions.applyControl(state, command.getControl());
       case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
       case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());
@@ -121,17 +122,15 @@ public final class GroupTransitions {
             .setPhase(Phase.PHASE_OPEN)
             .setRosterVersion(open.getRosterVersion())
             .setModel(open.getModel())
+            .putAllSuspendedSites(
+                tier == Tier.NATIONAL
+                    ? Suspensions.getActive(state, number)
+                    : open.getSuspendedSitesMap())
             .addAllBarredSites(open.getBarredSitesList());
     for (Child child : open.getChildrenList()) {
       Child.Builder entry = child.toBuilder();
-      if (open.getBarredSitesList().contains(child.getId())) {
-        entry
-            .setAnswered(true)
-            .setRefusal(
-                RefusedException.createRefusal(
-                    Reason.SITE_BARRED,
-                    child.getId() + " is barred until an operator readmits it"));
-      }
+      Rounds.findExclusion(round, child.getId())
+          .ifPresent(refusal -> entry.setAnswered(true).setRefusal(refusal));
       round.addChildren(entry);
     }
     return base.toBuilder().setRound(round).build();

@@ -22,14 +22,17 @@ final class OperatorTransitions {
         if (request.getSetPaused()) {
           next.setPauseCause("paused by an operator");
         } else {
-          next.setRetryAfterRound(state.getRound().getNumber());
+          if (state.getFormatVersion() > 1) {
+            next.setRetryAfterRound(state.getRound().getNumber());
+          }
           if (!state.getPauseCause().isEmpty()) {
             next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
           }
         }
       }
       case READMIT_SITE ->
-          next.clearBarredSites()
+          next.removeSuspensions(request.getReadmitSite())
+              .clearBarredSites()
               .addAllBarredSites(
                   state.getBarredSitesList().stream()
                       .filter(siteId -> !siteId.equals(request.getReadmitSite()))

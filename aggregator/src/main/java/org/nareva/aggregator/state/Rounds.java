@@ -10,6 +10,7 @@ import java.util.function.ToIntFunction;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.RoundOrBuilder;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -17,6 +18,7 @@ import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
@@ -34,11 +36,23 @@ public final class Rounds {
             .setModel(round.getModel())
             .setSpec(round.getSpec())
             .setRosterVersion(round.getRosterVersion())
+            .putAllSuspendedSites(round.getSuspendedSitesMap())
             .addAllBarredSites(round.getBarredSitesList());
     if (round.hasRefusal()) {
       view.setRefusal(round.getRefusal());
     }
     return view.build();
+  }
+
+  /** Returns the refusal of a site that is barred or suspended in {@code round}. */
+  public static Optional<Refusal> findExclusion(RoundOrBuilder round, String siteId) {
+    if (round.getBarredSitesList().contains(siteId)) {
+      return Optional.of(
+          RefusedException.createRefusal(
+              Reason.SITE_BARRED, siteId + " is barred until an operator readmits it"));
+    }
+    return Optional.ofNullable(round.getSuspendedSitesMap().get(siteId))
+        .map(lastRound -> Suspensions.createRefusal(siteId, lastRound));
   }
 
   public static boolean isAtLeast(Phase phase, Phase threshold) {
