@@ -19,8 +19,8 @@ final class AggregatorCommand extends NodeCommand {
   @Option(
       names = "--override-fence",
       description =
-          "Start without an answer from every peer. Committed data can be lost if this replica's"
-              + " disk is old or empty.")
+          "Start without an answer from every peer. Refused for an empty or damaged disk."
+              + " Committed data can be lost if the disk is an old copy.")
   boolean overrideFence;
 
   @Override

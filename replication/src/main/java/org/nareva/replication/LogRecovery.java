@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -46,7 +47,8 @@ final class LogRecovery {
    * @param hasPeers a torn write cannot be told from damage to an acknowledged entry. With peers,
    *     cutting either off is a rollback, which the fence covers. Without, Ratis refuses to start.
    */
-  static void repairOpenSegment(RaftStorage storage, long snapshotIndex, boolean hasPeers)
+  static void repairOpenSegment(
+      RaftStorage storage, long snapshotIndex, boolean hasPeers, StaleMarker staleMarker)
       throws IOException {
     for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
       if (!segment.getPath().getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX)) {
@@ -65,6 +67,9 @@ final class LogRecovery {
                 validSize.addAndGet(computeStoredSize(entry));
                 lastIndex.set(entry.getIndex());
               });
+      if (hasDataAfter(segment.getPath(), validSize.get())) {
+        staleMarker.writeCause("had a torn or damaged log entry");
+      }
       if (entryCount == 0 || lastIndex.get() < snapshotIndex) {
         Files.delete(segment.getPath());
       } else {
@@ -73,6 +78,12 @@ final class LogRecovery {
         }
       }
     }
+  }
+
+  /** Ratis preallocates a segment with zeros. */
+  private static boolean hasDataAfter(Path segment, long offset) throws IOException {
+    byte[] content = Files.readAllBytes(segment);
+    return IntStream.range((int) offset, content.length).anyMatch(index -> content[index] != 0);
   }
 
   /** An entry is stored as a variable-length size, the message and a 4-byte checksum. */

@@ -24,7 +24,8 @@ final class MetadataRecovery {
   private MetadataRecovery() {}
 
   /** Runs before Ratis opens {@code raftDirectory}. */
-  static void repairEmptyFiles(Path raftDirectory, String selfId) throws IOException {
+  static void repairEmptyFiles(Path raftDirectory, String selfId, StaleMarker staleMarker)
+      throws IOException {
     for (Path group : LogRecovery.listFiles(raftDirectory, "*")) {
       if (!Files.isDirectory(group.resolve("current"))) {
         continue;
@@ -37,6 +38,9 @@ final class MetadataRecovery {
         }
       }
       Path termAndVote = group.resolve("current/raft-meta");
+      if (Files.notExists(termAndVote) || isEmptyFile(termAndVote)) {
+        staleMarker.writeCause("lost its term and vote");
+      }
       if (isEmptyFile(termAndVote)) {
         writeTermAndVote(termAndVote, findLastTerm(group), selfId);
       }

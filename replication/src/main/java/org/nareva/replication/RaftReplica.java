@@ -42,6 +42,7 @@ final class RaftReplica implements ReplicaGroup {
   private final GroupConfig config;
   private final ReplicatedState application;
   private final Deque<AutoCloseable> resources;
+  private final StaleMarker staleMarker;
   private final BlobStore store;
   private final PeerNetwork network;
   private final FenceProber prober;
@@ -96,6 +97,7 @@ final class RaftReplica implements ReplicaGroup {
     DataDirectory.checkFormat(config);
     Path raftDirectory = config.dataDirectory().resolve("raft");
     DurableFiles.createDirectories(raftDirectory);
+    staleMarker = new StaleMarker(config.dataDirectory());
     store = new BlobStore(config.dataDirectory(), this::handlePayloadWriteFailure);
     network = new PeerNetwork(config);
     resources.push(network);
@@ -104,10 +106,12 @@ final class RaftReplica implements ReplicaGroup {
     transport = new RatisTransport(config, network, this::allowsVote, quorum);
     payloads = new ReplicatedPayloads(store, network.getPeers(), config, this::isLeader);
     resources.push(payloads::close);
-    state = new StateAdapter(application, store, this::handleFatalError, changeSignals::release);
+    state =
+        new StateAdapter(
+            application, store, staleMarker, this::handleFatalError, changeSignals::release);
     backlog = new PayloadBacklog(store, network.getPeers(), config.getMajority(), state);
     RaftGroup group = RaftSettings.createGroup(config);
-    MetadataRecovery.repairEmptyFiles(raftDirectory, config.selfId());
+    MetadataRecovery.repairEmptyFiles(raftDirectory, config.selfId(), staleMarker);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(config.selfId()))
@@ -125,6 +129,9 @@ final class RaftReplica implements ReplicaGroup {
 
   private void startServices() throws IOException {
     server.start();
+    if (config.overrideFence()) {
+      staleMarker.requireAbsent();
+    }
     RaftReceiver receiver =
         new RaftReceiver(
             transport.getElectionGate(),
@@ -181,11 +188,16 @@ final class RaftReplica implements ReplicaGroup {
   }
 
   /** Probes until this replica has applied its mark. From then on, its own log enforces it. */
-  private void runFence() throws InterruptedException {
+  private void runFence() throws IOException, InterruptedException {
     while (!hasAppliedMark()) {
       prober.runStep(division.getInfo().getLeaderId() != null);
       Thread.sleep(PROBE_INTERVAL);
     }
+    // Only a leader of at least the mark's term makes this replica store that term.
+    while (!ready || division.getInfo().getLeaderId() == null) {
+      Thread.sleep(PROBE_INTERVAL);
+    }
+    staleMarker.deleteMarker();
   }
 
   private boolean hasAppliedMark() {

@@ -21,6 +21,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -43,6 +44,7 @@ final class StateAdapter extends BaseStateMachine {
 
   private final ReplicatedState state;
   private final BlobStore store;
+  private final StaleMarker staleMarker;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Runnable changeListener;
   private final SimpleStateMachineStorage snapshots = new SnapshotStorage();
@@ -57,10 +59,12 @@ final class StateAdapter extends BaseStateMachine {
   StateAdapter(
       ReplicatedState state,
       BlobStore store,
+      StaleMarker staleMarker,
       Consumer<Throwable> fatalErrorHandler,
       Runnable changeListener) {
     this.state = state;
     this.store = store;
+    this.staleMarker = staleMarker;
     this.fatalErrorHandler = fatalErrorHandler;
     this.changeListener = changeListener;
   }
@@ -107,7 +111,11 @@ final class StateAdapter extends BaseStateMachine {
     snapshots.init(storage);
     reinitialize();
     boolean hasPeers = server.getDivision(groupId).getGroup().getPeers().size() > 1;
-    LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers);
+    LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers, staleMarker);
+    if (snapshots.getLatestSnapshot() == null
+        && LogSegmentPath.getLogSegmentPaths(storage).isEmpty()) {
+      staleMarker.writeCause("started with an empty log");
+    }
     // Ratis takes whatever a killed process left in the page cache as durable.
     DurableFiles.syncRecursively(getDirectory().getRoot().toPath().resolve(".."));
   }

@@ -142,7 +142,7 @@ class FailureTest {
   void refusesPeerWithUntrustedCertificate() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node outsider = cluster.getOthers(cluster.awaitLeader()).getFirst();
-      outsider.wipeDisk();
+      outsider.stop();
       outsider.credentials =
           new TestCredentials(
               TestCredentials.create().keyManager(), TestCluster.CREDENTIALS.trustManager());
@@ -151,7 +151,8 @@ class FailureTest {
       assertThatThrownBy(() -> outsider.getPayloads().getVerified(id))
           .isInstanceOf(IOException.class);
       TestCluster.assertRemainsTrue(
-          () -> outsider.state.getCommands().isEmpty(), Duration.ofSeconds(2));
+          () -> !outsider.state.getCommands().contains(TestState.formatCommand("use", id)),
+          Duration.ofSeconds(2));
     }
   }
 }

@@ -82,16 +82,16 @@ class OldDiskTest {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node survivor = cluster.commit("saved");
       cluster.getOthers(survivor).getFirst().stop();
-      Node replaced = cluster.getOthers(survivor).getLast();
-      replaced.wipeDisk();
+      Node restarted = cluster.getOthers(survivor).getLast();
+      restarted.stop();
       waitUntil(() -> !survivor.group.isLeader());
       TestCluster.assertRemainsTrue(
           () -> cluster.findLeader().isEmpty(), TestCluster.ELECTION_WINDOW);
 
-      replaced.start(true);
+      restarted.start(true);
       cluster.commit("later");
-      replaced.awaitCommand("later");
-      assertThat(replaced.state.getCommands()).contains("saved");
+      restarted.awaitCommand("later");
+      assertThat(restarted.state.getCommands()).contains("saved");
     }
   }
 

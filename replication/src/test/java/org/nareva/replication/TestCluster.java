@@ -131,6 +131,11 @@ final class TestCluster implements AutoCloseable {
       return group.propose(command.getBytes(UTF_8), List.of(payloads));
     }
 
+    void awaitCatchUp() throws InterruptedException {
+      waitUntil(
+          () -> group.isReady() && Files.notExists(getDirectory().resolve(StaleMarker.FILE_NAME)));
+    }
+
     void awaitCommand(String command) throws InterruptedException {
       waitUntil(() -> state.getCommands().contains(command));
     }
@@ -156,7 +161,7 @@ final class TestCluster implements AutoCloseable {
     cluster.commit("started");
     for (Node node : cluster.nodes) {
       node.awaitCommand("started");
-      waitUntil(node.group::isReady);
+      node.awaitCatchUp();
     }
     return cluster;
   }
