@@ -3,9 +3,12 @@ package org.nareva.cli;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.nareva.client.GroupClient;
 import org.nareva.client.NodeProber;
+import org.nareva.client.RosterRecovery;
+import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.NodeConfig;
@@ -58,6 +61,7 @@ final class ClientOptions {
     try (GroupClient client = openClient(config)) {
       client.refreshRoster(getTimeout().dividedBy(3));
     }
+    new RosterRecovery(config, getTimeout().dividedBy(3)).exchangeRosters();
     return config;
   }
 
@@ -68,6 +72,13 @@ final class ClientOptions {
   }
 
   void sendControl(NodeConfig operator, ControlRequest request) throws InterruptedException {
+    CertificateExpiry expiry = operator.getCertificateExpiry();
+    Instant now = Instant.now();
+    if (expiry.isExpired(now)) {
+      throw new IllegalStateException(
+          expiry.describeWithAdvice(now)
+              + ", then publish that roster with 'nareva enrol install' on a national replica");
+    }
     try (GroupClient client = openClient(operator)) {
       client.control(request, getTimeout());
     }

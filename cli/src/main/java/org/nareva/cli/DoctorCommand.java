@@ -36,6 +36,14 @@ final class DoctorCommand implements Callable<Integer> {
     }
     LocalChecks.runChecks(config, Instant.now(), this::printDiagnosis);
     NetworkChecks.runChecks(config, timeout).forEach(this::printDiagnosis);
+    // The handshakes above have shown the certificates that a format-1 roster does not describe.
+    Instant now = Instant.now();
+    new NodeCertificates(config)
+        .listPeers().stream()
+            .filter(expiry -> expiry.needsRenewal(now))
+            .map(expiry -> Diagnosis.warn("peer certificate", expiry.describeWithAdvice(now)))
+            .forEach(this::printDiagnosis);
+    new KeyProvenance(config).checkOrigins().forEach(this::printDiagnosis);
     return failed ? ExitCode.SOFTWARE : ExitCode.OK;
   }
 

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,6 +30,7 @@ import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
 import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.transport.Channels;
+import org.nareva.transport.Tls;
 
 /** The doctor's checks of a node's own ports, and of each member that the node dials. */
 final class NetworkChecks {
@@ -126,7 +128,12 @@ final class NetworkChecks {
           "mutual TLS works"
               + (hasHigherRoster ? "; it has a newer roster, which a running node fetches" : ""));
     } catch (StatusRuntimeException e) {
-      return Diagnosis.fail(subject, explainFailure(e));
+      Instant now = Instant.now();
+      return Diagnosis.fail(
+          subject,
+          Tls.findExpiredCertificate(config, target, now)
+              .map(expiry -> expiry.describeState(now))
+              .orElseGet(() -> explainFailure(e)));
     } finally {
       channel.shutdownNow();
     }

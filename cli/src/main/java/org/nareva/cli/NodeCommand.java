@@ -1,15 +1,24 @@
 package org.nareva.cli;
 
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.RosterWatcher;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -17,6 +26,7 @@ import picocli.CommandLine.Option;
 /** Runs nodes until a signal ends the process, or until one of them fails. */
 abstract class NodeCommand implements Callable<Integer> {
   static final String EXIT_WITH_PARENT = "--exit-with-parent";
+  private static final int CERTIFICATE_CHECK_INTERVAL_SECONDS = 5;
 
   @Option(names = EXIT_WITH_PARENT, hidden = true)
   boolean exitWithParent;
@@ -27,10 +37,16 @@ abstract class NodeCommand implements Callable<Integer> {
       description = "Serve /metrics, /healthz and /readyz. The default host is 127.0.0.1.")
   @Nullable String metricsAddress;
 
+  private final List<NodeConfig> configs = new ArrayList<>();
   private final Deque<AutoCloseable> resources = new ConcurrentLinkedDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
   abstract void startNodes(Monitor monitor) throws Exception;
+
+  /** Returns the round that an installed roster must wait for. */
+  OptionalLong findRoundInProgress() {
+    return OptionalLong.empty();
+  }
 
   @Override
   public Integer call() throws Exception {
@@ -43,6 +59,7 @@ abstract class NodeCommand implements Callable<Integer> {
             ? Monitor.DISABLED
             : registerResource(new PrometheusMonitor(metricsAddress));
     startNodes(monitor);
+    startWatchers();
     monitor.markStarted();
     try {
       termination.get();
@@ -50,6 +67,24 @@ abstract class NodeCommand implements Callable<Integer> {
       throw new IllegalStateException("the node stopped: " + e.getCause(), e);
     }
     return ExitCode.OK;
+  }
+
+  private void startWatchers() {
+    ScheduledExecutorService timer =
+        registerResource(Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()));
+    for (NodeConfig config : configs) {
+      registerResource(RosterWatcher.start(config, this::findRoundInProgress));
+      var warnings = new CertificateWarnings(config);
+      Logger log = EventLogs.getLogger(config.getSelf().id());
+      Runnable logWarnings =
+          () ->
+              warnings
+                  .pollWarnings(Instant.now())
+                  .forEach(each -> log.atLevel(each.level()).log(each.message()));
+      var _ =
+          timer.scheduleWithFixedDelay(
+              logWarnings, 0, CERTIFICATE_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
   }
 
   /** Closes {@code resource} at exit, before those that were registered earlier. */
@@ -68,8 +103,10 @@ abstract class NodeCommand implements Callable<Integer> {
             });
   }
 
-  /** Loads a node's configuration, and requires that {@code commandName} runs its role. */
-  static NodeConfig loadConfig(Path path, String commandName) {
+  /**
+   * Loads a node that this process will run, and requires that {@code commandName} runs its role.
+   */
+  NodeConfig loadConfig(Path path, String commandName) {
     NodeConfig config = NodeConfig.load(path);
     Role role = config.getSelf().role();
     if (!getCommandName(role).equals(commandName)) {
@@ -77,6 +114,7 @@ abstract class NodeCommand implements Callable<Integer> {
           "%s has role %s; use 'nareva %s'"
               .formatted(config.getSelf().id(), role, getCommandName(role)));
     }
+    configs.add(config);
     return config;
   }
 

@@ -3,6 +3,7 @@ package org.nareva.cli;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.util.Locale;
@@ -26,6 +27,10 @@ record NodeMeters(MeterRegistry registry, NodeConfig config) {
 
   void addGauge(String name, Supplier<Number> value) {
     Gauge.builder(PREFIX + name, value).tags(createTags()).register(registry);
+  }
+
+  MultiGauge createMultiGauge(String name) {
+    return MultiGauge.builder(PREFIX + name).tags(createTags()).register(registry);
   }
 
   /** Starts every reason at 0, because Prometheus sees no increase in a series' first sample. */

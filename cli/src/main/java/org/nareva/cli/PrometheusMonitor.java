@@ -31,7 +31,7 @@ import org.nareva.site.SiteNode;
 final class PrometheusMonitor implements Monitor, AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final Map<String, BooleanSupplier> readinessByNode = new ConcurrentSkipListMap<>();
+  private final Map<String, MonitoredNode> nodes = new ConcurrentSkipListMap<>();
   private final Map<String, SiteMetrics> sites = new ConcurrentHashMap<>();
   private final HttpServer server;
   private volatile boolean started;
@@ -118,9 +118,10 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
   }
 
   private NodeMeters addNode(NodeConfig config, BooleanSupplier isReady) {
-    readinessByNode.put(config.getSelf().id(), isReady);
     NodeMeters meters = new NodeMeters(registry, config);
-    meters.addGauge("ready", () -> isReady.getAsBoolean() ? 1 : 0);
+    var node = new MonitoredNode(meters, isReady);
+    nodes.put(config.getSelf().id(), node);
+    meters.addGauge("ready", () -> node.describeIfNotReady().isEmpty() ? 1 : 0);
     meters.addGauge("roster.version", () -> config.getRoster().getVersion());
     return meters;
   }
@@ -133,7 +134,10 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (exchange) {
       switch (exchange.getRequestURI().getPath()) {
-        case "/metrics" -> sendText(exchange, 200, registry.scrape());
+        case "/metrics" -> {
+          nodes.values().forEach(MonitoredNode::updateCertificateGauges);
+          sendText(exchange, 200, registry.scrape());
+        }
         case "/healthz" -> sendText(exchange, 200, "ok\n");
         case "/readyz" -> sendReadiness(exchange);
         default -> sendText(exchange, 404, "expected /metrics, /healthz or /readyz\n");
@@ -147,10 +151,7 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
       return;
     }
     List<String> waiting =
-        readinessByNode.entrySet().stream()
-            .filter(node -> !node.getValue().getAsBoolean())
-            .map(Map.Entry::getKey)
-            .toList();
+        nodes.values().stream().flatMap(node -> node.describeIfNotReady().stream()).toList();
     if (waiting.isEmpty()) {
       sendText(exchange, 200, "ready\n");
     } else {

@@ -40,10 +40,11 @@ public record CertificateExpiry(String memberId, Kind kind, Instant time) {
             time);
   }
 
-  /** Returns what the member's administrator must do. */
-  public String describeRenewal() {
-    return kind == Kind.HTTPS
-        ? "replace the files http.certificate and http.key on " + memberId
-        : "run 'nareva enrol renew' on " + memberId + " and send the request to the consortium";
+  /** Adds what the member's administrator must do. */
+  public String describeWithAdvice(Instant now) {
+    return describeState(now)
+        + (kind == Kind.HTTPS
+            ? "; replace its files http.certificate and http.key"
+            : "; run 'nareva enrol renew' there and send the request to the consortium");
   }
 }

@@ -1,0 +1,98 @@
+package org.nareva.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.nareva.protocol.config.KeyOrigin;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+
+/** Says whose private keys were made by someone else, as far as one node can know. */
+record KeyProvenance(NodeConfig config) {
+  private static final int MAX_LISTED_ID_COUNT = 7;
+
+  /** Two sets of 5 holders share 3, so with 3 cheating ones two manifests can be unmasked. */
+  private static final int MIN_COLLUDING_HOLDER_COUNT =
+      2 * Roster.KEY_THRESHOLD - Roster.KEY_HOLDER_COUNT;
+
+  /** Returns one result for this node, one for the key holders and one for all other members. */
+  List<Diagnosis> checkOrigins() {
+    Member self = config.getSelf();
+    Roster roster = config.getRoster();
+    List<Member> others =
+        roster.getMembers().stream()
+            .filter(member -> member.role() != Role.KEY_HOLDER && !member.id().equals(self.id()))
+            .toList();
+    return List.of(
+        checkMembers("this node's keys", List.of(self)),
+        checkMembers("key holders' keys", roster.getKeyHolders()),
+        checkMembers("other members' keys", others));
+  }
+
+  /** Returns a section of the privacy report. */
+  String renderSection() {
+    StringBuilder text = new StringBuilder("## Who made the keys\n\n");
+    for (Diagnosis result : checkOrigins()) {
+      text.append("- Origin of %s: %s.\n".formatted(result.subject(), result.detail()));
+    }
+    List<Member> holders = config.getRoster().getKeyHolders();
+    int provisionedCount = listIds(holders, KeyOrigin.INIT).size();
+    if (provisionedCount + listIds(holders, KeyOrigin.UNKNOWN).size()
+        >= MIN_COLLUDING_HOLDER_COUNT) {
+      text.append(
+          "\n**Warning: one party %s had the keys of %d or more key holders.**\n"
+              .formatted(
+                  provisionedCount >= MIN_COLLUDING_HOLDER_COUNT ? "has" : "may have",
+                  MIN_COLLUDING_HOLDER_COUNT));
+    }
+    return text.append(
+            """
+
+            Whoever ran `init` can act as each member whose keys it made, so count those members as
+            one party in the table above. It also made the root key. A roster shows which command
+            made a key, not who ran it: the consortium must confirm each request with its sender.
+            """)
+        .toString();
+  }
+
+  private Diagnosis checkMembers(String subject, List<Member> members) {
+    List<String> provisionedIds = listIds(members, KeyOrigin.INIT);
+    List<String> unknownIds = listIds(members, KeyOrigin.UNKNOWN);
+    List<String> findings = new ArrayList<>();
+    if (!provisionedIds.isEmpty()) {
+      findings.add(
+          "made elsewhere, by whoever ran 'nareva init', for %s; replace them with 'nareva enrol renew'"
+              .formatted(formatIds(provisionedIds)));
+    }
+    if (!unknownIds.isEmpty()) {
+      findings.add(
+          "unknown for %s, which were listed in roster format 1; ask for the output of their 'nareva doctor'"
+              .formatted(formatIds(unknownIds)));
+    }
+    return findings.isEmpty()
+        ? Diagnosis.pass(subject, "made by their owner, with 'nareva enrol'")
+        : Diagnosis.warn(subject, String.join("; ", findings));
+  }
+
+  private List<String> listIds(List<Member> members, KeyOrigin origin) {
+    return members.stream().filter(member -> getOrigin(member) == origin).map(Member::id).toList();
+  }
+
+  /**
+   * A first roster is either that of {@code init} or signed from requests, so it has one origin.
+   */
+  private KeyOrigin getOrigin(Member member) {
+    KeyOrigin origin = config.getPeers().getKeyMetadata(member).origin();
+    return origin == KeyOrigin.UNKNOWN && config.getRoster().getVersion() == 1
+        ? config.getPeers().getKeyMetadata(config.getSelf()).origin()
+        : origin;
+  }
+
+  private static String formatIds(List<String> ids) {
+    int omittedCount = ids.size() - MAX_LISTED_ID_COUNT;
+    return omittedCount <= 0
+        ? String.join(", ", ids)
+        : String.join(", ", ids.subList(0, MAX_LISTED_ID_COUNT)) + " and " + omittedCount + " more";
+  }
+}
