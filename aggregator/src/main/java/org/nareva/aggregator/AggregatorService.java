@@ -22,6 +22,8 @@ import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.HeaderBatch;
+import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.PublishChunk;
@@ -38,6 +40,8 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.protocol.v1.VersionReply;
@@ -66,6 +70,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private final RosterUpdates rosters;
   private final ModelPublisher publisher;
   private final Handover handover;
+  private final SpendRegistry spends;
 
   AggregatorService(
       Replica replica,
@@ -84,6 +89,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     this.intake = intake;
     this.uploads = uploads;
     this.rosters = rosters;
+    spends = new SpendRegistry(replica);
     downloads = new Downloads(replica);
   }
 
@@ -135,6 +141,24 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
               ? CheckInReply.getDefaultInstance()
               : CheckInReply.newBuilder().setHighestHeader(highest).build();
         });
+  }
+
+  @Override
+  public void getSpend(SpendRequest request, StreamObserver<SpendRecord> response) {
+    String childId = requireChildAtLeader();
+    sendReply(
+        response,
+        () ->
+            duties instanceof RegionalDuties region
+                ? region.getSpend(childId)
+                : spends.getSpend(childId, request.getSiteId()));
+  }
+
+  @Override
+  public void recordHeaders(HeaderBatch batch, StreamObserver<HeaderBatchReply> response) {
+    Callers.require(_ -> replica.tier == Tier.NATIONAL);
+    String regionId = requireChildAtLeader();
+    sendReply(response, () -> spends.recordHeaders(regionId, batch));
   }
 
   @Override

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.PayloadFormat;
@@ -58,19 +61,32 @@ final class Intake {
     Rounds.requireCollecting(round, offer.getRound());
     Child child = Rounds.getChild(round, childId);
     boolean repeated = child.getOffer().equals(offer) && !child.hasRefusal();
-    if (!repeated) {
-      try {
-        verifyOffer(childId, offer, replica.getSpec(round.getSpec()));
-        replica.commit(Commands.forChild(round.getNumber(), childId).setReserve(offer).build());
-      } catch (RefusedException e) {
-        // A second, different offer must not cancel the reserved one.
-        boolean keepsChild = child.hasOffer() || e.getReason() == Reason.CONFLICTING_HEADER;
-        throw keepsChild ? e : rejectChild(round.getNumber(), childId, e);
-      }
-    }
     // Only a repeated reservation can have bytes; the upload's first chunk corrects a wrong guess.
     long offset = repeated ? replica.getPayloads().getResumeOffset(getPayloadId(offer)) : 0;
+    if (!repeated) {
+      commitOffer(round, child, offer);
+    } else if (offset == 0) {
+      // The call that reserved the offer may have failed before the tier above recorded it.
+      Replica.awaitResult(duties.recordUpstream(offer));
+    }
     return Reservation.newBuilder().setOffset(offset).build();
+  }
+
+  /** Commits the offer in this group and at the tier above, in parallel. */
+  private void commitOffer(Round round, Child child, Offer offer) throws InterruptedException {
+    Command command = Commands.forChild(round.getNumber(), child.getId()).setReserve(offer).build();
+    try {
+      verifyOffer(child.getId(), offer, replica.getSpec(round.getSpec()));
+      // An offer that this group would refuse must not be recorded in place of the reserved one.
+      var _ = GroupTransitions.apply(replica.tier, replica.getState(), command);
+      CompletableFuture<?> upstreamCommit = duties.recordUpstream(offer);
+      replica.commit(command);
+      Replica.awaitResult(upstreamCommit);
+    } catch (RefusedException e) {
+      // A second, different offer must not cancel the reserved one.
+      boolean keepsChild = child.hasOffer() || e.getReason() == Reason.CONFLICTING_HEADER;
+      throw keepsChild ? e : rejectChild(round.getNumber(), child.getId(), e);
+    }
   }
 
   /** Verifies a complete payload whose hash matches its offer, and commits its acceptance. */

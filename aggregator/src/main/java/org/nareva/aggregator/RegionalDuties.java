@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.SilenceDetector;
+import org.nareva.aggregator.state.SpendRecords;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
@@ -40,6 +42,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
@@ -51,6 +54,9 @@ final class RegionalDuties implements TierDuties {
   /** How long a poll's answer proves a connection. An upload can delay the next by seconds. */
   private static final Duration POLL_VALIDITY = Duration.ofSeconds(4);
 
+  /** Below the timeout of the site's own call, which waits for the result. */
+  private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RELAY_STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_RETRY_DELAY = Duration.ofSeconds(1);
@@ -60,6 +66,7 @@ final class RegionalDuties implements TierDuties {
   private final RunningSum sum;
   private final String regionId;
   private final GroupClient national;
+  private final HeaderForwarder headers;
   private final Relays relays;
   private volatile RoundView nationalView = RoundView.getDefaultInstance();
   private volatile long pollValidUntilNanos = System.nanoTime();
@@ -71,6 +78,7 @@ final class RegionalDuties implements TierDuties {
     this.sum = sum;
     regionId = replica.config.getSelf().group();
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
+    headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     relays = new Relays(national);
   }
 
@@ -95,6 +103,21 @@ final class RegionalDuties implements TierDuties {
           Reason.INVALID_HEADER, "the header does not name " + childId + " and its payload");
     }
     return List.of(header);
+  }
+
+  @Override
+  public CompletableFuture<?> recordUpstream(Offer offer) {
+    return headers.forwardHeader(offer);
+  }
+
+  /** Returns what both tiers know of the site's spend. Both reads are linearizable. */
+  SpendRecord getSpend(String siteId) throws InterruptedException {
+    try {
+      SpendRecord record = national.getSpend(siteId, SPEND_TIMEOUT);
+      return SpendRecords.mergeRegional(replica.readLinearizable(), siteId, record);
+    } catch (UnavailableException e) {
+      throw new RefusedException(Reason.BUSY, "the national tier did not return the spend");
+    }
   }
 
   @Override

@@ -197,7 +197,7 @@ final class Replica implements AutoCloseable {
     group.close();
   }
 
-  private static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
+  static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
       throws InterruptedException {
     try {
       return future.get();

@@ -67,13 +67,13 @@ final class RosterUpdates implements AutoCloseable {
     Roster next;
     try {
       next = replica.config.verifyRoster(content);
-      Roster last = readRoster(Rosters.getLast(state));
+      Roster last = readRoster(replica, Rosters.getLast(state));
       if (last.getHash().equals(next.getHash())) {
         return;
       }
       RosterRules.requireSuccessor(last, next);
       for (CommittedRoster earlier : state.getRostersList()) {
-        RosterRules.requireSameGroups(readRoster(earlier), next);
+        RosterRules.requireSameGroups(readRoster(replica, earlier), next);
       }
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
@@ -95,7 +95,7 @@ final class RosterUpdates implements AutoCloseable {
     Roster current = replica.getRoster();
     CommittedRoster active = Rosters.getActive(state);
     if (active.getVersion() > current.getVersion()) {
-      replica.config.adoptRoster(readRoster(active).toBytes(), DurableFiles::write);
+      replica.config.adoptRoster(readRoster(replica, active).toBytes(), DurableFiles::write);
       replica.applied.stateChanged.raise();
     } else if (replica.group.isLeader()
         && current.getVersion() > Rosters.getLast(state).getVersion()) {
@@ -116,7 +116,7 @@ final class RosterUpdates implements AutoCloseable {
     replica.commit(Commands.forRound(0).setAddRoster(entry).build(), List.of(file));
   }
 
-  private Roster readRoster(CommittedRoster entry) throws IOException {
+  static Roster readRoster(Replica replica, CommittedRoster entry) throws IOException {
     Path file = replica.getPayloads().getVerified(Blobs.toId(entry.getFile()));
     return replica.config.verifyRoster(ByteString.copyFrom(Files.readAllBytes(file)));
   }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.state.Action;
 import org.nareva.protocol.RoundSpec;
@@ -26,6 +27,11 @@ interface TierDuties extends VersionSource, AutoCloseable {
 
   /** Returns the offer's headers, or throws the refusal that names what is wrong with them. */
   List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec);
+
+  /** Starts recording a verified offer at the tier above. Its reservation's reply waits for it. */
+  default CompletableFuture<?> recordUpstream(Offer offer) {
+    return CompletableFuture.completedFuture(offer);
+  }
 
   /** Runs between a payload's verification and its acceptance. A refusal rejects the child. */
   void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) throws InterruptedException;

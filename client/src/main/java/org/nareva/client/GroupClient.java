@@ -29,6 +29,8 @@ import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.HeaderBatch;
+import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.PollRequest;
@@ -39,6 +41,8 @@ import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatch;
+import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.VersionRequest;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
@@ -125,6 +129,31 @@ public final class GroupClient implements Upstream {
   public CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
     return callLeader(
         AggregatorGrpc.getCheckInMethod(), request, Duration.ZERO, Operation.NO_TIMEOUT);
+  }
+
+  @Override
+  public SpendRecord getSpend() throws InterruptedException {
+    return getSpend(selfId, Operation.NO_TIMEOUT);
+  }
+
+  /**
+   * Returns the group's record of the spend of {@code siteId}.
+   *
+   * @throws UnavailableException if no leader answers within {@code timeout}
+   */
+  public SpendRecord getSpend(String siteId, Duration timeout) throws InterruptedException {
+    SpendRequest request = SpendRequest.newBuilder().setSiteId(siteId).build();
+    return callLeader(AggregatorGrpc.getGetSpendMethod(), request, Duration.ZERO, timeout);
+  }
+
+  /**
+   * Has the national leader commit {@code batch}.
+   *
+   * @throws UnavailableException if it is not confirmed within {@code timeout}
+   */
+  public HeaderBatchReply recordHeaders(HeaderBatch batch, Duration timeout)
+      throws InterruptedException {
+    return callLeader(AggregatorGrpc.getRecordHeadersMethod(), batch, Duration.ZERO, timeout);
   }
 
   /** Returns once the national leader has offered {@code batch} to the key holders. */

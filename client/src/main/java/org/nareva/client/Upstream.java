@@ -10,6 +10,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SpendRecord;
 
 /**
  * The aggregator group above a site or a region. Blocking and thread-safe.
@@ -30,6 +31,9 @@ public interface Upstream extends AutoCloseable {
    * knownRound}, {@code knownPhase}) or after at most one second of waiting at the leader.
    */
   RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException;
+
+  /** Returns the aggregators' record of the calling site's spend. */
+  SpendRecord getSpend() throws InterruptedException;
 
   /** Joins or declines a round. */
   CheckInReply checkIn(CheckInRequest request) throws InterruptedException;

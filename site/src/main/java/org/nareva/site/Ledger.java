@@ -34,6 +34,8 @@ public final class Ledger implements AutoCloseable {
   /** Null after a failed write, whose outcome is unknown. */
   private @Nullable LedgerState state;
 
+  private boolean reconciled;
+
   private Ledger(Path dataDirectory) throws IOException {
     this.dataDirectory = dataDirectory;
     loader = new LedgerLoader(dataDirectory.resolve(FILE_NAME));
@@ -134,7 +136,13 @@ public final class Ledger implements AutoCloseable {
       appendEntry(entry);
     }
     LedgerSchema.updateReconciledAt(database, Instant.now().toString());
+    reconciled = true;
     database.checkpointLog(/* waitForReaders= */ false);
+  }
+
+  /** Returns whether {@link #recordReconciliation} has succeeded since the ledger was opened. */
+  synchronized boolean isReconciled() {
+    return reconciled;
   }
 
   synchronized void recordReceipt(LedgerEntry entry, Receipt receipt) throws IOException {

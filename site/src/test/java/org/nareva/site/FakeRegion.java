@@ -23,6 +23,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SpendRecord;
 
 /** A region with one site, in memory. It enforces the reservation rules and records each call. */
 final class FakeRegion implements Upstream {
@@ -124,6 +125,12 @@ final class FakeRegion implements Upstream {
     sink.accept(model.substring((int) offset, middle).asReadOnlyByteBuffer());
     blockAt(Stall.MID_DOWNLOAD);
     sink.accept(model.substring(middle).asReadOnlyByteBuffer());
+  }
+
+  @Override
+  public synchronized SpendRecord getSpend() {
+    SpendRecord.Builder record = SpendRecord.newBuilder();
+    return (highestHeader == null ? record : record.addHeaders(highestHeader)).build();
   }
 
   @Override

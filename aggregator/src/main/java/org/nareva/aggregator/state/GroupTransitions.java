@@ -45,13 +45,15 @@ public final class GroupTransitions {
    */
   public static GroupState apply(Tier tier, GroupState state, Command command) {
     requireFormatVersion(command.getFormatVersion());
-    return applyKind(tier, upgradeFormat(state, command.getFormatVersion()), command);
+    return applyKind(tier, upgradeFormat(tier, state, command.getFormatVersion()), command);
   }
 
   /** Every replica upgrades its state at the same entry: the first of the newer format. */
-  private static GroupState upgradeFormat(GroupState state, int formatVersion) {
+  private static GroupState upgradeFormat(Tier tier, GroupState state, int formatVersion) {
     return formatVersion > state.getFormatVersion()
-        ? state.toBuilder().setFormatVersion(formatVersion).build()
+        ? SpendTransitions.upgradeFromFormat1(tier, state).toBuilder()
+            .setFormatVersion(formatVersion)
+            .build()
         : state;
   }
 
@@ -64,6 +66,7 @@ public final class GroupTransitions {
       case CHECK_IN -> ChildTransitions.checkIn(tier, state, command);
       case SET_SPEC -> setSpec(state, round, command.getSetSpec());
       case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
+      case RECORD_HEADERS -> SpendTransitions.recordHeaders(state, command.getRecordHeaders());
       case ACCEPT -> ChildTransitions.acceptPayload(state, command);
       case REJECT -> ChildTransitions.rejectChild(state, command);
       case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
@@ -133,7 +136,7 @@ public final class GroupTransitions {
           .ifPresent(refusal -> entry.setAnswered(true).setRefusal(refusal));
       round.addChildren(entry);
     }
-    return base.toBuilder().setRound(round).build();
+    return SpendTransitions.recordOpening(tier, base.toBuilder().setRound(round).build(), previous);
   }
 
   /** Ends a regional round that the national tier has moved past. */

@@ -16,6 +16,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SpendRecord;
 
 /** Makes one site drop out of the rounds, and at the phases, that the workload selects. */
 final class DropoutUpstream implements Upstream {
@@ -60,6 +61,11 @@ final class DropoutUpstream implements Upstream {
       throw SiteSilencer.createDropoutRefusal(round);
     }
     return delegate.checkIn(request);
+  }
+
+  @Override
+  public SpendRecord getSpend() throws InterruptedException {
+    return delegate.getSpend();
   }
 
   @Override

@@ -38,6 +38,7 @@ class AuthorizationTest {
           "Download",
           "Poll",
           "CheckIn",
+          "GetSpend",
           "Reserve",
           "Upload");
   private static final Set<String> READ_METHODS =
@@ -51,7 +52,7 @@ class AuthorizationTest {
     Set<String> operatorMethods = new TreeSet<>(READ_METHODS);
     operatorMethods.addAll(List.of("Control", "PublishModel"));
     Set<String> regionMethods = new TreeSet<>(CHILD_METHODS);
-    regionMethods.add("ForwardShares");
+    regionMethods.addAll(List.of("ForwardShares", "RecordHeaders"));
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,

@@ -1,0 +1,100 @@
+package org.nareva.aggregator.state;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeMap;
+import com.google.common.collect.TreeRangeSet;
+import java.util.function.LongUnaryOperator;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.MissedRounds;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.v1.HeaderBatch;
+import org.nareva.protocol.v1.HeaderBatchReply;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.UnrecordedRounds;
+
+/** Reads one site's spend from the state that {@link SpendTransitions} maintains. */
+public final class SpendRecords {
+  private SpendRecords() {}
+
+  /**
+   * Returns what the national tier knows.
+   *
+   * @param maxCostByRoster maps a roster version to the highest allowance of the rosters up to it
+   *     that list the site, or to 0 if none does
+   */
+  public static SpendRecord createNational(
+      GroupState state, String siteId, LongUnaryOperator maxCostByRoster) {
+    RangeMap<Long, Long> maxCosts = TreeRangeMap.create();
+    for (MissedRounds missed : state.getMissedRoundsList()) {
+      long maxCost = maxCostByRoster.applyAsLong(missed.getRosterVersion());
+      if (maxCost > 0) {
+        maxCosts.put(createRange(missed.getFirstRound(), missed.getLastRound()), maxCost);
+      }
+    }
+    return buildRecord(SpendRecord.newBuilder(), state, siteId, maxCosts);
+  }
+
+  /** Returns the reply to {@code batch}, from a state that has applied it. */
+  public static HeaderBatchReply createBatchReply(GroupState state, HeaderBatch batch) {
+    HeaderBatchReply.Builder reply = HeaderBatchReply.newBuilder();
+    for (Signed header : batch.getHeadersList()) {
+      if (!header.equals(state.getHighestHeadersMap().get(SiteHeader.parse(header).getSiteId()))) {
+        reply.addStaleHeaders(header);
+      }
+    }
+    return reply.build();
+  }
+
+  /** Adds the region's header to {@code national}, and keeps only the rounds that both missed. */
+  public static SpendRecord mergeRegional(GroupState state, String siteId, SpendRecord national) {
+    RangeMap<Long, Long> maxCosts = TreeRangeMap.create();
+    for (UnrecordedRounds rounds : national.getUnrecordedList()) {
+      maxCosts.put(createRange(rounds.getFirstRound(), rounds.getLastRound()), rounds.getMaxCost());
+    }
+    boolean isBehind = maxCosts.get(state.getRound().getNumber() + 1) != null;
+    findRecordedRounds(state, siteId, isBehind).asRanges().forEach(maxCosts::remove);
+    return buildRecord(national.toBuilder().clearUnrecorded(), state, siteId, maxCosts);
+  }
+
+  /** If a later round exists, {@code state} may be a backup from the middle of its round. */
+  private static RangeSet<Long> findRecordedRounds(
+      GroupState state, String siteId, boolean isBehind) {
+    Round round = state.getRound();
+    RangeSet<Long> recorded = TreeRangeSet.create();
+    if (round.getChildrenList().stream().anyMatch(site -> site.getId().equals(siteId))) {
+      recorded.add(
+          createRange(
+              state.getFirstRoundsOrDefault(siteId, 0),
+              isBehind ? SpendTransitions.getFirstUnsealedRound(round) - 1 : round.getNumber()));
+    }
+    for (MissedRounds missed : state.getMissedRoundsList()) {
+      recorded.remove(createRange(missed.getFirstRound(), missed.getLastRound()));
+    }
+    return recorded;
+  }
+
+  private static SpendRecord buildRecord(
+      SpendRecord.Builder record, GroupState state, String siteId, RangeMap<Long, Long> maxCosts) {
+    if (state.containsHighestHeaders(siteId)) {
+      record.addHeaders(state.getHighestHeadersOrThrow(siteId));
+    }
+    maxCosts
+        .asMapOfRanges()
+        .forEach(
+            (rounds, maxCost) ->
+                record.addUnrecorded(
+                    UnrecordedRounds.newBuilder()
+                        .setFirstRound(rounds.lowerEndpoint())
+                        .setLastRound(rounds.upperEndpoint() - 1)
+                        .setMaxCost(maxCost)));
+    return record.build();
+  }
+
+  private static Range<Long> createRange(long firstRound, long lastRound) {
+    return Range.closedOpen(firstRound, lastRound + 1);
+  }
+}
