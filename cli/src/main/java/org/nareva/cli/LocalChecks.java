@@ -20,6 +20,7 @@ import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.site.SiteNode;
+import org.nareva.site.TrainerTrial;
 import org.nareva.storage.DurableFiles;
 
 /** The doctor's checks of one machine. They are safe beside a running node, and cost no budget. */
@@ -145,7 +146,7 @@ final class LocalChecks {
     boolean hasCommand = config.getTrainer().isPresent();
     String subject = hasCommand ? "trainer" : "records";
     try {
-      SiteNode.createTrainer(config);
+      TrainerTrial.run(config, SiteNode.createTrainer(config), /* sharesCores= */ false);
     } catch (NoSuchFileException e) {
       return Diagnosis.fail(
           subject, e.getFile() + " does not exist; correct the path in node.toml");

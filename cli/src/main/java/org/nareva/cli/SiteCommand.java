@@ -5,9 +5,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.nareva.client.GroupClient;
-import org.nareva.model.Trainer;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.SiteNode;
+import org.nareva.site.TrainerTrial;
+import org.nareva.site.TrainingPlan;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -24,22 +25,26 @@ final class SiteCommand extends NodeCommand {
   void startNodes(Monitor monitor) throws IOException {
     List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
     // No site starts, and so none spends, unless every trainer has passed its trial.
-    List<Trainer> trainers = configs.parallelStream().map(SiteCommand::createTrainer).toList();
+    List<TrainingPlan> plans =
+        configs.parallelStream().map(config -> runTrial(config, configs.size() > 1)).toList();
     for (int index = 0; index < configs.size(); index++) {
       NodeConfig config = configs.get(index);
       String id = config.getSelf().id();
-      Trainer trainer = trainers.get(index);
+      TrainingPlan plan = plans.get(index);
       GroupClient upstream = registerResource(ClientOptions.openClient(config));
       var listener = EventLogs.createSiteListener(id).andThen(monitor.createSiteListener(config));
-      monitor.addSite(
-          config, registerResource(SiteNode.start(config, trainer, upstream, listener)));
-      EventLogs.getLogger(id).info("started in region {}", config.getSelf().group());
+      monitor.addSite(config, registerResource(SiteNode.start(config, plan, upstream, listener)));
+      EventLogs.getLogger(id)
+          .info(
+              "started in region {}, with a training duration of {} ms",
+              config.getSelf().group(),
+              plan.duration().toMillis());
     }
   }
 
-  private static Trainer createTrainer(NodeConfig config) {
+  private static TrainingPlan runTrial(NodeConfig config, boolean sharesCores) {
     try {
-      return SiteNode.createTrainer(config);
+      return TrainerTrial.run(config, SiteNode.createTrainer(config), sharesCores);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

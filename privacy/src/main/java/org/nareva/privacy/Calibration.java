@@ -142,6 +142,10 @@ public record Calibration(
 
   /** Returns {@code floor(B^2)} exactly. */
   long getMaxSquaredNorm() {
+    return computeMaxSquaredNorm(dimension);
+  }
+
+  static long computeMaxSquaredNorm(int dimension) {
     long root = BigInteger.valueOf(4L * dimension).sqrt().longValueExact();
     return (computeIntegerTerm(dimension) + root) / 4;
   }
@@ -156,7 +160,7 @@ public record Calibration(
     }
   }
 
-  private static int computeGrid(int dimension) {
+  static int computeGrid(int dimension) {
     return Math.max(MIN_GRID, (int) Math.ceil(2 * Math.sqrt(dimension)));
   }
 

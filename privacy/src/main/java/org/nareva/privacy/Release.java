@@ -26,35 +26,36 @@ public final class Release {
    */
   public static int[] create(
       float[] update, double clipNorm, double weight, Calibration calibration, Keystream random) {
-    int[] release = new int[Ring.getPaddedLength(calibration.dimension())];
-    drawInto(release, update, clipNorm, weight, calibration, random);
-    return release;
-  }
-
-  /** As {@link #create}, but overwrites all of {@code release}, which has the padded length. */
-  public static void drawInto(
-      int[] release,
-      float[] update,
-      double clipNorm,
-      double weight,
-      Calibration calibration,
-      Keystream random) {
-    roundUpdate(release, update, clipNorm, weight, calibration, random);
-    DiscreteGaussian.of(calibration.sigma())
-        .addNoise(release, new Quantizer(calibration.quantizationStep()), random);
-  }
-
-  static void roundUpdate(
-      int[] rounded,
-      float[] update,
-      double clipNorm,
-      double weight,
-      Calibration calibration,
-      Keystream random) {
     if (update.length != calibration.dimension()) {
       throw new IllegalArgumentException(
           "update length must be " + calibration.dimension() + ", got " + update.length);
     }
+    int[] release = new int[getLength(update.length)];
+    roundUpdate(release, update, clipNorm, weight, random);
+    addNoise(release, calibration, random);
+    return release;
+  }
+
+  /** Returns the number of values in the release of an update of {@code dimension} values. */
+  public static int getLength(int dimension) {
+    return Ring.getPaddedLength(dimension);
+  }
+
+  /**
+   * The second step of {@link #create}: adds noise to {@code rounded} and quantizes it, in place.
+   * No branch or address depends on its values.
+   */
+  public static void addNoise(int[] rounded, Calibration calibration, Keystream random) {
+    DiscreteGaussian.of(calibration.sigma())
+        .addNoise(rounded, new Quantizer(calibration.quantizationStep()), random);
+  }
+
+  /**
+   * The first step of {@link #create}: overwrites all of {@code rounded} with the clipped and
+   * rounded update. Its running time depends on {@code update}.
+   */
+  public static void roundUpdate(
+      int[] rounded, float[] update, double clipNorm, double weight, Keystream random) {
     Accountant.checkPositive("clipNorm", clipNorm);
     if (!(weight > 0 && weight <= 1)) {
       throw new IllegalArgumentException("weight must be in (0, 1], got " + weight);
@@ -64,14 +65,15 @@ public final class Release {
     if (!Double.isFinite(norm)) {
       throw new IllegalArgumentException("update contains NaN or infinity");
     }
-    double scale = norm == 0 ? 0 : weight * calibration.getGrid() / Math.max(norm, clipNorm);
-    int paddedLength = Ring.getPaddedLength(update.length);
+    double scale =
+        norm == 0 ? 0 : weight * Calibration.computeGrid(update.length) / Math.max(norm, clipNorm);
+    int paddedLength = getLength(update.length);
     if (rounded.length != paddedLength) {
       throw new IllegalArgumentException(
           "release length must be " + paddedLength + ", got " + rounded.length);
     }
     Arrays.fill(rounded, update.length, paddedLength, 0);
-    long maxSquaredNorm = calibration.getMaxSquaredNorm();
+    long maxSquaredNorm = Calibration.computeMaxSquaredNorm(update.length);
     long squaredNorm;
     // An attempt fails with probability at most exp(-1/2), and usually almost never.
     do {

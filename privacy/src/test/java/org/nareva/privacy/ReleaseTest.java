@@ -108,7 +108,7 @@ class ReleaseTest {
     Calibration calibration = createCalibration(update.length);
     Keystream sameRandom = Keystream.fromSeed(new byte[0], "test");
     int[] expected = new int[Ring.getPaddedLength(update.length)];
-    Release.roundUpdate(expected, update, 1, 1, calibration, sameRandom);
+    Release.roundUpdate(expected, update, 1, 1, sameRandom);
     DiscreteGaussian.of(calibration.sigma()).addNoise(expected, new Quantizer(1), sameRandom);
     Arrays.setAll(
         expected, i -> QuantizerTest.divideToNearest(expected[i], calibration.quantizationStep()));
@@ -169,16 +169,17 @@ class ReleaseTest {
     float[] update = {-3, 4};
     int[] release = new int[Ring.DEGREE];
     Arrays.fill(release, 1_000_000);
-    Release.drawInto(
-        release, update, 1, 1, createCalibration(2), Keystream.fromSeed(new byte[0], "test"));
+    Keystream stream = Keystream.fromSeed(new byte[0], "test");
+    Release.roundUpdate(release, update, 1, 1, stream);
+    Release.addNoise(release, createCalibration(2), stream);
 
     assertThat(release).isEqualTo(Release.create(update, 1, 1, createCalibration(2), random));
   }
 
   private int[] roundUpdate(
       float[] update, double clipNorm, double weight, Calibration calibration) {
-    int[] rounded = new int[Ring.getPaddedLength(update.length)];
-    Release.roundUpdate(rounded, update, clipNorm, weight, calibration, random);
+    int[] rounded = new int[Release.getLength(calibration.dimension())];
+    Release.roundUpdate(rounded, update, clipNorm, weight, random);
     return rounded;
   }
 }

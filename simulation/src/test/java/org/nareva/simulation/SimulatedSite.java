@@ -133,7 +133,6 @@ final class SimulatedSite {
         scheduleAction();
       }
       case SiteAction.Download download -> continueWith(progress.withModel(download.model()));
-      case SiteAction.Train _ -> continueWith(progress.withUpdate());
       case SiteAction.AwaitSpec _ -> scheduleAction();
       case SiteAction.Draw draw -> recordRelease(draw);
       case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());

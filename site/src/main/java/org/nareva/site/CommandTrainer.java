@@ -1,24 +1,21 @@
 package org.nareva.site;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.Trainer;
-import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.TrainerConfig;
@@ -34,52 +31,20 @@ import org.slf4j.LoggerFactory;
  */
 final class CommandTrainer implements Trainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandTrainer.class);
-  private static final long TRIAL_ROUND = 0;
+  private static final String DIRECTORY_NAME = "trainer";
   private static final String RUN_PREFIX = "run-";
 
   private final NodeConfig node;
   private final TrainerConfig config;
   private final TrainerSandbox sandbox;
   private final Path directory;
+  private final AtomicBoolean staleRunsDeleted = new AtomicBoolean();
 
   CommandTrainer(NodeConfig node, TrainerConfig config) throws IOException {
     this.node = node;
     this.config = config;
-    directory = Files.createDirectories(node.getDataDirectory().resolve("trainer"));
+    directory = Files.createDirectories(node.getDataDirectory().resolve(DIRECTORY_NAME));
     sandbox = new TrainerSandbox(node, config);
-  }
-
-  /**
-   * Trains once and discards the result, at no cost in budget. The model is a local file and never
-   * a download: an aggregator could craft one that stops the site if it has a certain record.
-   *
-   * @throws ConfigException if the command fails
-   */
-  void runTrial() throws IOException {
-    FloatTensors model = readTrialModel();
-    long startNanos = System.nanoTime();
-    try {
-      new Training(this, model.values().length)
-          .computeUpdate(model, TRIAL_ROUND, config.trialTimeout());
-    } catch (ExecutionException e) {
-      Throwable cause = e.getCause() == null ? e : e.getCause();
-      throw new ConfigException(
-          "%s: the trainer failed its start-up trial: %s; its output is in %s"
-              .formatted(node.getSelf().id(), cause.getMessage(), getLogFile(TRIAL_ROUND)),
-          e);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the trainer's trial was interrupted");
-    }
-    Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-    Duration roundTimeout =
-        Training.computeTimeout(
-            node.getRoster().getSettings().schedule().deadline(), Duration.ZERO);
-    LOGGER.info(
-        "{}: the trainer passed its trial in {} ms; a round allows it at most {} ms",
-        node.getSelf().id(),
-        elapsed.toMillis(),
-        roundTimeout.toMillis());
   }
 
   @Override
@@ -90,7 +55,7 @@ final class CommandTrainer implements Trainer {
   @Override
   public float[] computeUpdate(FloatTensors model, long round)
       throws IOException, InterruptedException {
-    if (round != TRIAL_ROUND) {
+    if (round != TrainerTrial.ROUND && staleRunsDeleted.compareAndSet(false, true)) {
       // Only the process that holds the data directory's lock runs rounds.
       deleteStaleRuns();
     }
@@ -106,7 +71,7 @@ final class CommandTrainer implements Trainer {
               .directory(config.directory().toFile());
       builder.environment().clear();
       builder.environment().putAll(createEnvironment(input, output, round));
-      int status = TrainerProcess.run(builder, getLogFile(round));
+      int status = TrainerProcess.run(builder, getLogFile(node, round));
       if (status != 0) {
         throw new IOException("the command exited with status " + status);
       }
@@ -117,21 +82,6 @@ final class CommandTrainer implements Trainer {
     } finally {
       deleteRun(runDirectory);
     }
-  }
-
-  private FloatTensors readTrialModel() throws IOException {
-    int dimension = node.getRoster().getSettings().dimension();
-    Path file = config.trialModel();
-    if (file == null) {
-      return node.readInitialModel().orElseGet(() -> ModelFile.createTensors(new float[dimension]));
-    }
-    FloatTensors model = ModelFile.readFinite(file);
-    if (model.values().length != dimension) {
-      throw new ConfigException(
-          "trainer.trial_model %s has %d values, but the federation's dimension is %d"
-              .formatted(file, model.values().length, dimension));
-    }
-    return model;
   }
 
   private Map<String, String> createEnvironment(Path input, Path output, long round) {
@@ -177,15 +127,17 @@ final class CommandTrainer implements Trainer {
     return update;
   }
 
-  private Path getLogFile(long round) {
-    return directory.resolve(round == TRIAL_ROUND ? "trial.log" : "round.log");
+  static Path getLogFile(NodeConfig node, long round) {
+    return node.getDataDirectory()
+        .resolve(DIRECTORY_NAME)
+        .resolve(round == TrainerTrial.ROUND ? "trial.log" : "round.log");
   }
 
   /** The next rounds replace the log, possibly before an operator has read it. */
   private void keepFailureLog(long round) {
     try {
       Files.copy(
-          getLogFile(round),
+          getLogFile(node, round),
           directory.resolve("last-failure.log"),
           StandardCopyOption.REPLACE_EXISTING);
     } catch (IOException e) {

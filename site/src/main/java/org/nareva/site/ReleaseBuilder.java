@@ -19,7 +19,7 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
 
-/** Turns an update into a release, and a release into a payload and its signed header. */
+/** Turns a rounded update into a release, and a release into a payload and its signed header. */
 final class ReleaseBuilder {
   private static final int SERIAL_RELEASE_COUNT = 4;
   private static final SlowStart DRAWING = new SlowStart(SERIAL_RELEASE_COUNT);
@@ -33,18 +33,12 @@ final class ReleaseBuilder {
     this.outbox = outbox;
   }
 
-  /** Overwrites and returns {@code release}. */
-  int[] drawRelease(float[] update, RoundSpec spec, int[] release) throws IOException {
-    return DRAWING.call(
+  /** Turns {@code rounded} into a release, in place. */
+  void addNoise(int[] rounded, RoundSpec spec) throws IOException {
+    DRAWING.call(
         () -> {
-          Release.drawInto(
-              release,
-              update,
-              config.getRoster().getSettings().clipNorm(),
-              config.getSelf().weight(),
-              spec.getCalibration(),
-              Keystream.createSecret());
-          return release;
+          Release.addNoise(rounded, spec.getCalibration(), Keystream.createSecret());
+          return rounded;
         });
   }
 

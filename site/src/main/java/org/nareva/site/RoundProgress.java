@@ -7,23 +7,30 @@ import org.nareva.protocol.v1.CheckInReply;
 /**
  * The part of a site's round that a restart forgets.
  *
+ * @param mayTrain false if too many recent trainings ended without a recorded release
+ * @param checksModelFirst whether the site refused its previous model. It then checks this one
+ *     before it checks in, since a check-in raises the floor that the other sites must reach.
  * @param model the downloaded model, which the update comes from
  */
 public record RoundProgress(
-    long round, @Nullable CheckInReply checkInReply, @Nullable BlobRef model, boolean hasUpdate) {
+    long round,
+    boolean mayTrain,
+    boolean checksModelFirst,
+    @Nullable CheckInReply checkInReply,
+    @Nullable BlobRef model) {
   public static RoundProgress start(long round) {
-    return new RoundProgress(round, null, null, false);
+    return start(round, /* mayTrain= */ true, /* checksModelFirst= */ false);
+  }
+
+  static RoundProgress start(long round, boolean mayTrain, boolean checksModelFirst) {
+    return new RoundProgress(round, mayTrain, checksModelFirst, null, null);
   }
 
   public RoundProgress withCheckIn(CheckInReply reply) {
-    return new RoundProgress(round, reply, model, hasUpdate);
+    return new RoundProgress(round, mayTrain, checksModelFirst, reply, model);
   }
 
   public RoundProgress withModel(BlobRef downloadedModel) {
-    return new RoundProgress(round, checkInReply, downloadedModel, hasUpdate);
-  }
-
-  public RoundProgress withUpdate() {
-    return new RoundProgress(round, checkInReply, model, true);
+    return new RoundProgress(round, mayTrain, checksModelFirst, checkInReply, downloadedModel);
   }
 }

@@ -2,9 +2,6 @@ package org.nareva.site;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.ExecutionException;
-import org.nareva.model.FloatTensors;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
@@ -42,7 +39,11 @@ final class RoundWorker implements Runnable {
     this.stateMachine =
         new SiteStateMachine(config.getSelf().id(), config.getRoster(), config.getPolicy());
     this.round = round;
-    this.progress = RoundProgress.start(round);
+    this.progress =
+        RoundProgress.start(
+            round,
+            site.unpaidTrainingLimit().allowsTraining(startNanos),
+            site.training().isLastModelRefused());
   }
 
   /** Returns whether a receipt may be in transit. */
@@ -77,23 +78,21 @@ final class RoundWorker implements Runnable {
 
   private void performActions() throws IOException, InterruptedException {
     emitEvent(new SiteEvent.RoundOpened(round));
-    try (var workspace = new Workspace(site.config().getDataDirectory(), settings.dimension())) {
-      while (true) {
-        checkInterrupt();
-        RoundView view = site.heartbeat().getView();
-        switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
-          case SiteAction.CheckIn _ -> checkIn();
-          case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
-          case SiteAction.Download download -> downloadModel(download.model());
-          case SiteAction.Train train -> trainModel(train.model(), workspace);
-          case SiteAction.AwaitSpec _ -> awaitLaterView(view, workspace);
-          case SiteAction.Draw draw -> recordRelease(draw, workspace);
-          case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
-          case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
-          case SiteAction.Finish _ -> {
-            outcomeReported |= !SiteStateMachine.isClosed(round, view);
-            return;
-          }
+    while (true) {
+      checkInterrupt();
+      RoundView view = site.heartbeat().getView();
+      switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
+        case SiteAction.CheckIn _ -> checkIn();
+        case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
+        case SiteAction.Download download -> downloadModel(download.model());
+        case SiteAction.AwaitSpec _ ->
+            site.heartbeat().awaitView(next -> SiteStateMachine.isLater(next, view));
+        case SiteAction.Draw draw -> drawRelease(draw);
+        case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
+        case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
+        case SiteAction.Finish _ -> {
+          outcomeReported |= !SiteStateMachine.isClosed(round, view);
+          return;
         }
       }
     }
@@ -117,69 +116,43 @@ final class RoundWorker implements Runnable {
 
   private void downloadModel(BlobRef model) throws IOException, InterruptedException {
     site.models().fetchModel(model, site.upstream());
+    if (progress.checksModelFirst()) {
+      try (var workspace = Workspace.acquire(settings.dimension())) {
+        site.readModel(model, workspace);
+      }
+    }
     progress = progress.withModel(model);
     emitEvent(new SiteEvent.ModelDownloaded(round));
   }
 
-  private void trainModel(BlobRef modelRef, Workspace workspace)
-      throws IOException, InterruptedException {
-    workspace.acquirePermit();
-    FloatTensors model =
-        PlatformTask.call(
-            () ->
-                site.training()
-                    .readModel(site.models().getPath(modelRef), workspace.takeModelBuffer()));
-    Duration timeout =
-        Training.computeTimeout(
-            settings.schedule().deadline(), Duration.ofNanos(System.nanoTime() - startNanos));
-    SiteEvent outcome;
+  /** Returns, or fails, only at the end of the training duration, unless it is interrupted. */
+  private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
+    Duration duration =
+        ReleaseSchedule.limitDuration(
+            site.training().getDuration(),
+            settings.schedule().deadline(),
+            Duration.ofNanos(System.nanoTime() - startNanos));
+    var release =
+        new ScheduledRelease(site, draw, ReleaseSchedule.create(duration, settings.dimension()));
     try {
-      workspace.putUpdate(site.training().computeUpdate(model, round, timeout));
-      workspace.restoreModelBuffer(model.values());
-      outcome = new SiteEvent.Trained(round);
-    } catch (ExecutionException failure) {
-      workspace.putUpdate(new float[settings.dimension()]);
-      outcome =
-          new SiteEvent.TrainingFailed(
-              round, Objects.requireNonNullElse(failure.getCause(), failure));
+      recordRelease(release.buildPayload());
+    } catch (IOException | RuntimeException failure) {
+      release.awaitEnd();
+      throw failure;
     }
-    progress = progress.withUpdate();
-    emitEvent(outcome);
+    release.awaitEnd();
   }
 
-  private void awaitLaterView(RoundView view, Workspace workspace)
-      throws IOException, InterruptedException {
-    PlatformTask.run(workspace::spillUpdate);
-    site.heartbeat().awaitView(next -> SiteStateMachine.isLater(next, view));
-  }
-
-  private void recordRelease(SiteAction.Draw draw, Workspace workspace)
-      throws IOException, InterruptedException {
-    workspace.acquirePermit();
-    if (isRoundClosed()) {
-      return;
-    }
-    Signed header = buildPayload(draw, workspace);
-    workspace.releasePermit();
+  private void recordRelease(Signed header) throws IOException, InterruptedException {
     PlatformTask.run(() -> site.outbox().syncPayload(round));
     checkInterrupt();
     if (isRoundClosed()) {
       return;
     }
     PlatformTask.run(() -> site.ledger().recordRelease(header, stateMachine.getCap()));
+    site.unpaidTrainingLimit().recordPayment();
     payloadVerified = true;
     emitEvent(new SiteEvent.Recorded(round, header));
-  }
-
-  private Signed buildPayload(SiteAction.Draw draw, Workspace workspace) throws IOException {
-    var builder = new ReleaseBuilder(site.config(), site.outbox());
-    int[] release =
-        PlatformTask.call(
-            () ->
-                builder.drawRelease(
-                    workspace.takeUpdate(), draw.spec(), workspace.getReleaseBuffer()));
-    emitEvent(new SiteEvent.ReleaseDrawn(round, release));
-    return PlatformTask.call(() -> builder.writePayload(release, draw.spec(), draw.totalSpent()));
   }
 
   private void deliverRelease(LedgerEntry entry) throws IOException, InterruptedException {

@@ -16,14 +16,14 @@ public sealed interface SiteAction {
   /** Fetch {@code model}, then continue with {@link RoundProgress#withModel}. */
   record Download(BlobRef model) implements SiteAction {}
 
-  /** Train, then continue with {@link RoundProgress#withUpdate}, whether or not it succeeded. */
-  record Train(BlobRef model) implements SiteAction {}
-
   /** Wait for a later view. */
   record AwaitSpec() implements SiteAction {}
 
-  /** Draw a release, and commit its header with {@code totalSpent} to the ledger. */
-  record Draw(RoundSpec spec, long totalSpent) implements SiteAction {}
+  /**
+   * Train from {@code model}, draw a release whether or not that succeeds, and commit its header
+   * with {@code totalSpent} to the ledger.
+   */
+  record Draw(RoundSpec spec, BlobRef model, long totalSpent) implements SiteAction {}
 
   /**
    * Offer the recorded release, and commit the receipt to the ledger. Without its payload, this

@@ -1,8 +1,11 @@
 package org.nareva.site;
 
+import java.io.IOException;
 import java.util.function.Consumer;
 import org.nareva.client.Upstream;
+import org.nareva.model.FloatTensors;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.BlobRef;
 
 /** The parts of a site that outlive a round. */
 record SiteContext(
@@ -11,6 +14,13 @@ record SiteContext(
     Outbox outbox,
     ModelCache models,
     Training training,
+    UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,
     Heartbeat heartbeat,
-    Consumer<SiteEvent> listener) {}
+    Consumer<SiteEvent> listener) {
+  /** Reads and checks the downloaded {@code model}. */
+  FloatTensors readModel(BlobRef model, Workspace workspace) throws IOException {
+    return PlatformTask.call(
+        () -> training.readModel(models.getPath(model), workspace.getModelBuffer()));
+  }
+}

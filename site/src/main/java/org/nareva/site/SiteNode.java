@@ -57,7 +57,7 @@ public final class SiteNode implements AutoCloseable {
    * @throws IOException if the data directory is in use, or its ledger is unreadable
    */
   public static SiteNode start(
-      NodeConfig config, Trainer trainer, Upstream upstream, Consumer<SiteEvent> listener)
+      NodeConfig config, TrainingPlan plan, Upstream upstream, Consumer<SiteEvent> listener)
       throws IOException {
     String siteId = config.getSelf().id();
     Path directory = config.getDataDirectory();
@@ -71,7 +71,9 @@ public final class SiteNode implements AutoCloseable {
               Ledger.open(directory, siteId),
               outbox,
               models,
-              new Training(trainer, config.getRoster().getSettings().dimension()),
+              new Training(config, plan),
+              new UnpaidTrainingLimit(
+                  config.getRoster().getSettings().schedule().period(), System.nanoTime()),
               upstream,
               new Heartbeat(siteId, upstream),
               listener);
@@ -86,16 +88,14 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /**
-   * Returns the site's own command, after a trial, or else the readmission trainer on its records.
+   * Returns the site's own command, or else the readmission trainer on its records.
    *
    * @throws IOException if the site's CSV file is invalid. It is read now, because a failure during
    *     a round would cost budget.
    */
   public static Trainer createTrainer(NodeConfig config) throws IOException {
     if (config.getTrainer().isPresent()) {
-      var trainer = new CommandTrainer(config, config.getTrainer().get());
-      trainer.runTrial();
-      return trainer;
+      return new CommandTrainer(config, config.getTrainer().get());
     }
     if (!config.readInitialModel().map(ModelFile::isBuiltIn).orElse(true)) {
       throw new ConfigException(
@@ -127,6 +127,7 @@ public final class SiteNode implements AutoCloseable {
   public void close() {
     stopThread(supervisorThread);
     stopThread(heartbeatThread);
+    site.training().close();
     try (lock) {
       site.ledger().close();
     } catch (IOException failure) {

@@ -86,6 +86,13 @@ public final class SiteStateMachine {
 
   private SiteAction decideNewRelease(LedgerState ledger, RoundView view, RoundProgress progress) {
     checkEligibility(ledger, view);
+    if (!progress.mayTrain()) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION, "too many recent rounds closed while the site was training");
+    }
+    if (progress.checksModelFirst() && progress.model() == null) {
+      return decideDownload(view);
+    }
     CheckInReply reply = progress.checkInReply();
     if (reply == null) {
       return new SiteAction.CheckIn();
@@ -97,17 +104,18 @@ public final class SiteStateMachine {
     }
     BlobRef model = progress.model();
     if (model == null) {
-      checkModel(view.getModel());
-      return new SiteAction.Download(view.getModel());
-    }
-    if (!progress.hasUpdate()) {
-      return new SiteAction.Train(model);
+      return decideDownload(view);
     }
     if (view.getPhase() != Phase.PHASE_COLLECTING) {
       return new SiteAction.AwaitSpec();
     }
     RoundSpec spec = verifySpec(view.getSpec(), progress.round(), model);
-    return new SiteAction.Draw(spec, ledger.totalSpent() + spec.getCost());
+    return new SiteAction.Draw(spec, model, ledger.totalSpent() + spec.getCost());
+  }
+
+  private SiteAction decideDownload(RoundView view) {
+    checkModel(view.getModel());
+    return new SiteAction.Download(view.getModel());
   }
 
   private void checkEligibility(LedgerState ledger, RoundView view) {

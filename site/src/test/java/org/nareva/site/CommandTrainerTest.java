@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +27,8 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
 import org.nareva.model.TensorLayout.Tensor;
+import org.nareva.model.Trainer;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
@@ -72,7 +73,7 @@ class CommandTrainerTest {
             sandbox,
             "cmp initial \"$NAREVA_MODEL\"; echo $NAREVA_SITE $NAREVA_ROUND $OPTION; cat \"$NAREVA_RECORDS\" >&2; "
                 + COPY_TRAINED);
-    assertThat(createTraining(site).computeUpdate(MODEL, 7, TIMEOUT)).containsExactly(0.5f, 0, -2);
+    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 7)).containsExactly(0.5f, 0, -2);
     assertThat(getTrainerDirectory(site).resolve("round.log"))
         .hasContent("north-site-0 7 value\nsecret-row");
     assertThat(getTrainerDirectory(site).toFile().list())
@@ -96,7 +97,7 @@ class CommandTrainerTest {
       """)
   void failsItsTrialWithoutQuotingTheOutput(String script, String message) throws Exception {
     NodeConfig site = createSite("none", script);
-    assertThatThrownBy(() -> SiteNode.createTrainer(site))
+    assertThatThrownBy(() -> runTrial(site))
         .isInstanceOf(ConfigException.class)
         .hasMessageContainingAll(message, "trial.log")
         .hasMessageNotContaining("secret");
@@ -110,35 +111,37 @@ class CommandTrainerTest {
         createSite(
             sandbox,
             "if [ $NAREVA_ROUND = 1 ]; then (sleep 600; true) & sleep 600; fi; " + COPY_TRAINED);
-    Training training = createTraining(site);
+    TrainingPlan plan = runTrial(site);
+    var training = new Training(site, plan);
+    int[] rounded = new int[Release.getLength(3)];
     Thread worker =
         Thread.startVirtualThread(
-            new FutureTask<>(() -> training.computeUpdate(MODEL, 1, TIMEOUT)));
+            new FutureTask<>(() -> training.computeRoundedUpdate(MODEL, 1, rounded, TIMEOUT)));
     waitUntil(() -> listSleepingProcesses().size() == 2);
     List<ProcessHandle> processes = listSleepingProcesses();
     worker.interrupt();
     worker.join();
     // A zombie is alive until it is reaped, but has no command.
     waitUntil(() -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
-    assertThat(training.computeUpdate(MODEL, 2, TIMEOUT)).containsExactly(0.5f, 0, -2);
+    training.close();
+    assertThat(plan.trainer().computeUpdate(MODEL, 2)).containsExactly(0.5f, 0, -2);
   }
 
   @Test
   void keepsTheLogOfAFailedRound() throws Exception {
     NodeConfig site =
         createSite("none", "echo round $NAREVA_ROUND; [ $NAREVA_ROUND != 1 ]; " + COPY_TRAINED);
-    Training training = createTraining(site);
-    assertThatThrownBy(() -> training.computeUpdate(MODEL, 1, TIMEOUT))
-        .isInstanceOf(ExecutionException.class);
-    training.computeUpdate(MODEL, 2, TIMEOUT);
-    training.computeUpdate(MODEL, 3, TIMEOUT);
+    Trainer trainer = runTrial(site).trainer();
+    assertThatThrownBy(() -> trainer.computeUpdate(MODEL, 1)).isInstanceOf(IOException.class);
+    trainer.computeUpdate(MODEL, 2);
+    trainer.computeUpdate(MODEL, 3);
     assertThat(getTrainerDirectory(site).resolve("last-failure.log")).hasContent("round 1");
   }
 
   @Test
   void boundsTheLogAndKeepsItsEnd() throws Exception {
     NodeConfig site = createSite("none", "seq 1000000; " + COPY_TRAINED);
-    createTraining(site);
+    runTrial(site);
     Path log = getTrainerDirectory(site).resolve("trial.log");
     assertThat(Files.readString(log))
         .endsWith("1000000\n")
@@ -160,7 +163,7 @@ class CommandTrainerTest {
                   directory.resolve("federation/nodes/north-site-0/signing.key"),
                   server.getLocalPort());
       NodeConfig site = createSite(sandbox, script + COPY_TRAINED);
-      createTraining(site);
+      runTrial(site);
       assertThat(
               String.join(" ", Files.readAllLines(getTrainerDirectory(site).resolve("trial.log"))))
           .isEqualTo(expectedAccess);
@@ -179,7 +182,7 @@ class CommandTrainerTest {
     Files.createSymbolicLink(directory.resolve("link"), directory.resolve("federation"));
     NodeConfig site = createSite("bubblewrap", COPY_TRAINED, "read_paths = ['" + path + "']");
     Files.createDirectory(site.getFile().resolveSibling("keys-2"));
-    assertThatThrownBy(() -> SiteNode.createTrainer(site)).hasMessageContaining("holds the keys");
+    assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("holds the keys");
   }
 
   @Test
@@ -188,7 +191,7 @@ class CommandTrainerTest {
     Files.write(
         directory.resolve("federation/initial.safetensors"),
         Files.readAllBytes(code.resolve("trained")));
-    assertThatThrownBy(() -> SiteNode.createTrainer(site))
+    assertThatThrownBy(() -> runTrial(site))
         .hasMessageContaining("is not the initial model that the roster names");
   }
 
@@ -211,8 +214,7 @@ class CommandTrainerTest {
   @Test
   void failsATrialThatHangs() throws Exception {
     NodeConfig site = createSite("none", "sleep 600", "trial_timeout = '200ms'");
-    assertThatThrownBy(() -> SiteNode.createTrainer(site))
-        .hasMessageContaining("timeout of 200 ms");
+    assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("timeout of 200 ms");
   }
 
   private NodeConfig createSite(String sandbox, String script, String... trainerLines)
@@ -239,8 +241,8 @@ class CommandTrainerTest {
         .loadNode("north-site-0");
   }
 
-  private static Training createTraining(NodeConfig site) throws IOException {
-    return new Training(SiteNode.createTrainer(site), MODEL.values().length);
+  private static TrainingPlan runTrial(NodeConfig site) throws IOException {
+    return TrainerTrial.run(site, SiteNode.createTrainer(site), /* sharesCores= */ false);
   }
 
   private static Path getTrainerDirectory(NodeConfig site) {

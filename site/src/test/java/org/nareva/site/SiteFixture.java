@@ -8,6 +8,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.nareva.model.TensorLayout;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.v1.Phase;
 
@@ -28,6 +29,9 @@ final class SiteFixture implements AutoCloseable {
   /** The listener blocks at this event until it is interrupted, and then aborts the worker. */
   volatile Class<? extends SiteEvent> crashPoint;
 
+  /** Takes effect at the next start. */
+  Duration trainingDuration = Duration.ofMillis(400);
+
   private final List<SiteEvent> events = new CopyOnWriteArrayList<>();
   private final BlockingQueue<SiteEvent> unreadEvents = new LinkedBlockingQueue<>();
   private SiteNode node;
@@ -42,7 +46,11 @@ final class SiteFixture implements AutoCloseable {
     node =
         SiteNode.start(
             federation.site,
-            (model, round) -> trainer.computeUpdate(model, round),
+            new TrainingPlan(
+                (model, round) -> trainer.computeUpdate(model, round),
+                TensorLayout.ofVector("weights", federation.dimension),
+                trainingDuration,
+                /* sharesCores= */ true),
             region,
             this::recordEvent);
   }

@@ -96,9 +96,9 @@ class SiteRoundTest {
   }
 
   @Test
-  void trainsBeforeSpecAndCachesModel() throws Exception {
+  void downloadsBeforeSpecAndCachesModel() throws Exception {
     site.publishView(1, Phase.PHASE_OPEN);
-    site.awaitEvent(SiteEvent.Trained.class);
+    site.awaitEvent(SiteEvent.ModelDownloaded.class);
     assertThat(site.readLedger()).isEmpty();
     site.completeRound(1);
     int[] firstRelease = getLastRelease();
@@ -107,33 +107,6 @@ class SiteRoundTest {
     assertThat(site.getEvents(SiteEvent.Trained.class)).hasSize(2);
     assertThat(region.downloadOffsets).hasSize(1);
     assertThat(getLastRelease()).isNotEqualTo(firstRelease);
-  }
-
-  @Test
-  void restoresSpilledUpdate() throws Exception {
-    float[] update = new float[DIMENSION];
-    IntStream.range(0, DIMENSION).forEach(index -> update[index] = index / 7f);
-    Path spillDirectory = Files.createDirectory(directory.resolve("spill"));
-
-    try (var workspace = new Workspace(spillDirectory, DIMENSION)) {
-      workspace.putUpdate(update);
-      workspace.spillUpdate();
-      workspace.acquirePermit();
-      assertThat(workspace.takeUpdate()).isNotSameAs(update).isEqualTo(update);
-    }
-    assertThat(spillDirectory).isEmptyDirectory();
-  }
-
-  @Test
-  void reusesModelBufferOnlyAfterItIsRestored() throws Exception {
-    try (var workspace = new Workspace(directory, DIMENSION)) {
-      workspace.acquirePermit();
-      float[] abandoned = workspace.takeModelBuffer();
-      float[] replacement = workspace.takeModelBuffer();
-      workspace.restoreModelBuffer(replacement);
-
-      assertThat(workspace.takeModelBuffer()).isSameAs(replacement).isNotSameAs(abandoned);
-    }
   }
 
   static Stream<Trainer> createFailingTrainers() {
@@ -215,14 +188,14 @@ class SiteRoundTest {
   }
 
   @Test
-  void declinesSpecWhoseModelChangedAfterTraining() throws Exception {
+  void declinesSpecWhoseModelChangedAfterDownload() throws Exception {
     site.publishView(1, Phase.PHASE_OPEN);
-    site.awaitEvent(SiteEvent.Trained.class);
+    site.awaitEvent(SiteEvent.ModelDownloaded.class);
     ByteString other = TestFederation.createModel(DIMENSION, 2);
     region.publishView(site.federation.createView(1, Phase.PHASE_COLLECTING, other), other);
 
     assertThat(region.awaitDecline(1)).isEqualTo(Reason.INVALID_SPEC);
-    assertThat(site.getEvents(SiteEvent.ReleaseDrawn.class)).isEmpty();
+    assertThat(site.getEvents(SiteEvent.Trained.class)).isEmpty();
   }
 
   @Test

@@ -203,7 +203,7 @@ class SiteStateMachineTest {
 
   private SiteAction decideAction() {
     RoundProgress progress =
-        RoundProgress.start(5).withCheckIn(reply).withModel(validView.getModel()).withUpdate();
+        RoundProgress.start(5).withCheckIn(reply).withModel(validView.getModel());
     return new SiteStateMachine(SITE_ID, federation.roster, policy)
         .decideAction(ledger, view, progress);
   }

@@ -16,6 +16,8 @@ import org.nareva.model.Trainer;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
+import org.nareva.site.TrainerTrial;
+import org.nareva.site.TrainingPlan;
 
 /** Starts the sites of one process, each with its own identity, ledger and connections. */
 final class SiteHost {
@@ -50,7 +52,10 @@ final class SiteHost {
         observer
             .andThen(EventLogs.createSiteListener(site.formatId()))
             .andThen(event -> handleEvent(site, event));
-    return SiteNode.start(config, observer.plantMarker(trainer), upstream, listener);
+    // Sites share a host's cores even if each has its own process.
+    TrainingPlan training = TrainerTrial.run(config, trainer, /* sharesCores= */ true);
+    return SiteNode.start(
+        config, training.withTrainer(observer.plantMarker(trainer)), upstream, listener);
   }
 
   private void handleEvent(SiteIndex site, SiteEvent event) {

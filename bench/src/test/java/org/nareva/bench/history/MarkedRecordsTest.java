@@ -35,6 +35,8 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.site.SiteNode;
+import org.nareva.site.TrainerTrial;
+import org.nareva.site.TrainingPlan;
 
 /** Real nodes train on CSV records that hold the marker, under every observer. */
 class MarkedRecordsTest {
@@ -123,9 +125,11 @@ class MarkedRecordsTest {
     var observer = new SiteObserver(recorder, config);
     var upstream = new GroupClient(config, config.getSelf().group(), List.of(observer));
     resources.push(upstream);
+    TrainingPlan plan =
+        TrainerTrial.run(config, SiteNode.createTrainer(config), /* sharesCores= */ true);
     resources.push(
         SiteNode.start(
-            config, observer.plantMarker(SiteNode.createTrainer(config)), upstream, observer));
+            config, plan.withTrainer(observer.plantMarker(plan.trainer())), upstream, observer));
   }
 
   private Path writeRecords(Marker marker) throws IOException {

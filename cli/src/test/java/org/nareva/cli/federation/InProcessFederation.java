@@ -26,6 +26,8 @@ import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.client.GroupClient;
 import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.model.TensorLayout;
+import org.nareva.model.Trainer;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
@@ -42,12 +44,15 @@ import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
+import org.nareva.site.TrainerTrial;
+import org.nareva.site.TrainingPlan;
 import org.nareva.transport.Callers;
 
 /** The real roles in one JVM, over real sockets and disks. Training starts paused. */
 final class InProcessFederation implements AutoCloseable {
   static final int DIMENSION = 3000;
   static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TRAINING_DURATION = Duration.ofMillis(100);
 
   final FederationDirectory directory;
   final Roster roster;
@@ -203,14 +208,17 @@ final class InProcessFederation implements AutoCloseable {
   private AutoCloseable startSite(NodeConfig config) throws IOException {
     String id = config.getSelf().id();
     GroupClient upstream = new GroupClient(config, config.getSelf().group(), List.of());
+    Trainer trainer =
+        (model, round) -> {
+          float[] update = new float[model.length];
+          update[Math.floorMod(id.hashCode() + round, model.length)] = 1;
+          return update;
+        };
+    TensorLayout layout = TrainerTrial.run(config, trainer, /* sharesCores= */ true).layout();
     SiteNode site =
         SiteNode.start(
             config,
-            (model, round) -> {
-              float[] update = new float[model.length];
-              update[Math.floorMod(id.hashCode() + round, model.length)] = 1;
-              return update;
-            },
+            new TrainingPlan(trainer, layout, TRAINING_DURATION, /* sharesCores= */ true),
             upstream,
             event -> {
               if (event instanceof SiteEvent.ReleaseDrawn drawn) {

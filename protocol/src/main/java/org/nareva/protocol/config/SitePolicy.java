@@ -1,16 +1,30 @@
 package org.nareva.protocol.config;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 
-/** The limits that a site enforces, from its own policy file. No other node can change them. */
-public record SitePolicy(Budget budget, int minSites) {
+/**
+ * The limits that a site enforces, from its own policy file. No other node can change them.
+ *
+ * @param trainingDuration the time from the start of training until the release is sent, or null to
+ *     derive it from the start-up trial
+ */
+public record SitePolicy(Budget budget, int minSites, @Nullable Duration trainingDuration) {
   public SitePolicy {
     ConfigException.require(minSites >= 0, "min_sites must be 0 or more, not %d", minSites);
+    ConfigException.require(
+        trainingDuration == null || trainingDuration.isPositive(),
+        "training_duration must be positive");
+  }
+
+  public SitePolicy(Budget budget, int minSites) {
+    this(budget, minSites, null);
   }
 
   /** Returns the policy that accepts exactly the terms of {@code settings}. */
@@ -34,7 +48,7 @@ public record SitePolicy(Budget budget, int minSites) {
         : Optional.empty();
   }
 
-  /** Every key is required: a deleted line must not fall back to a laxer default. */
+  /** Every limit is required: a deleted line must not fall back to a laxer default. */
   static SitePolicy load(Path file) {
     return TomlTable.read(
         file,
@@ -44,7 +58,8 @@ public record SitePolicy(Budget budget, int minSites) {
                     table.get("epsilon").asDouble(),
                     table.get("delta").asDouble(),
                     table.get("planned_rounds").asLong()),
-                table.get("min_sites").asInt()));
+                table.get("min_sites").asInt(),
+                table.find("training_duration").map(TomlValue::asDuration).orElse(null)));
   }
 
   String toToml() {

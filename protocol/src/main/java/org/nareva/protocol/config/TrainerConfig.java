@@ -27,8 +27,9 @@ public record TrainerConfig(
     Sandbox sandbox,
     @Nullable Path trialModel,
     Duration trialTimeout) {
+  public static final Duration DEFAULT_TRIAL_TIMEOUT = Duration.ofMinutes(10);
+
   private static final String TABLE_NAME = "trainer";
-  private static final Duration DEFAULT_TRIAL_TIMEOUT = Duration.ofMinutes(10);
 
   /** It is written in seconds, and {@link Durations} reads at most 6 digits. */
   private static final Duration MAX_TRIAL_TIMEOUT = Duration.ofDays(7);

@@ -1,0 +1,21 @@
+package org.nareva.site;
+
+import java.time.Duration;
+import org.nareva.model.TensorLayout;
+import org.nareva.model.Trainer;
+
+/**
+ * How a site trains. {@link TrainerTrial} creates it before the site sees any message, so no
+ * aggregator can influence it.
+ *
+ * @param layout the tensors that the trainer accepts; the site declines any other model
+ * @param duration the public time from the start of training until the release is sent
+ * @param sharesCores whether other sites run on the same cores. The time that an in-process trainer
+ *     waits for a core then does not count toward its cutoff.
+ */
+public record TrainingPlan(
+    Trainer trainer, TensorLayout layout, Duration duration, boolean sharesCores) {
+  public TrainingPlan withTrainer(Trainer replacement) {
+    return new TrainingPlan(replacement, layout, duration, sharesCores);
+  }
+}

@@ -1,0 +1,40 @@
+package org.nareva.site;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+
+/**
+ * A token bucket for trainings that end without a recorded release, which a region can cause by
+ * closing each round early. It refills once a period, so rounds that follow a schedule with a
+ * period of a minute or more never empty it. Used by one thread at a time.
+ */
+final class UnpaidTrainingLimit {
+  static final int CAPACITY = 16;
+
+  private static final Duration MIN_REFILL_INTERVAL = Duration.ofMinutes(1);
+
+  private final long refillIntervalNanos;
+  private double tokenCount = CAPACITY;
+  private long refilledAtNanos;
+
+  UnpaidTrainingLimit(Duration period, long nowNanos) {
+    refillIntervalNanos = Comparators.max(period, MIN_REFILL_INTERVAL).toNanos();
+    refilledAtNanos = nowNanos;
+  }
+
+  boolean allowsTraining(long nowNanos) {
+    double refill = (double) (nowNanos - refilledAtNanos) / refillIntervalNanos;
+    tokenCount = Math.min(CAPACITY, tokenCount + refill);
+    refilledAtNanos = nowNanos;
+    return tokenCount >= 1;
+  }
+
+  void recordTraining() {
+    tokenCount--;
+  }
+
+  /** Returns the token of the last training. */
+  void recordPayment() {
+    tokenCount++;
+  }
+}
