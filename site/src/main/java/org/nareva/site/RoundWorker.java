@@ -135,7 +135,8 @@ final class RoundWorker implements Runnable {
     var release =
         new ScheduledRelease(site, draw, ReleaseSchedule.create(duration, settings.dimension()));
     try {
-      recordRelease(release.buildPayload());
+      Signed header = release.buildPayload();
+      recordRelease(header, release.getOutcome());
     } catch (IOException | RuntimeException failure) {
       release.awaitEnd();
       throw failure;
@@ -143,13 +144,14 @@ final class RoundWorker implements Runnable {
     release.awaitEnd();
   }
 
-  private void recordRelease(Signed header) throws IOException, InterruptedException {
+  private void recordRelease(Signed header, TrainingOutcome outcome)
+      throws IOException, InterruptedException {
     PlatformTask.run(() -> site.outbox().syncPayload(round));
     checkInterrupt();
     if (isRoundClosed()) {
       return;
     }
-    PlatformTask.run(() -> site.ledger().recordRelease(header, stateMachine.getCap()));
+    PlatformTask.run(() -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome));
     site.unpaidTrainingLimit().recordPayment();
     payloadVerified = true;
     emitEvent(new SiteEvent.Recorded(round, header));

@@ -20,6 +20,7 @@ final class ScheduledRelease {
   private final ReleaseSchedule schedule;
   private final long round;
   private long startNanos = System.nanoTime();
+  private TrainingOutcome outcome = TrainingOutcome.SUCCEEDED;
 
   ScheduledRelease(SiteContext site, SiteAction.Draw draw, ReleaseSchedule schedule) {
     this.site = site;
@@ -51,6 +52,10 @@ final class ScheduledRelease {
     }
   }
 
+  TrainingOutcome getOutcome() {
+    return outcome;
+  }
+
   /** Returns once the site may send the release or a decline. */
   void awaitEnd() throws InterruptedException {
     Thread.sleep(getTimeUntil(schedule.duration()));
@@ -66,8 +71,11 @@ final class ScheduledRelease {
       return new SiteEvent.Trained(round);
     } catch (ExecutionException failure) {
       PlatformTask.run(workspace::replaceArrays);
-      return new SiteEvent.TrainingFailed(
-          round, Objects.requireNonNullElse(failure.getCause(), failure));
+      var event =
+          new SiteEvent.TrainingFailed(
+              round, Objects.requireNonNullElse(failure.getCause(), failure));
+      outcome = event.getOutcome();
+      return event;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import java.util.concurrent.TimeoutException;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Signed;
@@ -10,7 +11,7 @@ import org.nareva.protocol.v1.Signed;
  * thread is interrupted when the round closes or the node stops.
  *
  * <p>{@link Trained}, {@link TrainingFailed} and {@link ReleaseDrawn} are delivered while the site
- * holds one of the process's computation permits, so a listener must not block on them for long.
+ * holds one of the process's cores, so a listener must not block on them for long.
  */
 public sealed interface SiteEvent {
   long round();
@@ -27,14 +28,18 @@ public sealed interface SiteEvent {
   /** The ledger was behind the region's copy of the site's own signed {@code header}. */
   record TotalAdopted(long round, long totalSpent, Signed header) implements SiteEvent {}
 
-  /** The model is on disk and its hash is verified. Training is next. */
+  /** The model is on disk and its hash is verified. The spec is next. */
   record ModelDownloaded(long round) implements SiteEvent {}
 
   /** The trainer returned a finite update. */
   record Trained(long round) implements SiteEvent {}
 
   /** Training failed, so the release is noise alone. {@code cause} must not leave the site. */
-  record TrainingFailed(long round, Throwable cause) implements SiteEvent {}
+  record TrainingFailed(long round, Throwable cause) implements SiteEvent {
+    public TrainingOutcome getOutcome() {
+      return cause instanceof TimeoutException ? TrainingOutcome.OVERRAN : TrainingOutcome.FAILED;
+    }
+  }
 
   /**
    * A release exists in memory and is not yet recorded. {@code release} is secret, and is

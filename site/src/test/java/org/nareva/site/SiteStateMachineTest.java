@@ -195,10 +195,10 @@ class SiteStateMachineTest {
     try (var connection =
             DriverManager.getConnection("jdbc:sqlite:" + directory.resolve(Ledger.FILE_NAME));
         var statement = connection.createStatement()) {
-      statement.execute("PRAGMA user_version = 2");
+      statement.execute("PRAGMA user_version = 3");
     }
     assertThatThrownBy(() -> Ledger.open(directory, SITE_ID))
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
   }
 
   private SiteAction decideAction() {
