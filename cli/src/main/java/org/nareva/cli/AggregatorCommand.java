@@ -3,9 +3,12 @@ package org.nareva.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundView;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,6 +26,16 @@ final class AggregatorCommand extends NodeCommand {
               + " Committed data can be lost if the disk is an old copy.")
   boolean overrideFence;
 
+  private AggregatorNode node;
+
+  @Override
+  OptionalLong findRoundInProgress() {
+    RoundView view = node.getStatus().getView();
+    return view.getRound() > 0 && view.getPhase() != Phase.PHASE_ENDED
+        ? OptionalLong.of(view.getRound())
+        : OptionalLong.empty();
+  }
+
   @Override
   void startNodes(Monitor monitor) throws IOException {
     NodeConfig config = loadConfig(path, "aggregator");
@@ -33,7 +46,7 @@ final class AggregatorCommand extends NodeCommand {
                 .andThen(monitor.createAggregatorListener(config)),
             List.of(),
             overrideFence);
-    AggregatorNode node = registerResource(AggregatorNode.start(config, options));
+    node = registerResource(AggregatorNode.start(config, options));
     exitOnFailure(node.getTermination());
     monitor.addAggregator(config, node);
     EventLogs.getLogger(id)

@@ -67,7 +67,8 @@ final class ClientOptions {
 
   FederationStatus fetchStatus(NodeConfig operator) throws InterruptedException {
     try (NodeProber prober = new NodeProber(operator, MAX_STATUS_SIZE)) {
-      return FederationStatus.create(operator.getRoster(), prober.probeNodes(getTimeout()));
+      return FederationStatus.create(
+          operator.getRoster(), prober.probeNodes(getTimeout()), Instant.now());
     }
   }
 

@@ -241,7 +241,8 @@ final class EnrolCommand {
             policy.budget().plannedRounds(),
             policy.minSites());
       }
-      out.printf("Check the node with 'nareva doctor %s', then start or restart it.%n", path);
+      out.printf(
+          "Check the node with 'nareva doctor %s'. A running node needs no restart.%n", path);
       return ExitCode.OK;
     }
   }

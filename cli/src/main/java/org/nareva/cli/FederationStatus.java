@@ -1,5 +1,6 @@
 package org.nareva.cli;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,6 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.NodeStatuses;
+import org.nareva.client.ProbeFailure.State;
+import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
@@ -15,12 +18,14 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.RoundView;
 
 /**
  * A summary of the nodes' answers, in the form that {@code status --json} prints.
  *
  * <p>"Safe to restart" means that restarting that one node now stalls no group and costs no round.
- * No restart loses saved data. A node that is already down is safe to restart.
+ * No restart loses saved data. A node that gave no status is safe only if it is down and the others
+ * suffice without it, because a firewall can refuse a connection too.
  */
 record FederationStatus(
     String federation,
@@ -31,7 +36,9 @@ record FederationStatus(
     @Nullable String finishCause,
     List<String> barredSites,
     List<Group> groups,
-    List<Holder> keyHolders) {
+    List<Holder> keyHolders,
+    List<Failure> failures,
+    List<Certificate> expiringCertificates) {
 
   /** The round's fields are the leader's, or else those of the replica that has applied most. */
   record Group(
@@ -77,7 +84,21 @@ record FederationStatus(
 
   record Holder(String id, String state, long round, boolean safeToRestart) {}
 
-  static FederationStatus create(Roster roster, NodeStatuses replies) {
+  /** Why the server {@code id} gave no status. */
+  record Failure(String id, String cause) {}
+
+  record Certificate(String id, String kind, String expiry, boolean expired, String warning) {
+    Certificate(CertificateExpiry expiry, Instant now) {
+      this(
+          expiry.memberId(),
+          expiry.kind().name().toLowerCase(Locale.ROOT),
+          expiry.time().toString(),
+          expiry.isExpired(now),
+          expiry.describeWithAdvice(now));
+    }
+  }
+
+  static FederationStatus create(Roster roster, NodeStatuses replies, Instant now) {
     Optional<ReplicaStatus> newest = replies.findNewest(roster.getReplicas(Roster.NATIONAL_GROUP));
     ReplicaStatus national = newest.orElse(ReplicaStatus.getDefaultInstance());
     return new FederationStatus(
@@ -92,7 +113,14 @@ record FederationStatus(
             .map(id -> createGroup(id, roster.getReplicas(id), replies))
             .toList(),
         roster.getKeyHolders().stream()
-            .map(member -> createHolder(member.id(), replies.holders(), national))
+            .map(member -> createHolder(member.id(), replies, newest))
+            .toList(),
+        replies.failures().keySet().stream()
+            .sorted()
+            .map(id -> new Failure(id, replies.getFailure(id).cause()))
+            .toList(),
+        replies.expiringCertificates().stream()
+            .map(expiry -> new Certificate(expiry, now))
             .toList());
   }
 
@@ -123,36 +151,52 @@ record FederationStatus(
         newest.getConnectedChildren(),
         newest.getCheckedInSites(),
         newest.getAcceptedChildren(),
-        members.stream().map(member -> createReplica(member, members, replies.replicas())).toList(),
+        members.stream().map(member -> createReplica(member, members, replies)).toList(),
         newest.getRecentRoundsList().stream().map(FederationStatus::createRound).toList());
   }
 
   /** The others must be a majority, and the start-up fence needs an answer from each of them. */
-  private static Replica createReplica(
-      Member member, List<Member> group, Map<String, ReplicaStatus> replicas) {
-    ReplicaStatus status = replicas.get(member.id());
-    if (status == null) {
-      return new Replica(member.id(), "down", 0, 0, true);
-    }
+  private static Replica createReplica(Member member, List<Member> group, NodeStatuses replies) {
+    Map<String, ReplicaStatus> replicas = replies.replicas();
     boolean arePeersReady =
         group.stream()
             .filter(peer -> !peer.equals(member))
             .map(peer -> replicas.getOrDefault(peer.id(), ReplicaStatus.getDefaultInstance()))
             .allMatch(ReplicaStatus::getReady);
+    boolean isSafe = group.size() >= 3 && arePeersReady;
+    ReplicaStatus status = replicas.get(member.id());
+    if (status == null) {
+      State state = replies.getFailure(member.id()).state();
+      return new Replica(member.id(), state.toString(), 0, 0, isSafe && state == State.DOWN);
+    }
     return new Replica(
         member.id(),
         NodeStatuses.describeState(status),
         status.getTerm(),
         status.getAppliedIndex(),
-        group.size() >= 3 && arePeersReady);
+        isSafe);
   }
 
   /** A restart erases the holder's key, so in a round 5 others must have theirs. */
   private static Holder createHolder(
-      String id, Map<String, KeyHolderStatus> holders, ReplicaStatus national) {
+      String id, NodeStatuses replies, Optional<ReplicaStatus> newest) {
+    ReplicaStatus national = newest.orElse(ReplicaStatus.getDefaultInstance());
+    Map<String, KeyHolderStatus> holders = replies.holders();
     KeyHolderStatus status = holders.get(id);
     if (status == null) {
-      return new Holder(id, "down", 0, true);
+      State state = replies.getFailure(id).state();
+      RoundView view = national.getView();
+      long usableCount =
+          holders.values().stream()
+              .filter(
+                  other ->
+                      view.getPhase() == Phase.PHASE_ENDED || other.getRound() >= view.getRound())
+              .count();
+      return new Holder(
+          id,
+          state.toString(),
+          0,
+          state == State.DOWN && newest.isPresent() && usableCount >= Roster.KEY_THRESHOLD);
     }
     boolean isKeyInUse =
         status.getRound() > 0

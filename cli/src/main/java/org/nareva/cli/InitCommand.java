@@ -15,7 +15,9 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "init", description = "Create a roster, keys and node files from one TOML file.")
+@Command(
+    name = "init",
+    description = "Create a trial federation, with all its keys, from one TOML file.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class InitCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -36,6 +38,8 @@ final class InitCommand implements Callable<Integer> {
         "Created %s in %s: %d sites in %d regions.%n",
         roster.getFederation(), directory, roster.getSites().size(), roster.getRegionIds().size());
     RosterCommand.printWarnings(out, roster);
+    out.println(
+        "This machine has every node's private keys. For real records, use 'nareva enrol'.");
     out.printf("Move %s offline; no node needs it.%n", federation.getRootKeyFile());
     out.printf("Start every node on this machine with: nareva up %s%n", directory);
     return ExitCode.OK;

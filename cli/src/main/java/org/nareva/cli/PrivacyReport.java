@@ -47,7 +47,7 @@ final class PrivacyReport {
   }
 
   /** {@code totalSpent} is empty if the site has no ledger. */
-  String renderPage(Member site, OptionalLong totalSpent, Instant now) {
+  String renderPage(Member site, OptionalLong totalSpent, KeyProvenance keys, Instant now) {
     BudgetStatus status = BudgetStatus.create(policy, settings, totalSpent.orElse(0), now);
     return String.join(
         "\n",
@@ -68,6 +68,7 @@ final class PrivacyReport {
         renderGuarantee(status, totalSpent.isPresent()),
         renderSharedPatients(),
         renderCollusion(),
+        keys.renderSection(),
         renderResources());
   }
 

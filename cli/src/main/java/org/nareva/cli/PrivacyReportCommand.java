@@ -32,7 +32,9 @@ final class PrivacyReportCommand implements Callable<Integer> {
     PrivacyReport report = new PrivacyReport(config.getRoster(), config.getPolicy());
     spec.commandLine()
         .getOut()
-        .println(report.renderPage(config.getSelf(), totalSpent, Instant.now()));
+        .println(
+            report.renderPage(
+                config.getSelf(), totalSpent, new KeyProvenance(config), Instant.now()));
     return ExitCode.OK;
   }
 }

@@ -4,8 +4,11 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.nareva.cli.FederationStatus.Failure;
 import org.nareva.cli.FederationStatus.Group;
 import org.nareva.cli.FederationStatus.Holder;
 import org.nareva.cli.FederationStatus.Replica;
@@ -54,8 +57,13 @@ final class StatusCommand implements Callable<Integer> {
     if (!status.barredSites().isEmpty()) {
       out.println(Output.toSingleLine("Barred sites: " + String.join(", ", status.barredSites())));
     }
+    status.expiringCertificates().forEach(each -> out.println("Warning: " + each.warning() + "."));
     for (List<List<String>> table :
-        List.of(createGroupTable(status), createNodeTable(status), createRoundTable(status))) {
+        List.of(
+            createGroupTable(status),
+            createNodeTable(status),
+            createFailureTable(status),
+            createRoundTable(status))) {
       if (table.size() > 1) {
         out.println();
         Output.printTable(out, table);
@@ -66,7 +74,12 @@ final class StatusCommand implements Callable<Integer> {
   private static List<List<String>> createGroupTable(FederationStatus status) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("GROUP", "LEADER", "ROUND", "PHASE", "CONNECTED", "CHECKED IN", "ACCEPTED"));
+    Set<String> failedIds = status.failures().stream().map(Failure::id).collect(Collectors.toSet());
     for (Group group : status.groups()) {
+      if (group.replicas().stream().map(Replica::id).allMatch(failedIds::contains)) {
+        rows.add(createRow(group.id(), "unknown", "-", "-", "-", "-", "-"));
+        continue;
+      }
       rows.add(
           createRow(
               group.id(),
@@ -99,6 +112,15 @@ final class StatusCommand implements Callable<Integer> {
       rows.add(
           createRow(holder.id(), holder.state(), position, holder.safeToRestart() ? "yes" : "no"));
     }
+    return rows;
+  }
+
+  private static List<List<String>> createFailureTable(FederationStatus status) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("NO STATUS FROM", "CAUSE"));
+    status
+        .failures()
+        .forEach(each -> rows.add(createRow(each.id(), Output.toSingleLine(each.cause()))));
     return rows;
   }
 

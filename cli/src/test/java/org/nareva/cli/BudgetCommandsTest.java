@@ -90,7 +90,8 @@ class BudgetCommandsTest {
     String page = runLine("privacy report /nodes/region-0-site-0").out();
 
     assertThat(page).contains("no ledger", "| 3 | 6.5", "2 of the other", "2160 rounds", "34.6 GB");
-    assertThat(page.lines()).hasSizeLessThan(55);
+    assertThat(page).contains("one party has had the keys of 3 or more key holders");
+    assertThat(page.lines()).hasSizeLessThan(67);
   }
 
   @Test

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.nareva.cli.FederationStatus.Holder;
 import org.nareva.cli.FederationStatus.Replica;
 import org.nareva.client.NodeStatuses;
+import org.nareva.client.ProbeFailure;
+import org.nareva.client.ProbeFailure.State;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.FederationFile;
@@ -31,6 +36,7 @@ import org.nareva.protocol.v1.RoundView;
 class FederationStatusTest {
   private final Map<String, ReplicaStatus> replicas = new HashMap<>();
   private final Map<String, KeyHolderStatus> holders = new HashMap<>();
+  private final Map<String, ProbeFailure> failures = new HashMap<>();
   private Roster roster;
 
   @BeforeEach
@@ -59,7 +65,34 @@ class FederationStatusTest {
   }
 
   private FederationStatus createStatus() {
-    return FederationStatus.create(roster, new NodeStatuses(replicas, holders));
+    return FederationStatus.create(
+        roster, new NodeStatuses(replicas, holders, failures, List.of()), Instant.EPOCH);
+  }
+
+  private void failProbe(String id, State state) {
+    replicas.remove(id);
+    holders.remove(id);
+    failures.put(id, new ProbeFailure(state, "a cause"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(value = State.class, names = "DOWN", mode = EnumSource.Mode.EXCLUDE)
+  void serverThatMayBeRunningIsNeitherDownNorSafe(State state) {
+    failProbe("national-2", state);
+    failProbe("keyholder-6", state);
+
+    assertThat(createStatus().getNationalGroup().replicas().getLast())
+        .isEqualTo(new Replica("national-2", state.toString(), 0, 0, false));
+    assertThat(createStatus().keyHolders().getLast())
+        .isEqualTo(new Holder("keyholder-6", state.toString(), 0, false));
+  }
+
+  @Test
+  void noServerIsSafeIfEveryConnectionIsRefused() {
+    roster.getMembers().forEach(member -> failProbe(member.id(), State.DOWN));
+
+    assertThat(createStatus().getNationalGroup().replicas()).noneMatch(Replica::safeToRestart);
+    assertThat(createStatus().keyHolders()).noneMatch(Holder::safeToRestart);
   }
 
   @Test
@@ -71,7 +104,7 @@ class FederationStatusTest {
         .map(Replica::safeToRestart)
         .containsExactly(false, false, true);
 
-    replicas.remove("national-2");
+    failProbe("national-2", State.DOWN);
     assertThat(createStatus().getNationalGroup().replicas())
         .map(Replica::safeToRestart)
         .containsExactly(false, false, true);

@@ -2,12 +2,14 @@ package org.nareva.client;
 
 import io.grpc.ManagedChannel;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -42,23 +44,40 @@ public final class NodeProber implements AutoCloseable {
         });
     Map<String, Future<ReplicaStatus>> replicas = new HashMap<>();
     Map<String, Future<KeyHolderStatus>> holders = new HashMap<>();
+    Map<String, Throwable> errors = new HashMap<>();
     for (Member member : members) {
-      if (member.role().isAggregator()) {
-        replicas.put(
-            member.id(),
-            AggregatorGrpc.newFutureStub(getChannel(member))
-                .withDeadlineAfter(timeout)
-                .withMaxInboundMessageSize(maxReplySize)
-                .getStatus(StatusRequest.getDefaultInstance()));
-      } else if (member.role() == Role.KEY_HOLDER) {
-        holders.put(
-            member.id(),
-            KeyHolderGrpc.newFutureStub(getChannel(member))
-                .withDeadlineAfter(timeout)
-                .getStatus(KeyHolderStatusRequest.getDefaultInstance()));
+      try {
+        if (member.role().isAggregator()) {
+          replicas.put(
+              member.id(),
+              AggregatorGrpc.newFutureStub(getChannel(member))
+                  .withDeadlineAfter(timeout)
+                  .withMaxInboundMessageSize(maxReplySize)
+                  .getStatus(StatusRequest.getDefaultInstance()));
+        } else if (member.role() == Role.KEY_HOLDER) {
+          holders.put(
+              member.id(),
+              KeyHolderGrpc.newFutureStub(getChannel(member))
+                  .withDeadlineAfter(timeout)
+                  .getStatus(KeyHolderStatusRequest.getDefaultInstance()));
+        }
+      } catch (IllegalArgumentException e) {
+        // A format-1 roster can list an address that gRPC rejects.
+        errors.put(member.id(), e);
       }
     }
-    return new NodeStatuses(collectReplies(replicas), collectReplies(holders));
+    Map<String, ReplicaStatus> replicaReplies = collectReplies(replicas, errors::put);
+    Map<String, KeyHolderStatus> holderReplies = collectReplies(holders, errors::put);
+    Instant now = Instant.now();
+    Map<String, ProbeFailure> failures = new HashMap<>();
+    for (Member member : members) {
+      Throwable error = errors.get(member.id());
+      if (error != null) {
+        failures.put(member.id(), ProbeFailure.classify(config, member, error, now));
+      }
+    }
+    return new NodeStatuses(
+        replicaReplies, holderReplies, failures, config.getPeers().listExpiring(members, now));
   }
 
   @Override
@@ -73,12 +92,18 @@ public final class NodeProber implements AutoCloseable {
   /** Waits for all {@code calls}, and returns the successful replies by node id. */
   public static <T> Map<String, T> collectReplies(Map<String, Future<T>> calls)
       throws InterruptedException {
+    return collectReplies(calls, (_, _) -> {});
+  }
+
+  private static <T> Map<String, T> collectReplies(
+      Map<String, Future<T>> calls, BiConsumer<String, Throwable> errorHandler)
+      throws InterruptedException {
     Map<String, T> replies = new HashMap<>();
     for (Map.Entry<String, Future<T>> call : calls.entrySet()) {
       try {
         replies.put(call.getKey(), call.getValue().get());
-      } catch (ExecutionException _) {
-        // A node without a reply has no entry.
+      } catch (ExecutionException e) {
+        errorHandler.accept(call.getKey(), e);
       }
     }
     return replies;

@@ -3,18 +3,29 @@ package org.nareva.client;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.ReplicaStatus;
 
 /**
- * The replies to one {@link NodeProber} request. Both maps hold only the nodes that answered, by
- * id.
+ * The outcome of one {@link NodeProber} request. Each server's id is in one of the three maps.
+ *
+ * @param expiringCertificates the known certificates that need renewal, the earliest first
  */
 public record NodeStatuses(
-    Map<String, ReplicaStatus> replicas, Map<String, KeyHolderStatus> holders) {
+    Map<String, ReplicaStatus> replicas,
+    Map<String, KeyHolderStatus> holders,
+    Map<String, ProbeFailure> failures,
+    List<CertificateExpiry> expiringCertificates) {
+  /** Returns why the server {@code id} did not answer. */
+  public ProbeFailure getFailure(String id) {
+    return Objects.requireNonNull(failures.get(id), id);
+  }
+
   /**
    * Returns the status of the leader of {@code group}, or else the one with the highest applied
    * index.

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.http;
 
 import com.google.common.base.Ascii;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,10 @@ record DashboardJson(
             .put("key_threshold", Roster.KEY_THRESHOLD)
             .put("validation_problem", scores.problem());
     state.getBarredSitesList().forEach(json.putArray("barred_sites")::add);
+    ArrayNode certificates = json.putArray("certificate_warnings");
+    replies
+        .expiringCertificates()
+        .forEach(expiry -> certificates.add(expiry.describeState(Instant.ofEpochMilli(nowMillis))));
     addRound(json.putObject("round"), nowMillis);
     addBudget(json.putObject("budget"));
     ArrayNode regions = json.putArray("regions");
@@ -54,7 +59,10 @@ record DashboardJson(
     ArrayNode holders = json.putArray("key_holders");
     for (Member holder : roster.getKeyHolders()) {
       boolean isUp = replies.holders().containsKey(holder.id());
-      holders.addObject().put("id", holder.id()).put("state", isUp ? "up" : "unreachable");
+      holders
+          .addObject()
+          .put("id", holder.id())
+          .put("state", isUp ? "up" : describeFailure(holder));
     }
     addRefusals(json.putArray("refusals"));
     addSeries(json);
@@ -124,9 +132,18 @@ record DashboardJson(
   private void addReplicas(ArrayNode json, String groupId) {
     for (Member member : roster.getReplicas(groupId)) {
       ReplicaStatus status = replies.replicas().get(member.id());
-      String health = status == null ? "unreachable" : NodeStatuses.describeState(status);
+      String health = status == null ? describeFailure(member) : NodeStatuses.describeState(status);
       json.addObject().put("id", member.id()).put("state", health);
     }
+  }
+
+  private String describeFailure(Member server) {
+    return switch (replies.getFailure(server.id()).state()) {
+      case DOWN, UNREACHABLE -> "unreachable";
+      case EXPIRED -> "expired";
+      case OUTDATED -> "outdated";
+      case UNKNOWN -> "unknown";
+    };
   }
 
   /** Lists the newest rounds first, and in a round the national refusals first. */

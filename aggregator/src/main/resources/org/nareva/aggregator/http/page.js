@@ -3,7 +3,9 @@ import { createPlot } from "./plot.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
-const NODE_SYMBOLS = { leader: "L", follower: "✓", up: "✓", starting: "…", unreachable: "✕" };
+const NODE_SYMBOLS = { leader: "L", follower: "✓", up: "✓", starting: "…", unreachable: "✕", expired: "!", outdated: "!", unknown: "?" };
+const FAILED_STATES = ["unreachable", "expired", "outdated"];
+const MAX_CERTIFICATE_WARNINGS = 5;
 const PHASE_NAMES = {
   PHASE_IDLE: "No round has opened",
   PHASE_OPEN: "Checking in",
@@ -39,7 +41,14 @@ function createNodeSymbols(nodes) {
 }
 
 const formatCount = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
-const countReachable = (nodes) => nodes.filter((node) => node.state !== "unreachable").length;
+const countReachable = (nodes) => nodes.filter((node) => node.state === "up").length;
+const countNotFailed = (nodes) => nodes.filter((node) => !FAILED_STATES.includes(node.state)).length;
+
+function describeCertificates(warnings) {
+  const omittedCount = warnings.length - MAX_CERTIFICATE_WARNINGS;
+  const suffix = omittedCount > 0 ? `; the status command lists ${omittedCount} more` : "";
+  return warnings.length > 0 && `Renewal is due: ${warnings.slice(0, MAX_CERTIFICATE_WARNINGS).join("; ")}${suffix}.`;
+}
 
 function renderNotices(notices, isStale) {
   setContent("notices", ...notices.filter(Boolean).map((text) => createElement("p", {}, text)));
@@ -53,7 +62,8 @@ function listNotices(state) {
     state.finish_cause && `Training has finished: ${state.finish_cause}.`,
     state.pause_cause && `Training is paused: ${state.pause_cause}.`,
     newestRefusal && `Round ${newestRefusal.round} was refused: ${newestRefusal.detail}.`,
-    countReachable(state.key_holders) < state.key_threshold && `Fewer than ${state.key_threshold} key holders answer, so no round can be saved.`,
+    describeCertificates(state.certificate_warnings),
+    countNotFailed(state.key_holders) < state.key_threshold && `Fewer than ${state.key_threshold} key holders answer, so no round can be saved.`,
     state.barred_sites.length > 0 && `Barred until an operator readmits them: ${state.barred_sites.join(", ")}.`,
   ];
 }
