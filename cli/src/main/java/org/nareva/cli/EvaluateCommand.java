@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.nareva.model.CsvRecords;
+import org.nareva.model.CsvSummary;
 import org.nareva.model.Evaluation;
 import org.nareva.model.RecordSchema;
 import picocli.CommandLine.Command;
@@ -19,9 +20,16 @@ final class EvaluateCommand extends ScoringCommand {
   boolean json;
 
   @Override
-  void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out) throws IOException {
-    Evaluation.Report report =
-        Evaluation.createReport(weights, new CsvRecords(csvFile, schema, weights.length));
+  CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
+      throws IOException {
+    var evaluation = new Evaluation(weights);
+    CsvSummary summary =
+        new CsvRecords(csvFile, schema, weights.length).readRecords(evaluation::addRecord, _ -> {});
+    printReport(evaluation.createReport(), out);
+    return summary;
+  }
+
+  private void printReport(Evaluation.Report report, PrintWriter out) {
     if (Double.isNaN(report.auc())) {
       throw new IllegalArgumentException(
           "%s: AUC needs both labels, but %d of %d records are positive"

@@ -4,8 +4,9 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.nareva.model.CachedRecords;
 import org.nareva.model.CsvRecords;
+import org.nareva.model.CsvSummary;
+import org.nareva.model.EncodedRecords;
 import org.nareva.model.FineTuning;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelDescription.Privacy;
@@ -36,21 +37,28 @@ final class FinetuneCommand extends ScoringCommand {
   double priorDeviation = FineTuning.DEFAULT_PRIOR_DEVIATION;
 
   @Override
-  void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out) throws IOException {
+  CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
+      throws IOException {
     requireOutputFile(output);
     if (Files.exists(output) && Files.isSameFile(output, csvFile)) {
       throw new IllegalArgumentException("--output " + output + " would replace the records");
     }
-    var records =
-        new CachedRecords(
-            new CsvRecords(csvFile, schema, weights.length), Runtime.getRuntime().maxMemory() / 4);
-    float[] adapted = FineTuning.fitWeights(weights, records, priorDeviation);
+    float[] adapted;
+    CsvSummary summary;
+    try (var records =
+        EncodedRecords.encodeFile(
+            new CsvRecords(csvFile, schema, weights.length),
+            output.toAbsolutePath().resolveSibling(""))) {
+      adapted = FineTuning.fitWeights(weights, records, priorDeviation);
+      summary = records.getSummary();
+    }
     FloatTensors model =
         ModelDescriptions.create(options.loadConfig().getRoster(), Privacy.UNNOISED)
             .attachTo(ModelFile.createTensors(adapted));
     DurableFiles.write(output, stream -> Safetensors.writeFloats(stream, model));
     out.printf(
         "Saved %s, adapted to %d records. It has no privacy guarantee: keep it at the site.%n",
-        output, records.getRecordCount());
+        output, summary.getRecordCount());
+    return summary;
   }
 }

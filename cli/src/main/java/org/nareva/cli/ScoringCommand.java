@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.CsvSummary;
 import org.nareva.model.RecordSchema;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
@@ -29,7 +30,7 @@ abstract class ScoringCommand extends VersionCommand {
       description = "Use this file instead of a download.")
   @Nullable Path modelFile;
 
-  abstract void scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
+  abstract CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
       throws IOException;
 
   @Override
@@ -38,7 +39,9 @@ abstract class ScoringCommand extends VersionCommand {
     RecordSchema schema = requireSchema(config);
     float[] weights = readWeights(config);
     PrintWriter out = spec.commandLine().getOut();
-    scoreRecords(weights, schema, out);
+    for (String message : scoreRecords(weights, schema, out).describeSkippedRows()) {
+      spec.commandLine().getErr().println(Output.toSingleLine(csvFile + ": " + message));
+    }
     if (out.checkError()) {
       throw new IOException("cannot write to standard output");
     }

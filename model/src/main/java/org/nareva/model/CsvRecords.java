@@ -2,21 +2,19 @@ package org.nareva.model;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Records in a CSV file. Every pass streams the file again, so memory is bounded and a replaced
- * file takes effect at the next round.
+ * Records in a CSV file. Every pass parses the file again, in bounded memory; {@link
+ * EncodedRecords} is for repeated passes. An invalid row is skipped.
  */
 public final class CsvRecords implements RecordSource {
   private final Path file;
   private final RecordSchema schema;
   private final int dimension;
-  private final List<String> columns;
+  private final boolean labelled;
 
-  /** Does not open the file; {@link #countRecords} checks it. */
+  /** Does not open the file. */
   public CsvRecords(Path file, RecordSchema schema, int dimension) {
     this(file, schema, dimension, /* labelled= */ true);
   }
@@ -25,10 +23,7 @@ public final class CsvRecords implements RecordSource {
     this.file = file;
     this.schema = schema;
     this.dimension = Dimensions.requirePositive(dimension);
-    columns = new ArrayList<>(RowEncoder.getFeatureColumns(schema));
-    if (labelled) {
-      columns.add(schema.label());
-    }
+    this.labelled = labelled;
   }
 
   /** For prediction only: needs no label column, and reports every record as negative. */
@@ -41,30 +36,40 @@ public final class CsvRecords implements RecordSource {
     return dimension;
   }
 
-  /**
-   * Validates the whole file and returns its record count.
-   *
-   * @throws InvalidRecordsException at the first error, or if there is no record
-   */
   public long countRecords() throws IOException {
-    long[] count = {0};
-    forEach(_ -> count[0]++);
-    return count[0];
+    return readRecords(_ -> {}, _ -> {}).getRecordCount();
+  }
+
+  Path getFile() {
+    return file;
   }
 
   @Override
   public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
-    CsvTable table = CsvTable.open(file, columns);
-    RowEncoder encoder = new RowEncoder(table, schema);
-    EncodedRecord record = new EncodedRecord(dimension);
+    readRecords(consumer, _ -> {});
+  }
+
+  /**
+   * Passes each row, in order, to {@code records} or to {@code skippedRows}.
+   *
+   * @throws InvalidRecordsException before the first row if the header is wrong, and after the last
+   *     if {@link CsvSummary#requireUsable} fails
+   */
+  public CsvSummary readRecords(Consumer<EncodedRecord> records, Consumer<SkippedRow> skippedRows)
+      throws IOException {
+    CsvTable table = CsvTable.open(file, schema, labelled);
+    var encoder = new RowEncoder(table, schema);
+    var record = new EncodedRecord(dimension);
+    var summary = new CsvSummary();
+    Consumer<SkippedRow> skipRow = skippedRows.andThen(summary::addSkippedRow);
+    Consumer<EncodedRecord> addRecord = records.andThen(summary::addRecord);
     table.visitRows(
-        (line, cells) -> {
-          encoder.encodeRow(line, cells, record);
-          consumer.accept(record);
-          return true;
-        });
-    if (record.getPosition() == 0) {
-      throw new InvalidRecordsException(file, "no records below the header");
-    }
+        (line, cells) ->
+            encoder
+                .encodeRow(line, cells, record)
+                .ifPresentOrElse(skipRow, () -> addRecord.accept(record)),
+        skipRow);
+    summary.requireUsable(file);
+    return summary;
   }
 }

@@ -11,19 +11,35 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.nareva.model.SkippedRow.Kind;
 
-/** The data rows of a CSV file, restricted to the requested columns. */
+/** The data rows of a CSV file, restricted to the columns of a schema. */
 final class CsvTable {
   private static final char[] SEPARATORS = {',', ';', '\t', '|'};
   private static final int MAX_HEADER_ROW = 100;
   private static final int MAX_ROW_LENGTH = 1 << 20;
 
-  /** Receives a row's cells in the order of the requested columns; returns false to stop. */
+  /** Bounds the memory of normalizing one cell, and the features of one record. */
+  private static final int MAX_CELL_LENGTH = 1 << 16;
+
+  /** Each costs a pass over the lines before it. */
+  private static final int MAX_SYNTAX_ERROR_COUNT = 20;
+
+  private static final String SYNTAX_ERROR =
+      "malformed CSV: a quote is unbalanced, or the row has more than "
+          + MAX_ROW_LENGTH
+          + " characters";
+
+  /** Receives a row's feature columns in the schema's order, followed by its label if any. */
   interface RowVisitor {
-    boolean visitRow(long line, String[] cells) throws IOException;
+    void visitRow(long line, String[] cells) throws IOException;
   }
 
   private final Path file;
@@ -31,11 +47,13 @@ final class CsvTable {
   private final CsvRecord header;
   private final List<String> columns;
   private final int[] fieldIndices;
+  private final AnnotationDetector annotations;
 
   /** The header's field count, without the empty fields that spreadsheets append. */
   private final int namedFieldCount;
 
-  private CsvTable(Path file, char separator, CsvRecord header, List<String> columns)
+  private CsvTable(
+      Path file, char separator, CsvRecord header, RecordSchema schema, List<String> columns)
       throws InvalidRecordsException {
     this.file = file;
     this.separator = separator;
@@ -52,31 +70,45 @@ final class CsvTable {
             file, header.getStartingLineNumber(), columns.get(i), "the header has it twice");
       }
     }
+    Set<Integer> textFields = findFields(schema.categorical());
+    textFields.addAll(findFields(schema.codeLists()));
+    annotations = new AnnotationDetector(textFields, findFields(schema.numeric()));
   }
 
-  /** Finds the header: the first row that names all {@code columns} under some separator. */
-  static CsvTable open(Path file, List<String> columns) throws IOException {
+  /** Finds the header: the first row that names all columns under some separator. */
+  static CsvTable open(Path file, RecordSchema schema, boolean labelled) throws IOException {
     // The file is opened several times, and a pipe would lose the rows of the earlier reads.
     if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
       throw new InvalidRecordsException(
           file, "expected a regular file, not a directory or a pipe; save the records to a file");
     }
+    List<String> columns = new ArrayList<>(schema.listFeatureColumns());
+    if (labelled) {
+      columns.add(schema.label());
+    }
     List<String> fewestMissing = columns;
     long closestLine = 0;
     for (char separator : SEPARATORS) {
-      for (CsvRecord row : readLeadingRows(file, separator)) {
-        List<String> names = normalizeNames(row);
-        List<String> missing =
-            columns.stream()
-                .filter(column -> !names.contains(CellText.normalizeColumnName(column)))
-                .toList();
-        if (missing.isEmpty()) {
-          return new CsvTable(file, separator, row, columns);
+      try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
+        Iterator<CsvRecord> rows = reader.iterator();
+        for (int rowCount = 0; rowCount < MAX_HEADER_ROW && hasNextRow(file, rows); ) {
+          CsvRecord row = rows.next();
+          rowCount += countUsedFields(row) == 0 ? 0 : 1;
+          List<String> names = normalizeNames(row);
+          List<String> missing =
+              columns.stream()
+                  .filter(column -> !names.contains(CellText.normalizeColumnName(column)))
+                  .toList();
+          if (missing.isEmpty()) {
+            return new CsvTable(file, separator, row, schema, columns);
+          }
+          if (missing.size() < fewestMissing.size()) {
+            fewestMissing = missing;
+            closestLine = row.getStartingLineNumber();
+          }
         }
-        if (missing.size() < fewestMissing.size()) {
-          fewestMissing = missing;
-          closestLine = row.getStartingLineNumber();
-        }
+      } catch (CsvParseException _) {
+        // The rows above the header do not parse with this separator, so the next one is tried.
       }
     }
     if (closestLine > 0) {
@@ -93,59 +125,97 @@ final class CsvTable {
     return separator;
   }
 
-  /** Visits the rows below the header, except empty ones and repetitions of the header. */
-  void visitRows(RowVisitor visitor) throws IOException {
-    String[] cells = new String[fieldIndices.length];
-    try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
-      for (CsvRecord row : reader) {
-        long line = row.getStartingLineNumber();
-        int usedFieldCount = countUsedFields(row);
-        if (line <= header.getStartingLineNumber()
-            || usedFieldCount == 0
-            || row.getFields().equals(header.getFields())) {
-          continue;
+  /**
+   * Passes each row below the header to {@code visitor} or to {@code skippedRows}, except empty
+   * ones and repetitions of the header. After a syntax error, parsing resumes at the next line.
+   */
+  void visitRows(RowVisitor visitor, Consumer<SkippedRow> skippedRows) throws IOException {
+    long errorLine = 0;
+    for (int errorCount = 0; errorCount <= MAX_SYNTAX_ERROR_COUNT; errorCount++) {
+      CsvRecord row = null;
+      try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
+        skipLines(reader, errorLine);
+        for (Iterator<CsvRecord> rows = reader.iterator(); hasNextRow(file, rows); ) {
+          row = rows.next();
+          visitRow(row, visitor, skippedRows);
         }
-        if (row.getFieldCount() < namedFieldCount || usedFieldCount > header.getFieldCount()) {
-          throw new InvalidRecordsException(
-              file,
-              line,
-              "the row has %d fields and the header has %d"
-                  .formatted(row.getFieldCount(), header.getFieldCount()));
-        }
-        for (int i = 0; i < cells.length; i++) {
-          cells[i] = row.getField(fieldIndices[i]);
-          if (cells[i].indexOf('\uFFFD') >= 0) {
-            throw createError(line, i, "the text is not UTF-8; save the file as CSV UTF-8");
-          }
-        }
-        if (!visitor.visitRow(line, cells)) {
-          return;
-        }
+        return;
+      } catch (CsvParseException _) {
+        errorLine = 1 + (row == null ? errorLine : computeLastLine(row));
+        skippedRows.accept(new SkippedRow(errorLine, Kind.INVALID, null, SYNTAX_ERROR));
       }
-    } catch (CsvParseException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      throw new InvalidRecordsException(
-          file, "malformed CSV: " + e.getMessage() + ": " + cause.getMessage());
-    } catch (UncheckedIOException e) {
-      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+    throw new InvalidRecordsException(
+        file,
+        errorLine,
+        SYNTAX_ERROR + "; more than " + MAX_SYNTAX_ERROR_COUNT + " rows have this error");
+  }
+
+  private void visitRow(CsvRecord row, RowVisitor visitor, Consumer<SkippedRow> skippedRows)
+      throws IOException {
+    long line = row.getStartingLineNumber();
+    if (line <= header.getStartingLineNumber()
+        || countUsedFields(row) == 0
+        || row.getFields().equals(header.getFields())) {
+      return;
+    }
+    Optional<SkippedRow> skippedRow = checkRow(row, line);
+    if (skippedRow.isPresent()) {
+      skippedRows.accept(skippedRow.get());
+      return;
+    }
+    String[] cells = new String[fieldIndices.length];
+    Arrays.setAll(cells, column -> row.getField(fieldIndices[column]));
+    visitor.visitRow(line, cells);
+  }
+
+  private Optional<SkippedRow> checkRow(CsvRecord row, long line) {
+    Optional<String> annotation = annotations.findAnnotation(row.getFields());
+    if (annotation.isPresent()) {
+      return Optional.of(new SkippedRow(line, Kind.ANNOTATION, null, annotation.get()));
+    }
+    if (row.getFieldCount() < namedFieldCount || countUsedFields(row) > header.getFieldCount()) {
+      String detail =
+          "the row has %d fields and the header has %d"
+              .formatted(row.getFieldCount(), header.getFieldCount());
+      return Optional.of(new SkippedRow(line, Kind.INVALID, null, detail));
+    }
+    for (int column = 0; column < fieldIndices.length; column++) {
+      String cell = row.getField(fieldIndices[column]);
+      boolean isTooLong = cell.length() > MAX_CELL_LENGTH;
+      if (isTooLong || cell.indexOf('\uFFFD') >= 0) {
+        String detail =
+            isTooLong
+                ? "the cell has more than " + MAX_CELL_LENGTH + " characters"
+                : "the text is not UTF-8; save the file as CSV UTF-8";
+        return Optional.of(new SkippedRow(line, Kind.INVALID, columns.get(column), detail));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Set<Integer> findFields(List<String> names) {
+    Set<Integer> fields = new HashSet<>();
+    names.forEach(name -> fields.add(fieldIndices[columns.indexOf(name)]));
+    return fields;
+  }
+
+  private static long computeLastLine(CsvRecord row) {
+    String text = String.join(",", row.getFields()) + ",";
+    return row.getStartingLineNumber() + text.lines().count() - 1;
+  }
+
+  private void skipLines(CsvReader<CsvRecord> reader, long lineCount) throws IOException {
+    try {
+      reader.skipLines(Math.toIntExact(lineCount));
+    } catch (CsvParseException _) {
+      throw new InvalidRecordsException(file, lineCount, SYNTAX_ERROR);
     }
   }
 
-  InvalidRecordsException createError(long line, int columnIndex, String detail) {
-    return new InvalidRecordsException(file, line, columns.get(columnIndex), detail);
-  }
-
-  /** Returns the rows that may be the header, up to the first that {@code separator} misparses. */
-  private static List<CsvRecord> readLeadingRows(Path file, char separator) throws IOException {
-    List<CsvRecord> rows = new ArrayList<>();
-    try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
-      Iterator<CsvRecord> iterator = reader.iterator();
-      while (rows.size() < MAX_HEADER_ROW && iterator.hasNext()) {
-        rows.add(iterator.next());
-      }
-      return rows;
-    } catch (CsvParseException e) {
-      return rows; // If the separator is the right one, visitRows reports the error.
+  private static boolean hasNextRow(Path file, Iterator<CsvRecord> rows) throws IOException {
+    try {
+      return rows.hasNext();
     } catch (UncheckedIOException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
@@ -155,6 +225,7 @@ final class CsvTable {
     return CsvReader.builder()
         .fieldSeparator(separator)
         .detectBomHeader(true)
+        .skipEmptyLines(false)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .trimWhitespacesAroundQuotes(true)

@@ -2,6 +2,7 @@ package org.nareva.model;
 
 import java.io.InterruptedIOException;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A reusable buffer for one record: its label and hashed features.
@@ -24,7 +25,7 @@ public final class EncodedRecord {
     this.dimension = dimension;
   }
 
-  /** Returns the record's line in a CSV file, or its index in a synthetic stream. */
+  /** Returns the record's line in a CSV file, or its index in any other source. */
   public long getPosition() {
     return position;
   }
@@ -40,6 +41,11 @@ public final class EncodedRecord {
       logit += (double) weights[indices[i]] * values[i];
     }
     return logit;
+  }
+
+  /** Returns the probability of a readmission under {@code weights}. */
+  public double computeProbability(float[] weights) {
+    return computeProbability(computeLogit(weights));
   }
 
   static double computeProbability(double logit) {
@@ -74,12 +80,25 @@ public final class EncodedRecord {
 
   /** Adds a feature, given its {@link FeatureHash}. */
   void addFeature(long hash, float value) {
-    if (dimension > 1) {
-      addIndexedFeature(1 + (int) Math.unsignedMultiplyHigh(hash, dimension - 1), value);
+    addIndexedFeature(computeIndex(hash, dimension), value);
+  }
+
+  /** Returns a feature's weight index, or 0 if the model has only an intercept. */
+  static int computeIndex(long hash, int dimension) {
+    return dimension == 1 ? 0 : 1 + (int) Math.unsignedMultiplyHigh(hash, dimension - 1);
+  }
+
+  void mapIndices(IntUnaryOperator mapping) {
+    for (int feature = 0; feature < featureCount; feature++) {
+      indices[feature] = mapping.applyAsInt(indices[feature]);
     }
   }
 
+  /** Ignores index 0. */
   void addIndexedFeature(int index, float value) {
+    if (index == 0) {
+      return;
+    }
     if (featureCount == indices.length) {
       indices = Arrays.copyOf(indices, 2 * featureCount);
       values = Arrays.copyOf(values, 2 * featureCount);

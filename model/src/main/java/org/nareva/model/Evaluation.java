@@ -32,23 +32,16 @@ public final class Evaluation {
       double logLoss,
       List<CalibrationBin> calibration) {}
 
-  /** Receives one record's {@linkplain EncodedRecord#getPosition position} and prediction. */
-  @FunctionalInterface
-  public interface PredictionConsumer {
-    void accept(long position, double probability);
+  private final float[] weights;
+  private final DoubleStream.Builder positiveLogits = DoubleStream.builder();
+  private final DoubleStream.Builder negativeLogits = DoubleStream.builder();
+
+  public Evaluation(float[] weights) {
+    this.weights = weights;
   }
 
-  private Evaluation() {}
-
-  /** Streams the probability of a readmission for each record, in the source's order. */
-  public static void predictRecords(
-      float[] weights, RecordSource records, PredictionConsumer consumer) throws IOException {
-    Dimensions.requireMatch(weights, records.getDimension());
-    records.forEach(
-        record ->
-            consumer.accept(
-                record.getPosition(),
-                EncodedRecord.computeProbability(record.computeLogit(weights))));
+  public void addRecord(EncodedRecord record) {
+    (record.isPositive() ? positiveLogits : negativeLogits).add(record.computeLogit(weights));
   }
 
   /** Returns {@link Report#auc}. */
@@ -56,15 +49,18 @@ public final class Evaluation {
     return createReport(weights, records).auc();
   }
 
+  /** Summarizes the added records. May be called once. */
+  public Report createReport() {
+    return summarizeLogits(
+        positiveLogits.build().sorted().toArray(), negativeLogits.build().sorted().toArray());
+  }
+
   /** Evaluates {@code weights} in one pass, keeping one score for each record in memory. */
   public static Report createReport(float[] weights, RecordSource records) throws IOException {
     Dimensions.requireMatch(weights, records.getDimension());
-    DoubleStream.Builder positives = DoubleStream.builder();
-    DoubleStream.Builder negatives = DoubleStream.builder();
-    records.forEach(
-        record -> (record.isPositive() ? positives : negatives).add(record.computeLogit(weights)));
-    return summarizeLogits(
-        positives.build().sorted().toArray(), negatives.build().sorted().toArray());
+    var evaluation = new Evaluation(weights);
+    records.forEach(evaluation::addRecord);
+    return evaluation.createReport();
   }
 
   /** Summarizes the logits of the positive and negative records, each in ascending order. */

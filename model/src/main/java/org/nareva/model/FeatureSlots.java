@@ -2,10 +2,7 @@ package org.nareva.model;
 
 import java.util.Arrays;
 
-/**
- * Numbers the weight indices that a site's records use, so that the optimizer's memory follows the
- * records and not the model's dimension. Slot 0 is the intercept, index 0.
- */
+/** Assigns the slots of {@link CompactRecords}. Slot 0 is the intercept, index 0. */
 final class FeatureSlots {
   /** Open addressing; an entry is {@code index << 32 | slot}, and 0 when empty. */
   private long[] table = new long[1024];
@@ -13,12 +10,9 @@ final class FeatureSlots {
   private int[] indices = new int[table.length / 2];
   private int count = 1;
 
-  int getCount() {
-    return count;
-  }
-
-  int getIndex(int slot) {
-    return indices[slot];
+  /** Returns the weight index of each slot. */
+  int[] copyIndices() {
+    return Arrays.copyOf(indices, count);
   }
 
   /** Returns the slot of a positive {@code index}, assigning the next one if it has none. */

@@ -8,4 +8,8 @@ final class InvalidCellException extends Exception {
   InvalidCellException(String detail) {
     super(detail, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
   }
+
+  SkippedRow createSkippedRow(long line, SkippedRow.Kind kind, String column) {
+    return new SkippedRow(line, kind, column, String.valueOf(getMessage()));
+  }
 }

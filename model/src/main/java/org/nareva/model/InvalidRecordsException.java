@@ -10,7 +10,7 @@ import java.nio.file.Path;
 public final class InvalidRecordsException extends IOException {
   private static final long serialVersionUID = 1;
 
-  InvalidRecordsException(Path file, String detail) {
+  public InvalidRecordsException(Path file, String detail) {
     super(file + ": " + detail);
   }
 

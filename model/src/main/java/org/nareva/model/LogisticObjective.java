@@ -8,7 +8,7 @@ import java.util.function.LongToDoubleFunction;
 
 /**
  * The mean logistic loss of a base model plus an update, with an L2 penalty on the update. Vectors
- * are indexed by {@link FeatureSlots}, which the first evaluation assigns. Not thread-safe.
+ * are indexed by the slots of {@link CompactRecords}. Not thread-safe.
  */
 final class LogisticObjective {
   /**
@@ -40,35 +40,33 @@ final class LogisticObjective {
   private static final int STRIDE = 5;
 
   private final float[] base;
-  private final RecordSource records;
+  private final int[] indices;
+  private final CompactRecords.Scan records;
   private final LongToDoubleFunction regularizationByRecordCount;
-  private final FeatureSlots slots = new FeatureSlots();
-  private double[] sums = new double[1024 * STRIDE];
-  private int[] recordOffsets = new int[64];
+  private final double[] sums;
   private double lossSum;
   private long recordCount;
 
   LogisticObjective(
-      float[] base, RecordSource records, LongToDoubleFunction regularizationByRecordCount) {
+      float[] base, RecordSource records, LongToDoubleFunction regularizationByRecordCount)
+      throws IOException {
     Dimensions.requireMatch(base, records.getDimension());
     this.base = base;
-    this.records = records;
+    CompactRecords compact = records.toCompact();
+    indices = compact.indices();
+    this.records = compact.scan();
+    sums = new double[indices.length * STRIDE];
     this.regularizationByRecordCount = regularizationByRecordCount;
   }
 
-  /** Evaluates the zero update, in one pass over the records. Must be called first. */
+  /** Evaluates the zero update, in one pass over the records. */
   Point evaluateBase() throws IOException {
-    accumulateRecords(new double[1]);
-    return createPoint(new double[slots.getCount()]);
+    return evaluateUpdate(new double[indices.length]);
   }
 
   /** Evaluates {@code update}, in one pass over the records. */
   Point evaluateUpdate(double[] update) throws IOException {
-    long expectedCount = recordCount;
     accumulateRecords(update);
-    if (recordCount != expectedCount || slots.getCount() != update.length) {
-      throw new IOException("the records changed during training");
-    }
     return createPoint(update);
   }
 
@@ -76,7 +74,7 @@ final class LogisticObjective {
   float[] expandUpdate(double[] update) {
     float[] expanded = new float[base.length];
     for (int slot = 0; slot < update.length; slot++) {
-      expanded[slots.getIndex(slot)] = (float) update[slot];
+      expanded[indices[slot]] = (float) update[slot];
     }
     return expanded;
   }
@@ -86,24 +84,16 @@ final class LogisticObjective {
     lossSum = 0;
     recordCount = 0;
     for (int slot = 0; slot < update.length; slot++) {
-      sums[slot * STRIDE + WEIGHT] = base[slots.getIndex(slot)] + update[slot];
+      sums[slot * STRIDE + WEIGHT] = base[indices[slot]] + update[slot];
     }
     records.forEach(this::accumulateRecord);
   }
 
   private void accumulateRecord(EncodedRecord record) {
     int featureCount = record.getFeatureCount();
-    ensureCapacity(featureCount);
     double logit = INTERCEPT_VALUE * sums[WEIGHT];
     for (int feature = 0; feature < featureCount; feature++) {
-      int index = record.getIndex(feature);
-      int nextSlot = slots.getCount();
-      int slot = slots.assignSlot(index);
-      int offset = slot * STRIDE;
-      if (slot == nextSlot) {
-        sums[offset + WEIGHT] = base[index];
-      }
-      recordOffsets[feature] = offset;
+      int offset = record.getIndex(feature) * STRIDE;
       sums[offset + PENDING_VALUE] += record.getValue(feature);
       logit += sums[offset + WEIGHT] * record.getValue(feature);
     }
@@ -115,7 +105,7 @@ final class LogisticObjective {
     accumulateFeature(0, INTERCEPT_VALUE, residual, curvature);
     for (int feature = 0; feature < featureCount; feature++) {
       // A repeated index adds its total value at its first occurrence and 0 afterwards.
-      int offset = recordOffsets[feature];
+      int offset = record.getIndex(feature) * STRIDE;
       accumulateFeature(offset, sums[offset + PENDING_VALUE], residual, curvature);
       sums[offset + PENDING_VALUE] = 0;
     }
@@ -130,16 +120,6 @@ final class LogisticObjective {
     sums[offset + GRADIENT] += residual * value;
     sums[offset + DIAGONAL] += curvature * value * value;
     sums[offset + INTERCEPT_ROW] += curvature * value * INTERCEPT_VALUE;
-  }
-
-  private void ensureCapacity(int featureCount) {
-    if (featureCount > recordOffsets.length) {
-      recordOffsets = new int[2 * featureCount];
-    }
-    int requiredLength = (slots.getCount() + featureCount) * STRIDE;
-    if (requiredLength > sums.length) {
-      sums = Arrays.copyOf(sums, 2 * requiredLength);
-    }
   }
 
   private Point createPoint(double[] update) {

@@ -67,9 +67,9 @@ public record RecordSchema(
     if (positiveValues.isEmpty() || negativeValues.isEmpty()) {
       throw new IllegalArgumentException("positive_values and negative_values must not be empty");
     }
-    Set<String> negatives = CellText.normalizeCategories(negativeValues);
+    Set<String> negatives = CellEncodingV1.normalizeValues(negativeValues);
     for (String value : positiveValues) {
-      if (negatives.contains(CellText.normalizeCategory(value))) {
+      if (negatives.contains(CellEncodingV1.normalizeValue(value))) {
         throw new IllegalArgumentException(
             "\"" + value + "\" is in both positive_values and negative_values");
       }
@@ -136,6 +136,10 @@ public record RecordSchema(
         Objects.requireNonNullElse(encoding, FIRST_ENCODING));
   }
 
+  List<String> listFeatureColumns() {
+    return Stream.of(categorical, numeric, codeLists).flatMap(List::stream).toList();
+  }
+
   Optional<CodeSystem> findCodeSystem(String column) {
     return Optional.ofNullable(normalizeCodeSystems().get(CellText.normalizeColumnName(column)));
   }
@@ -156,8 +160,8 @@ public record RecordSchema(
   private Map<String, Object> normalizeValues() {
     Map<String, Object> values = new LinkedHashMap<>();
     values.put("label", CellText.normalizeColumnName(label));
-    values.put("positive_values", CellText.normalizeCategories(positiveValues));
-    values.put("negative_values", CellText.normalizeCategories(negativeValues));
+    values.put("positive_values", CellEncodingV1.normalizeValues(positiveValues));
+    values.put("negative_values", CellEncodingV1.normalizeValues(negativeValues));
     values.put("categorical", normalizeNames(categorical));
     values.put("numeric", normalizeNames(numeric));
     values.put("code_lists", normalizeNames(codeLists));

@@ -15,4 +15,11 @@ public interface RecordSource {
    * @throws java.io.InterruptedIOException if the thread is interrupted, which it remains
    */
   void forEach(Consumer<EncodedRecord> consumer) throws IOException;
+
+  /**
+   * Returns the form that training uses. A source that has it ready saves a pass and the lookups.
+   */
+  default CompactRecords toCompact() throws IOException {
+    return CompactRecords.create(this::forEach);
+  }
 }

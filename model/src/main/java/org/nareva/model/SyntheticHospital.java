@@ -2,6 +2,8 @@ package org.nareva.model;
 
 import static org.nareva.model.FeatureHash.combine;
 
+import java.util.stream.LongStream;
+
 /**
  * The distribution of one synthetic hospital's records.
  *
@@ -31,11 +33,17 @@ final class SyntheticHospital {
   private static final long SPECIALTIES = combine(0, "specialty");
   private static final long ATTRIBUTES = combine(0, "attribute");
 
+  // A feature's id is the first id of its vocabulary plus its level or rank.
+  private static final int MAX_LEVEL_COUNT = 8;
+  private static final int FIRST_DIAGNOSIS_ID = LEVEL_COUNTS.length * MAX_LEVEL_COUNT;
+  private static final int FIRST_MEDICATION_ID = FIRST_DIAGNOSIS_ID + (1 << DIAGNOSIS_OCTAVES);
+  private static final int FIRST_SPECIALTY_ID = FIRST_MEDICATION_ID + (1 << MEDICATION_OCTAVES);
+  private static final long[] FEATURE_HASHES = computeFeatureHashes();
+
   private final long effectSeed;
   private final long recordSeed;
-  private final long specialty;
+  private final int firstSpecialtyId;
   private final double baseLogit;
-  private final long[][] levelHashes = new long[LEVEL_COUNTS.length][];
   private final double[][] levelEffects = new double[LEVEL_COUNTS.length][];
 
   /** Per attribute, in (0, 1): higher values make low levels more frequent. */
@@ -45,18 +53,15 @@ final class SyntheticHospital {
     effectSeed = combine(seed, "effects");
     long hospital = combine(combine(seed, "hospitals"), hospitalIndex);
     recordSeed = combine(hospital, "records");
-    specialty =
-        combine(
-            SPECIALTIES, Long.remainderUnsigned(combine(hospital, "specialty"), SPECIALTY_COUNT));
+    int specialty = (int) Long.remainderUnsigned(combine(hospital, "specialty"), SPECIALTY_COUNT);
+    firstSpecialtyId = FIRST_SPECIALTY_ID + (specialty << SPECIALTY_OCTAVES);
     baseLogit = BASE_LOGIT + BASE_LOGIT_DEVIATION * convertToNormal(combine(hospital, "rate"));
     for (int attribute = 0; attribute < LEVEL_COUNTS.length; attribute++) {
       int levelCount = LEVEL_COUNTS[attribute];
       levelSkews[attribute] = convertToUniform(combine(hospital, attribute));
-      levelHashes[attribute] = new long[levelCount];
       levelEffects[attribute] = new double[levelCount];
       for (int level = 0; level < levelCount; level++) {
-        long hash = combine(combine(ATTRIBUTES, attribute), level);
-        levelHashes[attribute][level] = hash;
+        long hash = FEATURE_HASHES[attribute * MAX_LEVEL_COUNT + level];
         levelEffects[attribute][level] =
             LEVEL_SPANS[attribute] * (level / (levelCount - 1.0) - 0.3)
                 + LOCAL_EFFECT_DEVIATION * convertToNormal(combine(hospital, hash));
@@ -64,8 +69,26 @@ final class SyntheticHospital {
     }
   }
 
+  /** Returns the {@link FeatureHash} of each feature id. */
+  static long[] computeFeatureHashes() {
+    LongStream.Builder hashes = LongStream.builder();
+    for (int attribute = 0; attribute < LEVEL_COUNTS.length; attribute++) {
+      addVocabulary(hashes, combine(ATTRIBUTES, attribute), MAX_LEVEL_COUNT);
+    }
+    addVocabulary(hashes, DIAGNOSES, 1 << DIAGNOSIS_OCTAVES);
+    addVocabulary(hashes, MEDICATIONS, 1 << MEDICATION_OCTAVES);
+    for (int specialty = 0; specialty < SPECIALTY_COUNT; specialty++) {
+      addVocabulary(hashes, combine(SPECIALTIES, specialty), 1 << SPECIALTY_OCTAVES);
+    }
+    return hashes.build().toArray();
+  }
+
+  private static void addVocabulary(LongStream.Builder hashes, long vocabulary, int size) {
+    LongStream.range(0, size).forEach(rank -> hashes.add(combine(vocabulary, rank)));
+  }
+
   /** Fills an empty {@code record} with the one that {@code recordKey} identifies. */
-  void generateRecord(long recordKey, EncodedRecord record) {
+  void generateRecord(long recordKey, int[] indicesById, EncodedRecord record) {
     long seed = combine(recordSeed, recordKey);
     int drawCount = 0;
     double logit = baseLogit;
@@ -73,37 +96,37 @@ final class SyntheticHospital {
       double uniform = convertToUniform(combine(seed, drawCount++));
       double skewed = uniform * (1 - levelSkews[attribute] * (1 - uniform));
       int level = (int) (skewed * LEVEL_COUNTS[attribute]);
-      record.addFeature(levelHashes[attribute][level], 1);
+      record.addIndexedFeature(indicesById[attribute * MAX_LEVEL_COUNT + level], 1);
       logit += levelEffects[attribute][level];
     }
     long countBits = combine(seed, drawCount++);
     for (long remaining = 2 + (countBits & 7); remaining > 0; remaining--) {
       long bits = combine(seed, drawCount++);
-      long code =
+      int code =
           (bits >>> 61) == 0
-              ? selectCode(specialty, SPECIALTY_OCTAVES, bits)
-              : selectCode(DIAGNOSES, DIAGNOSIS_OCTAVES, bits);
-      logit += DIAGNOSIS_EFFECT_DEVIATION * addCode(code, record);
+              ? selectCode(firstSpecialtyId, SPECIALTY_OCTAVES, bits)
+              : selectCode(FIRST_DIAGNOSIS_ID, DIAGNOSIS_OCTAVES, bits);
+      logit += DIAGNOSIS_EFFECT_DEVIATION * addCode(code, indicesById, record);
     }
     for (long remaining = 1 + ((countBits >>> 3) & 7); remaining > 0; remaining--) {
-      long code = selectCode(MEDICATIONS, MEDICATION_OCTAVES, combine(seed, drawCount++));
-      logit += MEDICATION_EFFECT_DEVIATION * addCode(code, record);
+      int code = selectCode(FIRST_MEDICATION_ID, MEDICATION_OCTAVES, combine(seed, drawCount++));
+      logit += MEDICATION_EFFECT_DEVIATION * addCode(code, indicesById, record);
     }
     record.setPositive(
         convertToUniform(combine(seed, drawCount)) < EncodedRecord.computeProbability(logit));
   }
 
   /** Adds a code and returns its effect, which has mean 0 and variance 1 over all codes. */
-  private double addCode(long code, EncodedRecord record) {
-    record.addFeature(code, 1);
-    return convertToNormal(combine(effectSeed, code));
+  private double addCode(int code, int[] indicesById, EncodedRecord record) {
+    record.addIndexedFeature(indicesById[code], 1);
+    return convertToNormal(combine(effectSeed, FEATURE_HASHES[code]));
   }
 
   /** Approximates Zipf's law: every octave of ranks, from [2, 4) up, is equally probable. */
-  private static long selectCode(long vocabulary, int octaveCount, long bits) {
+  private static int selectCode(int firstId, int octaveCount, long bits) {
     int octave = 1 + (int) ((((bits >>> 32) & 0xffff) * (octaveCount - 1)) >>> 16);
-    long firstRank = 1L << octave;
-    return combine(vocabulary, firstRank | (bits & (firstRank - 1)));
+    int firstRank = 1 << octave;
+    return firstId + (firstRank | ((int) bits & (firstRank - 1)));
   }
 
   private static double convertToUniform(long bits) {

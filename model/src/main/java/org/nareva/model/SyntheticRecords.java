@@ -64,10 +64,23 @@ public final class SyntheticRecords implements RecordSource {
 
   @Override
   public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
+    generateRecords(SyntheticVocabulary.getInstance(dimension).indicesById(), consumer);
+  }
+
+  @Override
+  public CompactRecords toCompact() {
+    SyntheticVocabulary vocabulary = SyntheticVocabulary.getInstance(dimension);
+    return new CompactRecords(
+        vocabulary.indicesBySlot(), consumer -> generateRecords(vocabulary.slotsById(), consumer));
+  }
+
+  private void generateRecords(int[] indicesById, Consumer<EncodedRecord> consumer)
+      throws IOException {
     EncodedRecord record = new EncodedRecord(dimension);
     for (int index = 0; index < recordCount; index++) {
       record.reset(index);
-      hospitals[index % hospitals.length].generateRecord(combine(stream, index), record);
+      hospitals[index % hospitals.length].generateRecord(
+          combine(stream, index), indicesById, record);
       consumer.accept(record);
     }
   }

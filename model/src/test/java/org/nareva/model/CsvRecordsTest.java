@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvRecordsTest {
   private static final int DIMENSION = 10_000;
@@ -41,13 +43,20 @@ class CsvRecordsTest {
             .replace(',', ';')
             .replace("1.125", "1,125")
             .replace("1234.5", "1.234,5")
-            .replace("250.8", "250,80"),
+            .replace("250.8", "250,8"),
         CLEAN.replace("1234.5", "\"1,234.5\"").replace("I10 E11.9", "\"I10, E11.9; I10\""),
         CLEAN.toUpperCase(Locale.ROOT).replace("LAB_VALUE", "Lab Value"),
         CLEAN.replace(",", " ,\u00a0").replace("ü", "u\u0308"),
         CLEAN.replace(",1\n", ",TRUE\n").replace(",0\n", ",No\n").replace(",,J", "?,N/A,J"),
         CLEAN.replace("\n", ",,\n,,,,,\n\n"),
         CLEAN.replace("north", HEADER + "north"),
+        CLEAN + "Total,1233.625,,2\n",
+        CLEAN + "Grand total:,\"1,233.6\",4,1\n\nSource: EHR export,,,\n",
+        CLEAN.replace(HEADER, HEADER + ",mg/dL,ICD-10,\n"),
+        CLEAN.replace(HEADER, HEADER + ",-,,-\n"),
+        CLEAN.replace(HEADER, HEADER + "----,-----,---,---\n"),
+        CLEAN.replace(",,J", "NA,.,J"),
+        CLEAN.replace("1234.5", "\"1234,5\"").replace("1.125", "1.1250"),
         "sep=,\n\"Discharges; 2026\",,\n\n" + CLEAN);
   }
 
@@ -55,6 +64,7 @@ class CsvRecordsTest {
   @MethodSource("createVariants")
   void variantEqualsCleanFile(String variant) throws IOException {
     assertThat(describeRecords(writeFile(variant))).isEqualTo(describeRecords(writeFile(CLEAN)));
+    assertThat(writeFile(variant).readRecords(_ -> {}, _ -> {}).getInvalidRowCount()).isZero();
   }
 
   @Test
@@ -71,7 +81,7 @@ class CsvRecordsTest {
   void rejectsPipeBeforeReadingIt() throws Exception {
     Path pipe = directory.resolve("pipe.csv");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
-    assertThatThrownBy(new CsvRecords(pipe, SCHEMA, DIMENSION)::countRecords)
+    assertThatThrownBy(() -> describeRecords(new CsvRecords(pipe, SCHEMA, DIMENSION)))
         .isInstanceOf(InvalidRecordsException.class)
         .hasMessageContaining("expected a regular file");
   }
@@ -81,8 +91,9 @@ class CsvRecordsTest {
     Path file = Files.writeString(directory.resolve("a.csv"), "\uFEFF" + CLEAN, UTF_16LE);
     CsvRecords records = new CsvRecords(file, SCHEMA, DIMENSION);
     assertThat(describeRecords(records)).isEqualTo(describeRecords(writeFile(CLEAN)));
-    Files.writeString(file, CLEAN, ISO_8859_1);
-    assertThatThrownBy(records::countRecords).hasMessageContainingAll("line 2", "not UTF-8");
+    Files.writeString(file, CLEAN.repeat(6), ISO_8859_1);
+    assertThatThrownBy(() -> describeRecords(records))
+        .hasMessageContainingAll("line 2", "not UTF-8");
   }
 
   @ParameterizedTest
@@ -97,12 +108,12 @@ class CsvRecordsTest {
           a,1,5,b,1 | line 2: the row has 5 fields
           a,1,b | line 2: the row has 3 fields
           a,"1,234",b,1 | is ambiguous
-          a,1.5,b,1/a,"1,5",b,1 | line 3, column "lab_value": the decimal separator differs
+          a,1,b,0/a,1,b,secret | line 3, column "readmitted": the label is in neither
           "secret,1,b,1 | malformed CSV
           ,,, | no records
           """)
   void errorNamesTheLocationWithoutQuotingTheCell(String rows, String expectedMessage) {
-    assertThatThrownBy(() -> writeFile(HEADER + rows.replace('/', '\n')).countRecords())
+    assertThatThrownBy(() -> writeFile(HEADER + rows.replace('/', '\n')).forEach(_ -> {}))
         .isInstanceOf(InvalidRecordsException.class)
         .hasMessageContainingAll("records.csv", expectedMessage)
         .hasMessageNotContaining("secret");
@@ -120,13 +131,112 @@ class CsvRecordsTest {
           ward;lab_value;codes;readmitted/a;1;250,01;1 | may be one code or two
           """)
   void rejectsAmbiguousFile(String text, String expectedMessage) {
-    assertThatThrownBy(() -> writeFile(text.replace('/', '\n')).countRecords())
+    assertThatThrownBy(() -> writeFile(text.replace('/', '\n')).forEach(_ -> {}))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,pending,b,1",
+        "a,1,b,maybe",
+        "a,1",
+        "a,1,2,b,1",
+        "\"a,1,b,1",
+        "\"a\"b,1,b,1",
+        "\uFFFD,1,b,1"
+      })
+  void invalidRowChangesNoOtherRow(String row) throws IOException {
+    String leadingRows = CLEAN + "a,1,\"I10\r\nJ44\n\",0\n\n";
+    List<String> expected = describeRecords(writeFile(leadingRows + CLEAN));
+    CsvRecords records = writeFile(leadingRows + row + "\n" + CLEAN + row);
+    List<Long> skippedLines = new ArrayList<>();
+    List<Long> recordLines = new ArrayList<>();
+
+    CsvSummary summary =
+        records.readRecords(
+            record -> recordLines.add(record.getPosition()),
+            skipped -> skippedLines.add(skipped.line()));
+
+    assertThat(describeRecords(records)).isEqualTo(expected);
+    assertThat(skippedLines).containsExactly(10L, 16L);
+    assertThat(recordLines).containsExactly(2L, 3L, 4L, 5L, 6L, 12L, 13L, 14L, 15L);
+    assertThat(summary.isLastRowInvalid()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(chars = {',', '\t'})
+  void oneDecimalCommaDoesNotTurnOtherRowsIntoThousands(char separator) throws IOException {
+    String header = HEADER.replace(',', separator);
+    String rows = "a,1.015,b,1\na,0.5,b,0\n".replace(',', separator).repeat(60);
+    String outlier = "a,\"1_5\",b,1\n".replace(',', separator).replace('_', ',');
+
+    assertThat(describeRecords(writeFile(header + outlier + rows)).subList(1, 121))
+        .isEqualTo(describeRecords(writeFile(header + rows)));
+  }
+
+  @Test
+  void rejectsFileWithMoreThanATenthOfItsRowsInvalid() throws IOException {
+    String text = HEADER + "a,1,b,1\na,1,b,0\n".repeat(45) + "a,high,b,0\n".repeat(10);
+    assertThat(describeRecords(writeFile(text))).hasSize(90);
+    assertThatThrownBy(() -> describeRecords(writeFile(text + "a,high,b,0\n")))
+        .hasMessageContainingAll("11 of 101 rows", "line 92, column \"lab_value\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          id,ward,lab_value,codes | TOTAL,,25.5,                | false
+          id,ward,lab_value,codes | Average of all wards,,2.5,  | false
+          id,ward,lab_value,codes | ,Total,25.5,                | false
+          id,ward,lab_value,codes | ,,25.5,                     | false
+          id,ward,lab_value,codes | ,text,,code                 | false
+          id,ward,lab_value,codes | (4 rows affected)           | false
+          id,ward,lab_value,codes | 7,Total,25.5,               | true
+          id,ward,lab_value,codes | P7,,,                       | true
+          id,ward,lab_value,codes | P7,Day,,                    | true
+          id,ward,lab_value,codes | ,north,1,                   | true
+          ward,lab_value,codes    | Total,2,I10                 | true
+          ward,lab_value,codes    | Total hip replacement,2,    | true
+          ward,lab_value,codes    | Average,2,                  | true
+          ward,lab_value,codes    | ,2,                         | true
+          """)
+  void distinguishesRecordsFromAnnotations(String header, String row, boolean isRecord)
+      throws IOException {
+    String firstRow = header.replaceAll("\\w+", "1");
+    Path file =
+        Files.writeString(directory.resolve("a.csv"), String.join("\n", header, firstRow, row));
+
+    CsvSummary summary =
+        CsvRecords.createUnlabelled(file, SCHEMA, DIMENSION).readRecords(_ -> {}, _ -> {});
+
+    assertThat(summary.getRecordCount()).isEqualTo(isRecord ? 2 : 1);
+    assertThat(summary.getInvalidRowCount()).isZero();
+  }
+
+  @Test
+  void encodedRecordsEqualTheFileAndOutliveIt() throws IOException {
+    CsvRecords records = writeFile(CLEAN.repeat(2_000));
+    List<String> expected = describeRecords(records);
+    float[] expectedWeights = FineTuning.fitWeights(new float[DIMENSION], records, 0.01);
+
+    try (EncodedRecords encoded = EncodedRecords.encodeFile(records, directory)) {
+      Files.delete(records.getFile());
+      assertThat(directory).isEmptyDirectory();
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(() -> describeRecords(encoded)).isInstanceOf(InterruptedIOException.class);
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(describeRecords(encoded)).isEqualTo(expected);
+      assertThat(FineTuning.fitWeights(new float[DIMENSION], encoded, 0.01))
+          .isEqualTo(expectedWeights);
+    }
   }
 
   @Test
   void rejectsOversizedRow() {
-    assertThatThrownBy(() -> writeFile(HEADER + "x".repeat(2 << 20)).countRecords())
+    assertThatThrownBy(() -> writeFile(HEADER + "x".repeat(2 << 20)).forEach(_ -> {}))
         .isInstanceOf(InvalidRecordsException.class)
         .hasMessageContaining("malformed CSV");
   }
@@ -166,7 +276,7 @@ class CsvRecordsTest {
         Files.writeString(directory.resolve("records.csv"), text), SCHEMA, DIMENSION);
   }
 
-  private static List<String> describeRecords(RecordSource records) throws IOException {
+  static List<String> describeRecords(RecordSource records) throws IOException {
     List<String> descriptions = new ArrayList<>();
     records.forEach(
         record -> {

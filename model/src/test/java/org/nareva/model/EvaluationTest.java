@@ -44,13 +44,13 @@ class EvaluationTest {
   @Test
   void predictsEachRecordInOrder() throws IOException {
     List<Long> positions = new ArrayList<>();
-    Evaluation.predictRecords(
-        new float[] {(float) Math.log(3) / 4},
-        new SyntheticRecords(0, 0, 3, 1),
-        (position, probability) -> {
-          positions.add(position);
-          assertThat(probability).isCloseTo(0.75, within(1e-6));
-        });
+    float[] weights = {(float) Math.log(3) / 4};
+    new SyntheticRecords(0, 0, 3, 1)
+        .forEach(
+            record -> {
+              positions.add(record.getPosition());
+              assertThat(record.computeProbability(weights)).isCloseTo(0.75, within(1e-6));
+            });
     assertThat(positions).containsExactly(0L, 1L, 2L);
   }
 }

@@ -12,7 +12,6 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -29,30 +28,25 @@ class TrainingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000000, true", "10000, false", "0, false"})
-  void cacheGivesTheSameWeightsAndReadsItsSourceOnceIfItFits(long maxByteCount, boolean fits)
-      throws IOException {
-    var records = new SyntheticRecords(0, 0, 1_000, DIMENSION);
-    int[] passCount = {0};
-    var source =
+  @ValueSource(ints = {1, 50, DIMENSION})
+  void sharedSyntheticSlotsGiveTheWeightsOfTheRecords(int dimension) throws IOException {
+    var records = new SyntheticRecords(0, 0, 1_000, dimension);
+    var withoutSlots =
         new RecordSource() {
           @Override
           public int getDimension() {
-            return DIMENSION;
+            return dimension;
           }
 
           @Override
           public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
-            passCount[0]++;
             records.forEach(consumer);
           }
         };
-    var cache = new CachedRecords(source, maxByteCount);
 
-    assertThat(FineTuning.fitWeights(new float[DIMENSION], cache, 0.2))
-        .isEqualTo(FineTuning.fitWeights(new float[DIMENSION], records, 0.2));
-    assertThat(cache.getRecordCount()).isEqualTo(1_000);
-    assertThat(passCount[0] == 1).isEqualTo(fits);
+    assertThat(FineTuning.fitWeights(new float[dimension], records, 0.2))
+        .containsExactly(
+            FineTuning.fitWeights(new float[dimension], withoutSlots, 0.2), within(1e-6f));
   }
 
   /** Small dimensions also exercise features that collide inside one record. */

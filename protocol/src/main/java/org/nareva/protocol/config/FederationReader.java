@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.NodePlan.Endpoint;
 
 /** Converts the tables of a federation's TOML file. See docs/configuration.md for the format. */
@@ -44,7 +45,7 @@ final class FederationReader {
     }
     nodes.add(NodePlan.createOperator());
     ConfigException.require(reader.siteCount > 0, "regions must hold at least one site");
-    FederationTerms terms = FederationTerms.read(root, reader.siteCount);
+    FederationTerms terms = FederationTerms.read(root, reader.siteCount, /* previous= */ null);
     TrainerConfig trainer = TrainerConfig.find(root).orElse(null);
     // A misspelled table leaves defaults in place, which must not be blamed for a missing modulus.
     root.rejectUnknownKeys();
@@ -52,7 +53,7 @@ final class FederationReader {
   }
 
   /** Reads a federation file whose members come from signing requests, and ignores its nodes. */
-  static FederationTerms readTerms(TomlTable root, int siteCount) {
+  static FederationTerms readTerms(TomlTable root, int siteCount, @Nullable Settings previous) {
     List.of(
             "base_port",
             "synthetic_seed",
@@ -62,7 +63,7 @@ final class FederationReader {
             "regions",
             "trainer")
         .forEach(root::find);
-    return FederationTerms.read(root, siteCount);
+    return FederationTerms.read(root, siteCount, previous);
   }
 
   private List<NodePlan> readRegion(TomlTable table) {

@@ -1,6 +1,8 @@
 package org.nareva.protocol.config;
 
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.model.ServerOptimizer;
@@ -18,15 +20,39 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     ConfigException.require(!name.isBlank(), "name must not be blank");
   }
 
-  /** {@code siteCount} determines the defaults of min_sites and server_rate. */
-  static FederationTerms read(TomlTable root, int siteCount) {
+  /**
+   * {@code siteCount} determines the defaults of min_sites and server_rate.
+   *
+   * @param previous the settings of the current roster; null for a new federation
+   */
+  static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
     Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
     Model model = root.readTable("model", table -> readModel(table, siteCount, privacy.budget()));
-    return new FederationTerms(
-        root.get("name").asString(), readSettings(root, privacy, model), model.initial());
+    String name = root.get("name").asString();
+    RecordSchema records = readRecords(root, previous);
+    if (previous == null && model.initial() != null) {
+      try {
+        ModelDescription.requirePublishable(model.initial().tensors(), records);
+      } catch (InvalidTensorFileException e) {
+        throw new ConfigException("model.initial: " + e.getMessage(), e);
+      }
+    }
+    return new FederationTerms(name, readSettings(root, privacy, model, records), model.initial());
   }
 
-  private static Settings readSettings(TomlTable root, Privacy privacy, Model model) {
+  /** A running federation keeps its encoding, because its weights depend on it. */
+  private static @Nullable RecordSchema readRecords(TomlTable root, @Nullable Settings previous) {
+    int encoding =
+        previous == null || previous.records() == null
+            ? RecordSchema.LATEST_ENCODING
+            : previous.records().encoding();
+    return root.find("records")
+        .map(value -> value.withDefault("encoding", encoding).bind(RecordSchema.class))
+        .orElse(null);
+  }
+
+  private static Settings readSettings(
+      TomlTable root, Privacy privacy, Model model, @Nullable RecordSchema records) {
     return new Settings(
         model.dimension(),
         privacy.budget(),
@@ -35,7 +61,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         model.clipNorm(),
         model.serverRate(),
         root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
-        root.find("records").map(value -> value.bind(RecordSchema.class)).orElse(null),
+        records,
         root.readTable("schedule", FederationTerms::readSchedule),
         model.initial() == null ? null : model.initial().sha256());
   }

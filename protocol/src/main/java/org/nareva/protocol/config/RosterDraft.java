@@ -98,7 +98,9 @@ public final class RosterDraft {
       int siteCount =
           (int) members.values().stream().filter(each -> each.role() == Role.SITE).count();
       ConfigException.require(siteCount > 0, "a roster needs at least one site");
-      return TomlTable.read(settingsFile, table -> FederationReader.readTerms(table, siteCount));
+      Settings current = previous == null ? null : previous.getSettings();
+      return TomlTable.read(
+          settingsFile, table -> FederationReader.readTerms(table, siteCount, current));
     }
     if (previous == null) {
       throw new ConfigException("give --from with the current roster, or --settings for the first");

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.node.ObjectNode;
 
 /** One TOML value. A failed conversion names its key, what was found and what was expected. */
 record TomlValue(Path file, String key, JsonNode node) {
@@ -104,6 +105,13 @@ record TomlValue(Path file, String key, JsonNode node) {
     T result = locateErrors(() -> reader.apply(table));
     table.rejectUnknownKeys();
     return result;
+  }
+
+  /** Returns this table with {@code value} for the key {@code name}, unless it has that key. */
+  TomlValue withDefault(String name, int value) {
+    return node instanceof ObjectNode table && !table.has(name)
+        ? new TomlValue(file, key, table.deepCopy().put(name, value))
+        : this;
   }
 
   /** Binds this table to {@code type}. */

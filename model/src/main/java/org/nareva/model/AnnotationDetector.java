@@ -1,0 +1,130 @@
+package org.nareva.model;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Recognizes the rows that reports add to a table: totals, units and notes. Each decision uses one
+ * row only, including its columns that the schema ignores.
+ */
+final class AnnotationDetector {
+  private static final String TOTALS_WORDS =
+      "(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal";
+  private static final Pattern TOTALS_CAPTION =
+      Pattern.compile("(?:" + TOTALS_WORDS + ")(?: ?[:(.].*)?", Pattern.CASE_INSENSITIVE);
+
+  /** Only for a row without categories, since one could be "Average" or "Total hip replacement". */
+  private static final Pattern SUMMARY_CAPTION =
+      Pattern.compile(
+          "(?:"
+              + TOTALS_WORDS
+              + "|average|avg|mean|median|count|overall|all)\\b\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?",
+          Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern SENTENCE = Pattern.compile(": | \\S++ ");
+  private static final String PLACEHOLDER_CHARACTERS = "-–—=[]() \t";
+  private static final Pattern UNIT =
+      Pattern.compile(
+          "[(\\[]?(?:in )?(?:units?|years?|yrs?|months?|weeks?|days?|hours?|hrs?|minutes?|kg|lbs?"
+              + "|cm|mm ?hg|bpm|percent|count|number|text|code|[%$€£]|usd|eur|°[cf]|kg/m\\^?[2²]"
+              + "|(?:[mµμunp]?(?:g|mol|eq|iu|u)|ml|x?10\\^\\d+|k)/(?:[dmµμu]?l|min))[)\\]]?",
+          Pattern.CASE_INSENSITIVE);
+
+  private final Set<Integer> textFields;
+  private final Set<Integer> numericFields;
+
+  /** The sets hold the field indices of the schema's categories and code lists, and numbers. */
+  AnnotationDetector(Set<Integer> textFields, Set<Integer> numericFields) {
+    this.textFields = textFields;
+    this.numericFields = numericFields;
+  }
+
+  /** Returns what a row is, unless it is a record. */
+  Optional<String> findAnnotation(List<String> fields) {
+    int numberCount = 0;
+    int wordCount = 0;
+    int firstWordIndex = -1;
+    int firstValueIndex = -1;
+    int textFeatureCount = 0;
+    for (int index = fields.size() - 1; index >= 0; index--) {
+      String field = fields.get(index);
+      if (isPlaceholder(field)) {
+        continue;
+      }
+      firstValueIndex = index;
+      textFeatureCount += textFields.contains(index) ? 1 : 0;
+      if (isNumber(field)) {
+        numberCount++;
+      } else {
+        wordCount++;
+        firstWordIndex = index;
+      }
+    }
+    if (firstValueIndex < 0 && fields.size() > 1) {
+      return Optional.of("a row without a value");
+    }
+    if (wordCount == 0) {
+      // Without a caption: the row lacks its identifier and every category.
+      boolean hasIdentifierColumn = !textFields.contains(0) && !numericFields.contains(0);
+      boolean isTotals =
+          hasIdentifierColumn
+              && firstValueIndex > 0
+              && textFeatureCount == 0
+              && !textFields.isEmpty();
+      return isTotals ? Optional.of("a row of totals") : Optional.empty();
+    }
+    if (wordCount == 1 && firstWordIndex == firstValueIndex) {
+      String caption = fields.get(firstWordIndex).strip();
+      boolean mayBeCategory = textFields.contains(firstWordIndex);
+      if (TOTALS_CAPTION.matcher(caption).matches()
+          || (textFeatureCount == 0 && SUMMARY_CAPTION.matcher(caption).matches())) {
+        return Optional.of("a row of totals");
+      }
+      if (numberCount == 0
+          && firstWordIndex == 0
+          && (mayBeCategory ? caption.contains(": ") : SENTENCE.matcher(caption).find())) {
+        return Optional.of("a note");
+      }
+    }
+    return numberCount == 0 && isUnitsRow(fields, wordCount)
+        ? Optional.of("a row of units")
+        : Optional.empty();
+  }
+
+  private boolean isUnitsRow(List<String> fields, int wordCount) {
+    int unitCount = 0;
+    for (int index = 0; index < fields.size(); index++) {
+      if (UNIT.matcher(fields.get(index).strip()).matches()) {
+        if (numericFields.contains(index)) {
+          return true;
+        }
+        unitCount++;
+      }
+    }
+    return 2 * unitCount > wordCount;
+  }
+
+  private static boolean isPlaceholder(String field) {
+    for (int index = 0; index < field.length(); index++) {
+      if (PLACEHOLDER_CHARACTERS.indexOf(field.charAt(index)) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Accepts any notation, currency sign or percent sign. */
+  private static boolean isNumber(String field) {
+    boolean hasDigit = false;
+    for (int index = 0; index < field.length(); index++) {
+      char character = field.charAt(index);
+      if (Character.isLetter(character)) {
+        return false;
+      }
+      hasDigit |= Character.isDigit(character);
+    }
+    return hasDigit;
+  }
+}

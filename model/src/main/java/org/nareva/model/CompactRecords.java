@@ -1,0 +1,39 @@
+package org.nareva.model;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Records whose features are numbered by consecutive slots, so that the optimizer's memory follows
+ * the records and not the model's dimension.
+ *
+ * @param indices the weight index of each slot; slot 0 is the intercept
+ * @param scan streams records that have slots in place of weight indices
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared; the array is not modified.
+public record CompactRecords(int[] indices, Scan scan) {
+  /** As {@link RecordSource#forEach}. */
+  @FunctionalInterface
+  public interface Scan {
+    void forEach(Consumer<EncodedRecord> consumer) throws IOException;
+
+    /** Returns the same records with {@code mapping} applied to each feature's index. */
+    default Scan mapIndices(IntUnaryOperator mapping) {
+      return consumer ->
+          forEach(
+              record -> {
+                record.mapIndices(mapping);
+                consumer.accept(record);
+              });
+    }
+  }
+
+  /** Assigns the slots in one pass over {@code source}. Each later pass looks them up again. */
+  static CompactRecords create(Scan source) throws IOException {
+    var slots = new FeatureSlots();
+    Scan scan = source.mapIndices(slots::assignSlot);
+    scan.forEach(_ -> {});
+    return new CompactRecords(slots.copyIndices(), scan);
+  }
+}

@@ -1,0 +1,127 @@
+package org.nareva.model;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
+/**
+ * An immutable snapshot of a CSV file's valid records. Parsing a row costs far more than training
+ * on it, so it happens once. The heap holds only the distinct features, whose count is limited.
+ *
+ * <p>The scratch file has, for each record, twice its feature count plus its label, and then each
+ * feature's slot. A feature whose value is not 1 has the complement of its slot, and its value.
+ */
+public final class EncodedRecords implements RecordSource, Closeable {
+  /** Bounds the heap of encoding and training. */
+  public static final int MAX_FEATURE_COUNT = 1_000_000;
+
+  private final ScratchFile scratchFile;
+  private final int dimension;
+  private final CsvSummary summary;
+  private final int[] indices;
+
+  private EncodedRecords(CsvRecords source, ScratchFile scratchFile) throws IOException {
+    this.scratchFile = scratchFile;
+    dimension = source.getDimension();
+    var slots = new FeatureSlots();
+    try {
+      summary =
+          source.readRecords(record -> appendRecord(record, slots, source.getFile()), _ -> {});
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    scratchFile.flush();
+    indices = slots.copyIndices();
+  }
+
+  /**
+   * Validates and encodes {@code source}, into an unlinked file in {@code scratchDirectory}.
+   *
+   * @throws InvalidRecordsException if the file is unusable, or exceeds {@link #MAX_FEATURE_COUNT}
+   */
+  public static EncodedRecords encodeFile(CsvRecords source, Path scratchDirectory)
+      throws IOException {
+    var scratchFile = new ScratchFile(scratchDirectory);
+    try {
+      return new EncodedRecords(source, scratchFile);
+    } catch (IOException | RuntimeException e) {
+      scratchFile.close();
+      throw e;
+    }
+  }
+
+  public CsvSummary getSummary() {
+    return summary;
+  }
+
+  @Override
+  public int getDimension() {
+    return dimension;
+  }
+
+  /** A record's position is its index. */
+  @Override
+  public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
+    toCompact().scan().mapIndices(slot -> indices[slot]).forEach(consumer);
+  }
+
+  @Override
+  public CompactRecords toCompact() {
+    return new CompactRecords(indices, this::scanRecords);
+  }
+
+  /** Frees the disk space. A pass in progress fails. */
+  @Override
+  public void close() throws IOException {
+    scratchFile.close();
+  }
+
+  private void appendRecord(EncodedRecord record, FeatureSlots slots, Path file) {
+    try {
+      scratchFile.appendInt(2 * record.getFeatureCount() + (record.isPositive() ? 1 : 0));
+      for (int feature = 0; feature < record.getFeatureCount(); feature++) {
+        int slot = slots.assignSlot(record.getIndex(feature));
+        if (slot > MAX_FEATURE_COUNT) {
+          throw new InvalidRecordsException(
+              file,
+              record.getPosition(),
+              "the file exceeds the limit of %d distinct categories and codes; check that no column of categorical or code_lists holds identifiers or free text"
+                  .formatted(MAX_FEATURE_COUNT));
+        }
+        float value = record.getValue(feature);
+        scratchFile.appendInt(value == 1 ? slot : ~slot);
+        if (value != 1) {
+          scratchFile.appendInt(Float.floatToRawIntBits(value));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void scanRecords(Consumer<EncodedRecord> consumer) throws IOException {
+    ScratchFile.Reader reader = scratchFile.createReader();
+    var record = new EncodedRecord(indices.length);
+    for (long index = 0; index < summary.getRecordCount(); index++) {
+      record.reset(index);
+      readRecord(reader, record);
+      consumer.accept(record);
+    }
+  }
+
+  private static void readRecord(ScratchFile.Reader reader, EncodedRecord record)
+      throws IOException {
+    int header = reader.readInt();
+    record.setPositive((header & 1) != 0);
+    for (int remaining = header / 2; remaining > 0; remaining--) {
+      int slot = reader.readInt();
+      if (slot >= 0) {
+        record.addIndexedFeature(slot, 1);
+      } else {
+        record.addIndexedFeature(~slot, Float.intBitsToFloat(reader.readInt()));
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package org.nareva.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CellEncodingTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          text code      | 042               | 0042          | false
+          text code      | 00845             | 0845          | false
+          text code      | 250.1             | 250.10        | false
+          text code      | 00100             | 0100          | false
+          text code      | v57               | V57           | true
+          text code      | 250.0             | 250           | false
+          text code      | NA                | ``            | true
+          text code      | Na                | ``            | false
+          category       | 1,000             | 1             | false
+          category       | -                 | ``            | false
+          category       | Na                | ``            | false
+          category       | N/A               | ``            | true
+          category       | 3.0               | 3             | true
+          category       | Yes               | 1             | true
+          text           | Y                 | 1             | false
+          integer        | 0470              | 470.0         | true
+          integer        | 00                | 0             | true
+          integer        | 10                | 1             | false
+          icd10          | E11.9             | E119          | true
+          icd10          | E11.9             | E11.90        | false
+          icd9           | 250.00            | 25000         | true
+          icd9           | 38.9              | 038.9         | true
+          icd9           | 38.9              | 389           | false
+          icd9           | 42                | 042           | true
+          icd9           | 042               | 0042          | false
+          icd9           | 8.45              | 00845         | true
+          icd9           | 250.1             | 250.10        | false
+          icd9           | V57.1             | v571          | true
+          icd9_procedure | 0.66              | 0066          | true
+          icd9_procedure | 38.93             | 3893          | true
+          ndc            | 0002-8215-01      | 00002-8215-01 | true
+          ndc            | 50242-040-62      | 50242004062   | true
+          ndc            | 12345-678-90      | 12345-6789-0  | false
+          code list      | {I10,E11.9}       | I10 E11.9     | true
+          code list      | ["I10","E11.9"]   | I10 E11.9     | true
+          code list      | ['I10', 'E11.9']  | I10 E11.9     | true
+          code list      | c("I10", "E11.9") | I10 E11.9     | true
+          code list      | []                | ``            | true
+          code list      | K NA              | K             | false
+          number         | .                 | ``            | true
+          number         | <NA>              | ``            | true
+          number         | <0.01             | ``            | false
+          number         | >300              | ``            | false
+          number         | >300              | 300           | false
+          number         | >300              | <300          | false
+          number         | <1                | <100          | false
+          number         | < 0,01            | <0.01         | true
+          number         | ≥60               | >=60          | true
+          """)
+  void comparesCells(String type, String first, String second, boolean isEqual) throws IOException {
+    for (RecordSchema schema : createSchemas(type, RecordSchema.LATEST_ENCODING)) {
+      assertThat(encodeCell(schema, first).equals(encodeCell(schema, second)))
+          .as(schema.toString())
+          .isEqualTo(isEqual);
+    }
+  }
+
+  /** Saved models depend on these features. Those of encoding 1 are from release 0.1.0. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | category  | 042                  | 2542992=1.0
+          1 | category  | 0042                 | 2542992=1.0
+          1 | category  | 250.10               | 1013100=1.0
+          1 | category  | Na                   | 3131054=1.0
+          1 | category  | -                    | 3131054=1.0
+          1 | category  | Yes                  | 898775=1.0
+          1 | code list | {I10,E11.9} 038.90 n | 3563795=1.0 2223914=1.0 2663119=1.0 1944408=1.0
+          1 | number    | -1,234.5             | 699792=-7.119231 861281=1.0
+          2 | category  | 042                  | 779069=1.0
+          2 | category  | 0042                 | 3779775=1.0
+          2 | category  | 250.10               | 808220=1.0
+          2 | category  | Na                   | 91105=1.0
+          2 | category  | -                    | 98628=1.0
+          2 | category  | Yes                  | 898775=1.0
+          2 | code list | {I10,E11.9} 038.90 n | 3809556=1.0 988254=1.0 3032730=1.0 3846028=1.0
+          2 | number    | -1,234.5             | 699792=-7.119231 861281=1.0
+          2 | number    | <0.01                | 699792=0.0099503305 1114890=1.0 1976764=1.0
+          """)
+  void featuresNeverChange(int encoding, String type, String cell, String expected)
+      throws IOException {
+    assertThat(encodeCell(createSchemas(type, encoding).getFirst(), cell))
+        .isEqualTo("true " + expected);
+  }
+
+  @Test
+  void rejectsNdcOfTenDigits() {
+    assertThatThrownBy(() -> encodeCell(createSchemas("ndc", 2).getFirst(), "0002821501"))
+        .hasMessageContainingAll("line 2, column \"x\"", "ambiguous without its hyphens");
+  }
+
+  /** Returns a schema for each kind of column that can hold a cell of {@code type}. */
+  private static List<RecordSchema> createSchemas(String type, int encoding) {
+    List<String> column = List.of("x");
+    Map<String, CodeSystem> systems =
+        List.of("text code", "category", "code list", "number").contains(type)
+            ? Map.of()
+            : Map.of("X", CodeSystem.parseName(type));
+    var category = RecordSchema.fromJson("y", null, null, column, null, null, systems, encoding);
+    var codeList = RecordSchema.fromJson("y", null, null, null, null, column, systems, encoding);
+    return switch (type) {
+      case "category" -> List.of(category);
+      case "code list" -> List.of(codeList);
+      case "number" ->
+          List.of(RecordSchema.fromJson("y", null, null, null, column, null, null, encoding));
+      default -> List.of(category, codeList);
+    };
+  }
+
+  private String encodeCell(RecordSchema schema, String cell) throws IOException {
+    String text = "x,y\n\"" + cell.replace("\"", "\"\"") + "\",1\n";
+    Path file = Files.writeString(directory.resolve("records.csv"), text);
+    return CsvRecordsTest.describeRecords(new CsvRecords(file, schema, ModelFile.DEFAULT_DIMENSION))
+        .getFirst();
+  }
+}
