@@ -59,3 +59,35 @@ def test_names_a_missing_variable(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.delenv("NAREVA_OUTPUT", raising=False)
     with pytest.raises(RuntimeError, match="NAREVA_OUTPUT is not set"):
         nareva.run_trainer(lambda task: task.weights)
+
+
+def test_stores_and_trains_tied_tensors_once(output: Path) -> None:
+    embedding = np.ones((2, 2))
+    model = output.with_name("model")
+    nareva.save_weights(
+        {"head": embedding[:], "embedding": embedding, "copy": embedding + 0}, model
+    )
+    assert load_file(model).keys() == {"embedding", "copy"}
+
+    def train(task: nareva.TrainingTask) -> Mapping[str, ArrayLike]:
+        task.weights["head"] += 1
+        return task.weights
+
+    nareva.run_trainer(train)
+    assert {name: array.sum() for name, array in load_file(output).items()} == {
+        "embedding": 8,
+        "copy": 4,
+    }
+    with pytest.raises(ValueError, match="'embedding' and 'head' are tied, but they differ"):
+        nareva.run_trainer(lambda task: {**task.weights, "head": task.weights["head"] + 1})
+
+
+def test_drops_a_tied_name_that_the_model_lacks(output: Path) -> None:
+    nareva.run_trainer(lambda task: {**task.weights, "head": task.weights["weight"]})
+    assert load_file(output).keys() == MODEL.keys()
+
+
+def test_refuses_a_transposed_view_of_another_tensor(tmp_path: Path) -> None:
+    encoder = np.ones((2, 2))
+    with pytest.raises(ValueError, match="different views of the same memory"):
+        nareva.save_weights({"encoder": encoder, "decoder": encoder.T}, tmp_path / "model")

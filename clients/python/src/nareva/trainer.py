@@ -5,11 +5,12 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
-import numpy as np
-from numpy.typing import ArrayLike, NDArray
-from safetensors.numpy import load_file, save_file
+from numpy.typing import ArrayLike
+from safetensors.numpy import save_file
 
-Weights = dict[str, NDArray[np.float32]]
+from nareva._tensors import Weights, convert_weights, decode_weights, encode_weights, is_tied
+
+__all__ = ["TrainingTask", "Weights", "run_trainer", "save_weights"]
 
 
 @dataclass(frozen=True)
@@ -17,7 +18,7 @@ class TrainingTask:
     """The input of one run of a trainer."""
 
     weights: Weights
-    """The model to train from. The trainer may modify the arrays."""
+    """The model to train from. The trainer may modify the arrays. Tied names share one."""
     records: Path | None
     """The site's records.csv setting, if it has one."""
     round: int
@@ -33,44 +34,36 @@ def run_trainer(train: Callable[[TrainingTask], Mapping[str, ArrayLike]]) -> Non
     """
     output = Path(_get_variable("NAREVA_OUTPUT"))
     records = os.environ.get("NAREVA_RECORDS")
+    weights, ties = decode_weights(Path(_get_variable("NAREVA_MODEL")).read_bytes())
     task = TrainingTask(
-        weights=load_file(_get_variable("NAREVA_MODEL")),
+        weights=weights,
         records=Path(records) if records else None,
         round=int(os.environ.get("NAREVA_ROUND", "0")),
         site=os.environ.get("NAREVA_SITE", ""),
     )
     expected_shapes = {name: array.shape for name, array in task.weights.items()}
-    trained = _convert_weights(train(task))
-    for name in sorted(expected_shapes.keys() | trained.keys()):
-        if name not in expected_shapes:
+    returned = train(task)
+    trained = convert_weights(returned)
+    for name in sorted(trained.keys() - expected_shapes.keys()):
+        # safetensors.torch.save_model drops tied names, which state_dict() then returns.
+        if not any(is_tied(returned[name], returned.get(other, ())) for other in expected_shapes):
             raise ValueError(f"train returned tensor {name!r}, which is not in the model")
+    for name in sorted(expected_shapes):
         if name not in trained:
             raise ValueError(f"train returned no floating-point tensor {name!r}")
         if trained[name].shape != expected_shapes[name]:
             raise ValueError(
                 f"tensor {name!r} has shape {trained[name].shape}, expected {expected_shapes[name]}"
             )
-    save_file(trained, output)
+    for name, stored_name in ties.items():
+        if (trained[name] != trained[stored_name]).any():
+            raise ValueError(f"tensors {stored_name!r} and {name!r} are tied, but they differ")
+    save_file({name: trained[name] for name in expected_shapes if name not in ties}, output)
 
 
 def save_weights(weights: Mapping[str, ArrayLike], path: str | os.PathLike[str]) -> None:
-    """Write a model for `model.initial` or `nareva model publish`."""
-    save_file(_convert_weights(weights), Path(path))
-
-
-def _convert_weights(weights: Mapping[str, ArrayLike]) -> Weights:
-    """Return the tensors as contiguous float32 arrays, without integer and Boolean buffers."""
-    if not isinstance(weights, Mapping):
-        raise TypeError(f"expected a mapping from names to tensors, got {type(weights).__name__}")
-    converted: Weights = {}
-    for name, tensor in weights.items():
-        array = np.asarray(tensor)
-        if array.dtype.kind in "biu":
-            continue
-        converted[name] = array.astype(np.float32, order="C", casting="same_kind")
-        if not np.isfinite(converted[name]).all():
-            raise ValueError(f"tensor {name!r} holds NaN or infinity")
-    return converted
+    """Write a model for `model.initial` or `nareva model publish`. Tied tensors stay tied."""
+    Path(path).write_bytes(encode_weights(weights))
 
 
 def _get_variable(name: str) -> str:

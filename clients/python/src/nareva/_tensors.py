@@ -1,0 +1,94 @@
+"""Model files, and the conversion of NumPy and PyTorch tensors to them.
+
+Tied tensors, which have several names for the same memory, are stored once. The metadata key
+`tied_weights` holds a JSON object from each other name to the stored one.
+"""
+
+import json
+from collections.abc import Collection, Hashable, Mapping
+from typing import Any
+
+import numpy as np
+import safetensors.numpy
+from numpy.typing import ArrayLike, NDArray
+
+Weights = dict[str, NDArray[np.float32]]
+
+_TIED_WEIGHTS_KEY = "tied_weights"
+_HEADER_LENGTH_SIZE = 8
+
+
+def decode_weights(content: bytes) -> tuple[Weights, dict[str, str]]:
+    """Return a file's arrays under all their names, and the stored name of each tied name."""
+    weights = safetensors.numpy.load(content)
+    # The library reads metadata only from a path.
+    header_end = _HEADER_LENGTH_SIZE + int.from_bytes(content[:_HEADER_LENGTH_SIZE], "little")
+    metadata = json.loads(content[_HEADER_LENGTH_SIZE:header_end]).get("__metadata__") or {}
+    ties: dict[str, str] = json.loads(metadata.get(_TIED_WEIGHTS_KEY, "{}"))
+    return weights | {name: weights[stored_name] for name, stored_name in ties.items()}, ties
+
+
+def encode_weights(weights: Mapping[str, ArrayLike]) -> bytes:
+    """Return the file of weights, in which tied tensors are stored once."""
+    converted = convert_weights(weights)
+    ties = _find_ties(weights, [name for name, array in converted.items() if array.size])
+    return safetensors.numpy.save(
+        {name: array for name, array in converted.items() if name not in ties},
+        {_TIED_WEIGHTS_KEY: json.dumps(ties)} if ties else None,
+    )
+
+
+def convert_weights(weights: Mapping[str, ArrayLike]) -> Weights:
+    """Return the tensors as contiguous float32 arrays, without integer and Boolean buffers."""
+    if not isinstance(weights, Mapping):
+        raise TypeError(f"expected a mapping from names to tensors, got {type(weights).__name__}")
+    converted: Weights = {}
+    for name, tensor in weights.items():
+        array = _convert_tensor(tensor)
+        if array.dtype.kind in "biu":
+            continue
+        converted[name] = array.astype(np.float32, order="C", casting="same_kind")
+        if not np.isfinite(converted[name]).all():
+            raise ValueError(f"tensor {name!r} holds NaN or infinity")
+    return converted
+
+
+def is_tied(first: ArrayLike, second: ArrayLike) -> bool:
+    """Return whether both are the same view of the same memory."""
+    view = _locate_tensor(first)
+    return view is not None and view == _locate_tensor(second)
+
+
+def _find_ties(weights: Mapping[str, ArrayLike], names: Collection[str]) -> dict[str, str]:
+    """Map each tied name to the first, in sorted order, of the names that share its memory."""
+    names_by_address: dict[Hashable, str] = {}
+    ties = {}
+    for name in sorted(names):
+        view = _locate_tensor(weights[name])
+        stored_name = name if view is None else names_by_address.setdefault(view[0], name)
+        if stored_name == name:
+            continue
+        if not is_tied(weights[name], weights[stored_name]):
+            raise ValueError(
+                f"tensors {stored_name!r} and {name!r} are different views of the same memory;"
+                " keep one parameter, and transpose or slice it in the forward pass"
+            )
+        ties[name] = stored_name
+    return ties
+
+
+def _convert_tensor(tensor: Any) -> NDArray[Any]:
+    if hasattr(tensor, "data_ptr"):
+        tensor = tensor.detach().cpu()
+        # NumPy has no bfloat16.
+        return np.asarray(tensor.float() if tensor.is_floating_point() else tensor)
+    return np.asarray(tensor)
+
+
+def _locate_tensor(tensor: Any) -> tuple[Hashable, Hashable] | None:
+    """Return the address and the memory layout of an array or a PyTorch tensor."""
+    if hasattr(tensor, "data_ptr"):
+        return (tensor.device, tensor.data_ptr()), (tensor.shape, tensor.stride(), tensor.dtype)
+    if isinstance(tensor, np.ndarray):
+        return tensor.ctypes.data, (tensor.shape, tensor.strides, tensor.dtype)
+    return None
