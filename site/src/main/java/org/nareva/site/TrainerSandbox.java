@@ -26,10 +26,14 @@ final class TrainerSandbox {
           "{ echo 1000 >/proc/self/oom_score_adj; } 2>/dev/null; exec \"$@\"",
           "trainer");
 
+  /** A tmpfs takes memory that the kernel does not attribute to the trainer. */
+  private static final String TMPFS_SIZE = Long.toString(1L << 30);
+
   private static final List<String> ISOLATION_OPTIONS =
       List.of(
           "--unshare-all",
           "--unshare-user",
+          "--disable-userns",
           "--cap-drop",
           "ALL",
           "--new-session",
@@ -38,6 +42,12 @@ final class TrainerSandbox {
           "/proc",
           "--dev",
           "/dev",
+          "--size",
+          TMPFS_SIZE,
+          "--tmpfs",
+          "/dev/shm",
+          "--size",
+          TMPFS_SIZE,
           "--tmpfs",
           "/tmp");
 
@@ -71,7 +81,7 @@ final class TrainerSandbox {
             .orElseThrow(
                 () ->
                     new ConfigException(
-                        "the trainer's sandbox needs bwrap on PATH; install the package bubblewrap"));
+                        "the trainer's sandbox needs bwrap on PATH; install the package bubblewrap, 0.8 or later"));
     prefix.add(program.toString());
     prefix.addAll(ISOLATION_OPTIONS);
     for (Path path : listReadablePaths(node, config)) {
@@ -87,11 +97,16 @@ final class TrainerSandbox {
         .findFirst();
   }
 
-  /** Returns the command line of one run, which can write to {@code runDirectory} and /tmp. */
+  /**
+   * Returns the command line of one run, which can write to {@code runDirectory}, /tmp and
+   * /dev/shm.
+   */
   List<String> createCommand(Path runDirectory) {
     List<String> command = new ArrayList<>(prefix);
     if (config.sandbox() == TrainerConfig.Sandbox.BUBBLEWRAP) {
       command.addAll(List.of("--bind", runDirectory.toString(), runDirectory.toString()));
+      // Both are tmpfs mounts, to which bubblewrap can give no size.
+      command.addAll(List.of("--remount-ro", "/dev", "--remount-ro", "/"));
       command.addAll(List.of("--chdir", config.directory().toString(), "--"));
     }
     command.addAll(config.command());
