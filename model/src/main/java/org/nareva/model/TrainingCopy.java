@@ -135,7 +135,7 @@ public final class TrainingCopy {
   }
 
   /** Rounds to nearest, ties to even. */
-  private static short roundToBfloat16(float value) {
+  static short roundToBfloat16(float value) {
     int bits = Float.floatToRawIntBits(Math.clamp(value, -MAX_MAGNITUDE, MAX_MAGNITUDE));
     return (short) ((bits + 0x7fff + ((bits >>> Short.SIZE) & 1)) >>> Short.SIZE);
   }

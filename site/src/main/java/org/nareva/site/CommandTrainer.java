@@ -16,6 +16,7 @@ import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.Trainer;
+import org.nareva.model.WeightDifference;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.TrainerConfig;
@@ -120,10 +121,7 @@ final class CommandTrainer implements Trainer {
     } catch (InvalidTensorFileException _) {
       throw new IOException("NAREVA_OUTPUT is not a valid safetensors file");
     }
-    float[] weights = model.values();
-    for (int index = 0; index < update.length; index++) {
-      update[index] -= weights[index];
-    }
+    WeightDifference.subtractModel(update, model);
     return update;
   }
 

@@ -128,6 +128,30 @@ class CommandTrainerTest {
   }
 
   @Test
+  void modelThatIsOnlyRoundedToBfloat16HasAZeroUpdate() throws Exception {
+    FloatTensors model = createModel(TENSORS, 1.003f, 2.007f, 100.2f);
+    writeModel("trained", createModel(TENSORS, 1, 2, 100));
+    Trainer trainer = SiteNode.createTrainer(createSite("none", COPY_TRAINED));
+    assertThat(trainer.computeUpdate(model, 1)).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void sandboxBoundsEveryTmpfsAndAllowsNoUserNamespace() throws Exception {
+    String script =
+        """
+        exec 2>/dev/null
+        df -m --output=size /tmp /dev/shm | tail -n 2 | tr -d ' '
+        for path in /tmp /dev/shm /dev /; do if [ -w $path ]; then echo $path; fi; done
+        command -v unshare >/dev/null
+        if unshare --user true; then echo namespace; fi
+        """;
+    NodeConfig site = createSite("bubblewrap", script + COPY_TRAINED);
+    runTrial(site);
+    assertThat(Files.readAllLines(getTrainerDirectory(site).resolve("trial.log")))
+        .containsExactly("1024", "1024", "/tmp", "/dev/shm");
+  }
+
+  @Test
   void keepsTheLogOfAFailedRound() throws Exception {
     NodeConfig site =
         createSite("none", "echo round $NAREVA_ROUND; [ $NAREVA_ROUND != 1 ]; " + COPY_TRAINED);

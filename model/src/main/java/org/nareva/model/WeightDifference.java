@@ -1,0 +1,71 @@
+package org.nareva.model;
+
+/**
+ * Subtracts a model from the weights that were trained from it, in the precision of the training.
+ *
+ * <p>A trainer that works in BF16 or F16 first rounds the model. That error is the same at every
+ * site and can far exceed the clip norm, so it must not enter the update. A tensor's precision is
+ * inferred from its values, since the trainer may have widened them to F32 again.
+ */
+public final class WeightDifference {
+  private enum Rounding {
+    NONE,
+    BF16_NEAREST,
+    F16_NEAREST,
+    BF16_TOWARD_ZERO;
+
+    float apply(float value) {
+      int bits = Float.floatToRawIntBits(value);
+      return switch (this) {
+        case NONE -> value;
+        case BF16_NEAREST ->
+            Float.intBitsToFloat(TrainingCopy.roundToBfloat16(value) << Short.SIZE);
+        case F16_NEAREST -> Float.float16ToFloat(Float.floatToFloat16(value));
+        case BF16_TOWARD_ZERO -> Float.intBitsToFloat(bits & 0xffff_0000);
+      };
+    }
+  }
+
+  private WeightDifference() {}
+
+  /** Replaces {@code trained}, which has the layout of {@code model}, by its change. */
+  public static void subtractModel(float[] trained, FloatTensors model) {
+    float[] weights = model.values();
+    int start = 0;
+    for (TensorLayout.Tensor tensor : model.layout().tensors()) {
+      int end = start + tensor.getValueCount();
+      Rounding rounding = inferRounding(trained, weights, start, end);
+      for (int index = start; index < end; index++) {
+        trained[index] -= rounding.apply(weights[index]);
+      }
+      start = end;
+    }
+  }
+
+  /** Returns the first rounding under which the most values in the range are unchanged. */
+  private static Rounding inferRounding(float[] trained, float[] weights, int start, int end) {
+    Rounding best = Rounding.NONE;
+    int bestCount = 0;
+    for (Rounding rounding : Rounding.values()) {
+      int count = countUnchanged(rounding, trained, weights, start, end);
+      if (count > bestCount) {
+        best = rounding;
+        bestCount = count;
+      }
+    }
+    return best;
+  }
+
+  /** Returns 0 if {@code rounding} cannot produce some trained value. */
+  private static int countUnchanged(
+      Rounding rounding, float[] trained, float[] weights, int start, int end) {
+    int count = 0;
+    for (int index = start; index < end; index++) {
+      if (rounding.apply(trained[index]) != trained[index]) {
+        return 0;
+      }
+      count += rounding.apply(weights[index]) == trained[index] ? 1 : 0;
+    }
+    return count;
+  }
+}
