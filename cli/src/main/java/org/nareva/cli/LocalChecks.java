@@ -9,9 +9,11 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Member;
@@ -25,7 +27,6 @@ import org.nareva.storage.DurableFiles;
 
 /** The doctor's checks of one machine. They are safe beside a running node, and cost no budget. */
 final class LocalChecks {
-  private static final Duration EXPIRY_WARNING_PERIOD = Duration.ofDays(30);
   private static final Duration FSYNC_WARNING_THRESHOLD = Duration.ofMillis(500);
   private static final int PROBE_SIZE = 1 << 20;
   private static final long MIB = 1 << 20;
@@ -41,7 +42,8 @@ final class LocalChecks {
             "%s is a %s in roster %d of %s"
                 .formatted(self.id(), self.role(), roster.getVersion(), roster.getFederation())));
     report.accept(checkKeys(config));
-    report.accept(checkCertificate(config, now));
+    report.accept(checkExpiry("certificate", config.getCertificateExpiry(), now));
+    checkHttpsCertificate(config, now).ifPresent(report);
     report.accept(checkDisk(config));
     if (self.role() == Role.SITE) {
       report.accept(checkPolicy(config));
@@ -69,15 +71,22 @@ final class LocalChecks {
         : Diagnosis.fail("keys", "tls.key is not the key of tls.crt; restore it from a backup");
   }
 
-  static Diagnosis checkCertificate(NodeConfig config, Instant now) {
-    Instant expiry = config.getIdentity().getCertificate().getNotAfter().toInstant();
-    String advice = "; run 'nareva enrol renew' and send the request to the consortium";
-    if (expiry.isBefore(now)) {
-      return Diagnosis.fail("certificate", "expired at " + expiry + advice);
+  private static Diagnosis checkExpiry(String subject, CertificateExpiry expiry, Instant now) {
+    if (expiry.isExpired(now)) {
+      return Diagnosis.fail(subject, "expired at " + expiry.time() + "; " + expiry.getAdvice());
     }
-    return expiry.isBefore(now.plus(EXPIRY_WARNING_PERIOD))
-        ? Diagnosis.warn("certificate", "expires at " + expiry + advice)
-        : Diagnosis.pass("certificate", "valid until " + expiry);
+    return expiry.needsRenewal(now)
+        ? Diagnosis.warn(subject, "expires at " + expiry.time() + "; " + expiry.getAdvice())
+        : Diagnosis.pass(subject, "valid until " + expiry.time());
+  }
+
+  private static Optional<Diagnosis> checkHttpsCertificate(NodeConfig config, Instant now) {
+    String subject = "HTTPS certificate";
+    try {
+      return config.findHttpsExpiry().map(expiry -> checkExpiry(subject, expiry, now));
+    } catch (ConfigException e) {
+      return Optional.of(Diagnosis.fail(subject, String.valueOf(e.getMessage())));
+    }
   }
 
   private static Diagnosis checkDisk(NodeConfig config) {

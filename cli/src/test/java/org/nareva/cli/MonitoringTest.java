@@ -13,8 +13,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,12 +27,16 @@ import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.FreePorts;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
@@ -104,6 +110,47 @@ class MonitoringTest {
   }
 
   @Test
+  void nodeWithAnExpiredCertificateSaysSoAndIsReadyAfterItsRenewal() throws Exception {
+    String id = "keyholder-0";
+    try {
+      Address holder = startProcess(List.of(federation.loadNode(id).getSelf()));
+      waitForBody(holder, "/readyz", "^ready");
+
+      renewAndInstall(id, Instant.EPOCH.plusSeconds(1));
+      String message = "the certificate of keyholder-0 expired at 1970-01-01T00:00:01Z";
+      waitForBody(holder, "/readyz", "^not ready: .*" + message);
+      assertThat(fetch(holder, "/readyz").statusCode()).isEqualTo(503);
+      assertThat(fetch(holder, "/metrics").body())
+          .containsPattern("nareva_ready\\{.*} 0.0")
+          .containsPattern(
+              "nareva_certificate_expiry_timestamp_seconds\\{.*member=\"keyholder-0\".*} 1.0\n");
+      waitForText(() -> Files.readString(directory.resolve(id + ".log")), "ERROR.*" + message);
+
+      renewAndInstall(id, Instant.now().plus(Duration.ofDays(29)));
+      waitForBody(holder, "/readyz", "^ready");
+      waitForBody(holder, "/metrics", "member=\"keyholder-0\".*} [\\d.]+E9");
+      waitForText(
+          () -> Files.readString(directory.resolve(id + ".log")),
+          "WARN.*certificate of keyholder-0 expires at");
+    } finally {
+      processes.forEach(process -> process.destroyForcibly().onExit().join());
+    }
+  }
+
+  /** Passes the request as unexpired, so that the test need not wait for {@code expiry}. */
+  private void renewAndInstall(String id, Instant expiry) throws IOException {
+    Path node = federation.getNodeFile(id);
+    EnrolmentRequest request = EnrolmentRequest.read(NodeDirectory.open(node).renewKeys(expiry));
+    var draft =
+        new RosterDraft(RootKey.load(federation.getRootKeyFile()), federation.getRosterFile());
+    draft.replaceMember(
+        new EnrolmentRequest(request.member(), request.rootPublicKey(), Instant.MAX, ""));
+    Path file = directory.resolve("roster-" + expiry.getEpochSecond());
+    draft.signRoster(file);
+    assertThat(CommandResult.runCommand("enrol", "install", node, file).status()).isZero();
+  }
+
+  @Test
   void trainingOutcomeChangesNoSiteMetric() {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var metrics = new SiteMetrics(new NodeMeters(registry, federation.loadNode("region-0-site-0")));
@@ -167,14 +214,17 @@ class MonitoringTest {
     return address;
   }
 
-  private static String waitForBody(Address address, String path, String regex)
-      throws InterruptedException {
+  private static String waitForBody(Address address, String path, String regex) throws Exception {
+    return waitForText(() -> fetch(address, path).body(), regex);
+  }
+
+  private static String waitForText(Callable<String> source, String regex) throws Exception {
     long endNanos = System.nanoTime() + TIMEOUT.toNanos();
     String body = "";
     while (!Pattern.compile(regex).matcher(body).find() && System.nanoTime() - endNanos < 0) {
       Thread.sleep(200);
       try {
-        body = fetch(address, path).body();
+        body = source.call();
       } catch (IOException e) {
         body = e.toString();
       }

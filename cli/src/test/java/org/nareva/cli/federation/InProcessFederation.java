@@ -136,6 +136,10 @@ final class InProcessFederation implements AutoCloseable {
         });
   }
 
+  NodeConfig getStartedConfig(String id) {
+    return startedConfigs.get(id);
+  }
+
   void stopNode(String id) throws Exception {
     nodes.remove(id).close();
   }

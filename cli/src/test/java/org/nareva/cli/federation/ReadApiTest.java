@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.nareva.cli.CommandResult.runCommand;
 
 import java.io.IOException;
 import java.net.URI;
@@ -10,7 +11,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -20,6 +24,7 @@ import org.nareva.client.ReaderTls;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.NodePlan;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -92,6 +97,38 @@ class ReadApiTest {
       assertThat(AuditRunner.runAudit(federation, secure, "audit", token).status()).isOne();
       assertThat(AuditRunner.runAudit(federation, secure, "audit", trust).err()).contains("token");
       assertThat(AuditRunner.runAudit(federation, secure, "audit", token, trust).status()).isZero();
+    }
+  }
+
+  @Test
+  void renewedCertificateIsServedOnceItsKeyIsThereToo() throws Exception {
+    Path certificateFile = directory.resolve("http.crt");
+    Path keyFile = directory.resolve("http.key");
+    SSLContext firstTrust = createCertificate(certificateFile, keyFile);
+    UnaryOperator<NodePlan> enableHttps =
+        node ->
+            node.http() == null
+                ? node
+                : node.withHttp(
+                    new HttpConfig(node.http().listen(), certificateFile, keyFile, TOKEN));
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1, enableHttps)) {
+      federation.startNode("national-0");
+      URI uri = URI.create("https://localhost:" + federation.getHttpUri("national-0").getPort());
+      Identity renewed = Identity.generate("localhost", Instant.now().plus(Duration.ofDays(29)));
+
+      writePem(certificateFile, renewed.getCertificate());
+      assertHandshakeSucceeds(uri, firstTrust);
+      writePem(keyFile, new PemObject("PRIVATE KEY", renewed.getTlsKey().getEncoded()));
+      assertHandshakeSucceeds(uri, ReaderTls.createContext(List.of(renewed.getCertificate())));
+
+      assertThat(runCommand("doctor", federation.directory.getNodeFile("national-0")).out())
+          .contains("WARN  HTTPS certificate: expires at");
+    }
+  }
+
+  private static void assertHandshakeSucceeds(URI uri, SSLContext trust) throws Exception {
+    try (HttpClient client = HttpClient.newBuilder().sslContext(trust).build()) {
+      assertThat(fetchResource(client, uri, "0", null).statusCode()).isEqualTo(401);
     }
   }
 

@@ -40,11 +40,14 @@ public record CertificateExpiry(String memberId, Kind kind, Instant time) {
             time);
   }
 
-  /** Adds what the member's administrator must do. */
   public String describeWithAdvice(Instant now) {
-    return describeState(now)
-        + (kind == Kind.HTTPS
-            ? "; replace its files http.certificate and http.key"
-            : "; run 'nareva enrol renew' there and send the request to the consortium");
+    return describeState(now) + "; " + getAdvice();
+  }
+
+  /** Returns what the member's administrator must do. */
+  public String getAdvice() {
+    return kind == Kind.HTTPS
+        ? "replace the node's files http.certificate and http.key"
+        : "run 'nareva enrol renew' on the node and send the request to the consortium";
   }
 }
