@@ -1,64 +1,15 @@
-import hashlib
-import json
+import re
+import sqlite3
 import threading
 from collections.abc import Callable, Iterator
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from contextlib import closing
 from pathlib import Path
 
-import numpy as np
 import pytest
-import safetensors.numpy
+from fake_replica import FakeReplica, get_public_key
 
 import nareva
-
-
-class FakeReplica(ThreadingHTTPServer):
-    """Serves the files of the read API on loopback."""
-
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), RequestHandler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
-        self.files: dict[str, bytes] = {}
-        self.token: str | None = None
-        self.before_response: Callable[[], None] = lambda: None
-
-    def publish_versions(self, latest_number: int, federation: str = "test") -> None:
-        previous_hash = ""
-        for number in range(latest_number + 1):
-            record = f"{federation} {number}".encode()
-            weights = safetensors.numpy.save({"weight": np.full(2, number, np.float32)})
-            version_hash = hashlib.sha256(record).hexdigest()
-            description = {
-                "version": number,
-                "round": number,
-                "origin": "round",
-                "site_count": 8,
-                "hash": version_hash,
-                "previous_hash": previous_hash,
-                "artifacts": {
-                    "weights": {"sha256": hashlib.sha256(weights).hexdigest(), "size": len(weights)}
-                },
-            }
-            self.files["latest"] = self.files[str(number)] = json.dumps(description).encode()
-            self.files[f"{number}/record"] = record
-            self.files[f"{number}/weights"] = weights
-            previous_hash = version_hash
-
-
-class RequestHandler(BaseHTTPRequestHandler):
-    server: FakeReplica
-
-    def do_GET(self) -> None:
-        content = self.server.files.get(self.path.removeprefix("/v1/models/"))
-        self.server.before_response()
-        if self.server.token and self.headers["Authorization"] != f"Bearer {self.server.token}":
-            self.send_error(401)
-        elif content is None:
-            self.send_error(404)
-        else:
-            self.send_response(200)
-            self.end_headers()
-            self.wfile.write(content)
+from nareva._messages import FIELDS_BY_MESSAGE, parse_message
 
 
 def serve_replica() -> Iterator[FakeReplica]:
@@ -71,6 +22,11 @@ def serve_replica() -> Iterator[FakeReplica]:
 
 replica = pytest.fixture(serve_replica, name="replica")
 other_replica = pytest.fixture(serve_replica, name="other_replica")
+
+
+@pytest.fixture(autouse=True)
+def set_root_key(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("NAREVA_ROOT_PUBLIC_KEY", get_public_key("root").hex())
 
 
 @pytest.fixture
@@ -112,14 +68,14 @@ def test_asks_again_if_another_reader_advanced_during_the_request(
     assert nareva.ModelReader(replica.url, state_file).get_latest_version().number == 3
 
 
-@pytest.mark.parametrize("latest_number", [2, 3])
+@pytest.mark.parametrize("latest_number", [2, 3, 4, 16])
 def test_refuses_another_history(
     replica: FakeReplica, state_file: Path, latest_number: int
 ) -> None:
     reader = nareva.ModelReader(replica.url, state_file)
     reader.get_latest_version()
-    replica.publish_versions(latest_number, federation="other")
-    with pytest.raises(nareva.ReadError, match="version 2 had another hash"):
+    replica.publish_versions(latest_number, fork_number=2)
+    with pytest.raises(nareva.ForkError, match="version 2 had another hash"):
         reader.get_latest_version()
     assert reader.get_highest_seen() == 2
 
@@ -146,7 +102,13 @@ def test_corrupt_weights_leave_the_file_unchanged(
 
 
 @pytest.mark.parametrize(
-    ("name", "content"), [("latest", b"<html>"), ("latest", b"[]"), ("2/record", b"other")]
+    ("name", "content"),
+    [
+        ("latest/signed_record", b"<html>"),
+        ("latest/signed_record", b""),
+        ("roster", b"<html>"),
+        ("2/manifest", b""),
+    ],
 )
 def test_remembers_no_invalid_answer(
     replica: FakeReplica, state_file: Path, name: str, content: bytes
@@ -174,8 +136,8 @@ def test_constructor_refuses_an_endpoint_without_tls(url: str, state_file: Path)
 def test_refuses_a_predecessor_from_another_history(replica: FakeReplica, state_file: Path) -> None:
     reader = nareva.ModelReader(replica.url, state_file)
     reader.get_version(2)
-    replica.publish_versions(2, federation="other")
-    with pytest.raises(nareva.ReadError, match="version 1 had another hash"):
+    replica.publish_versions(2, fork_number=0)
+    with pytest.raises(nareva.ForkError, match="version 1 had another hash"):
         reader.get_version(1)
 
 
@@ -188,3 +150,127 @@ def test_accepts_a_token_from_a_file_and_never_quotes_one(
     with pytest.raises(ValueError, match="one line") as failure:
         nareva.ModelReader(replica.url, state_file, token="secret\nsecret")
     assert "secret" not in str(failure.value)
+
+
+@pytest.mark.parametrize("key_names", [[], ["a1"], ["a1", "a1"], ["a1", "r1"], ["a1", "b2"]])
+def test_refuses_a_version_without_a_national_majority(
+    replica: FakeReplica, state_file: Path, key_names: list[str]
+) -> None:
+    replica.publish_versions(3, key_names=key_names)
+    reader = nareva.ModelReader(replica.url, state_file)
+    with pytest.raises(nareva.ReadError, match="2 are required"):
+        reader.get_latest_version()
+    assert reader.get_highest_seen() is None
+
+
+@pytest.mark.parametrize("field", ["number", "weights"])
+def test_an_altered_record_does_not_poison_the_state(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path, field: str
+) -> None:
+    signed = parse_message("SignedVersion", replica.files["latest/signed_record"])
+    record = parse_message("Version", signed.record)
+    record.MergeFrom(type(record)(**{field: 999999 if field == "number" else {"hash": bytes(32)}}))
+    signed.record = record.SerializeToString()
+    replica.files["latest/signed_record"] = signed.SerializeToString()
+    reader = nareva.ModelReader([replica.url, other_replica.url], state_file)
+    assert reader.load_weights(reader.get_latest_version())["weight"].tolist() == [2, 2]
+    assert reader.get_highest_seen() == 2
+
+
+def test_ignores_the_json_and_the_announced_roster_version(
+    replica: FakeReplica, state_file: Path
+) -> None:
+    replica.roster_version = 999999
+    replica.publish_versions(2)
+    replica.files["latest"] = replica.files["2"] = b'{"version": 999999, "contributions": []}'
+    reader = nareva.ModelReader(replica.url, state_file)
+    description = reader.get_latest_version().description
+    assert description["version"] == 2
+    assert [(each["site"], each["total_spent"]) for each in description["contributions"]] == [
+        ("site", 2)
+    ]
+    replica.publish_roster(2, ["a2", "b2", "c1"])
+    replica.publish_versions(3, key_names=["a2", "b2"])
+    assert reader.get_latest_version().number == 3
+
+
+def test_revoked_keys_sign_nothing_after_a_restart(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path
+) -> None:
+    replica.publish_roster(2, ["a2", "b1", "c1"])
+    replica.publish_versions(2, key_names=["a2", "b1"])
+    nareva.ModelReader(replica.url, state_file).get_latest_version()
+    reader = nareva.ModelReader(other_replica.url, state_file)
+    for announced_version in (1, 3):
+        other_replica.roster_version = announced_version
+        other_replica.publish_versions(3)
+        with pytest.raises(nareva.ReadError, match="1 national replicas of roster 2"):
+            reader.get_latest_version()
+
+
+def test_refuses_a_roster_of_another_root(replica: FakeReplica, state_file: Path) -> None:
+    replica.publish_roster(1, ["a1", "b1", "c1"], root="other")
+    with pytest.raises(nareva.ReadError, match="not signed by root_public_key"):
+        nareva.ModelReader(replica.url, state_file).get_latest_version()
+    other_key = f' "{get_public_key("other").hex().upper()}"\n'
+    nareva.ModelReader(replica.url, state_file, root_public_key=other_key).get_latest_version()
+    with pytest.raises(ValueError, match="another root_public_key"):
+        nareva.ModelReader(replica.url, state_file)
+
+
+def test_constructor_requires_the_root_key(
+    replica: FakeReplica, state_file: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delenv("NAREVA_ROOT_PUBLIC_KEY")
+    with pytest.raises(ValueError, match="NAREVA_ROOT_PUBLIC_KEY"):
+        nareva.ModelReader(replica.url, state_file)
+
+
+def test_links_an_old_version_to_the_seen_one(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path
+) -> None:
+    replica.publish_versions(16)
+    reader = nareva.ModelReader(replica.url, state_file)
+    reader.get_latest_version()
+    assert reader.get_version(9).number == 9
+    other_replica.publish_versions(3, fork_number=3)
+    replica.files["3/signed_record"] = other_replica.files["3/signed_record"]
+    with pytest.raises(nareva.ForkError, match="version 3 does not precede"):
+        reader.get_version(3)
+
+
+def test_a_fork_cannot_be_linked_with_records_of_the_seen_history(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path
+) -> None:
+    reader = nareva.ModelReader(replica.url, state_file)
+    reader.get_latest_version()
+    other_replica.publish_versions(16)
+    replica.publish_versions(16, fork_number=2)
+    for chain in (other_replica.files["3/chain"], b""):
+        replica.files["3/chain"] = chain
+        with pytest.raises(nareva.ReadError, match="record of version 3 does not have SHA-256"):
+            reader.get_latest_version()
+    assert reader.get_highest_seen() == 2
+
+
+def test_keeps_the_versions_of_a_format_1_state_file(replica: FakeReplica, tmp_path: Path) -> None:
+    seen_hash = nareva.ModelReader(replica.url, tmp_path / "new.db").get_latest_version().hash
+    with closing(sqlite3.connect(tmp_path / "old.db")) as database, database:
+        database.execute("CREATE TABLE versions (number INTEGER PRIMARY KEY, hash TEXT NOT NULL)")
+        database.execute("INSERT INTO versions VALUES (2, ?)", (seen_hash,))
+    reader = nareva.ModelReader(replica.url, tmp_path / "old.db")
+    replica.publish_versions(8, fork_number=1)
+    with pytest.raises(nareva.ForkError):
+        reader.get_latest_version()
+    replica.publish_versions(8)
+    assert reader.get_latest_version().number == 8
+
+
+def test_field_numbers_match_the_proto_files() -> None:
+    directory = Path(__file__).parents[3] / "protocol/src/main/protobuf/nareva/v1"
+    source = "".join(path.read_text() for path in directory.glob("*.proto"))
+    bodies = dict(re.findall(r"^message (\w+) \{$(.*?)^\}", source, re.MULTILINE | re.DOTALL))
+    for message_name, declarations in FIELDS_BY_MESSAGE.items():
+        for declaration in declarations:
+            # An enum is read as an int32.
+            assert f" {declaration.removeprefix('int32 ')};" in bodies[message_name]

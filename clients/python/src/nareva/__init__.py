@@ -1,9 +1,12 @@
 """Write a trainer for a Nareva site, and read a federation's models."""
 
-from nareva.reader import ModelReader, ReadError, Version, VersionNotFoundError
+import importlib
+from typing import TYPE_CHECKING
+
 from nareva.trainer import TrainingTask, Weights, run_trainer, save_weights
 
 __all__ = [
+    "ForkError",
     "ModelReader",
     "ReadError",
     "TrainingTask",
@@ -13,3 +16,13 @@ __all__ = [
     "run_trainer",
     "save_weights",
 ]
+
+if TYPE_CHECKING:
+    from nareva.reader import ForkError, ModelReader, ReadError, Version, VersionNotFoundError
+else:
+
+    def __getattr__(name: str) -> object:
+        """Import the reader at its first use, so that a trainer needs none of its libraries."""
+        if name not in __all__:
+            raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+        return getattr(importlib.import_module("nareva.reader"), name)

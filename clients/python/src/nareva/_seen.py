@@ -1,7 +1,7 @@
-"""The versions that a reader has returned, kept on disk."""
+"""The versions that a reader has verified and its newest roster, kept on disk."""
 
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -9,7 +9,7 @@ _LOCK_TIMEOUT_SECONDS = 30
 
 
 class ConflictError(Exception):
-    """A version contradicts one that was seen before."""
+    """A signed version is not in one hash chain with a version that was seen before."""
 
 
 class SeenVersions:
@@ -23,32 +23,52 @@ class SeenVersions:
                 "CREATE TABLE IF NOT EXISTS versions "
                 "(number INTEGER PRIMARY KEY, hash TEXT NOT NULL)"
             )
+            database.execute(
+                "CREATE TABLE IF NOT EXISTS rosters "
+                "(version INTEGER PRIMARY KEY, content BLOB NOT NULL)"
+            )
 
     def get_highest(self) -> int | None:
         with self._open_transaction() as database:
             return _select_highest(database)
 
-    def record_version(
-        self, number: int, version_hash: str, previous_hash: str, *, is_latest: bool
-    ) -> None:
-        """Commit the version durably, or raise ConflictError and change nothing."""
+    def get_roster(self) -> bytes | None:
+        """Return the file of the newest roster."""
         with self._open_transaction() as database:
-            highest = _select_highest(database)
-            if is_latest and highest is not None and number < highest:
-                raise ConflictError(
-                    f"the latest version is {number}, but {highest} was already seen"
-                )
-            links = [(number, version_hash)]
-            if number > 0:
-                links.append((number - 1, previous_hash))
-            for linked_number, linked_hash in links:
+            row = database.execute("SELECT content FROM rosters ORDER BY version DESC").fetchone()
+            return None if row is None else bytes(row[0])
+
+    def record_roster(self, version: int, content: bytes) -> None:
+        """Commit the roster durably, unless a newer one is stored."""
+        with self._open_transaction() as database:
+            database.execute("INSERT OR IGNORE INTO rosters VALUES (?, ?)", (version, content))
+            database.execute(
+                "DELETE FROM rosters WHERE version < (SELECT MAX(version) FROM rosters)"
+            )
+
+    def find_neighbor(self, number: int) -> tuple[int, str] | None:
+        """Return the number and hash of the stored version that number must be linked to."""
+        with self._open_transaction() as database:
+            return _select_neighbor(database, number)
+
+    def record_chain(self, number: int, hashes: Mapping[int, str], *, is_latest: bool) -> bool:
+        """Durably commit hashes, a chain that includes version number and its neighbor.
+
+        Return False if another reader has stored a neighbor that hashes lacks or, with is_latest, a
+        higher version. That result, or ConflictError, changes nothing.
+        """
+        with self._open_transaction() as database:
+            neighbor = _select_neighbor(database, number)
+            if (neighbor is not None and neighbor[0] not in hashes) or (
+                is_latest and number < (_select_highest(database) or 0)
+            ):
+                return False
+            for row in sorted(hashes.items(), reverse=True):
                 query = "SELECT 1 FROM versions WHERE number = ? AND hash != ?"
-                if database.execute(query, (linked_number, linked_hash)).fetchone():
-                    raise ConflictError(
-                        f"version {linked_number} had another hash before; "
-                        f"is {self._path} the state_file of another federation?"
-                    )
-            database.executemany("INSERT OR IGNORE INTO versions VALUES (?, ?)", links)
+                if database.execute(query, row).fetchone():
+                    raise ConflictError(f"version {row[0]} had another hash before")
+            database.executemany("INSERT OR IGNORE INTO versions VALUES (?, ?)", hashes.items())
+            return True
 
     @contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -65,3 +85,13 @@ class SeenVersions:
 def _select_highest(database: sqlite3.Connection) -> int | None:
     highest: int | None = database.execute("SELECT MAX(number) FROM versions").fetchone()[0]
     return highest
+
+
+def _select_neighbor(database: sqlite3.Connection, number: int) -> tuple[int, str] | None:
+    """Select the lowest version that is at least number, or else the highest."""
+    neighbor: tuple[int, str] | None = database.execute(
+        "SELECT number, hash FROM versions WHERE number = COALESCE("
+        "(SELECT MIN(number) FROM versions WHERE number >= ?), (SELECT MAX(number) FROM versions))",
+        (number,),
+    ).fetchone()
+    return neighbor

@@ -1,10 +1,9 @@
-"""A client of the HTTP read API that checks hashes and never goes back to an older model."""
+"""A client of the HTTP read API that verifies signatures, hashes and the order of versions."""
 
-import hashlib
 import http.client
 import ipaddress
-import json
 import os
+import re
 import ssl
 import tempfile
 import urllib.error
@@ -17,13 +16,16 @@ from typing import Any, TypeVar
 
 import safetensors.numpy
 
+from nareva._description import compute_hash, describe_manifest, describe_record
+from nareva._messages import InvalidAnswerError, parse_message
 from nareva._seen import ConflictError, SeenVersions
+from nareva._signatures import Roster, verify_record, verify_roster
 from nareva.trainer import Weights
 
 _MAX_DOCUMENT_SIZE = 64 << 20
-_MAX_WEIGHTS_SIZE = 2 << 30
 _MAX_VERSION_NUMBER = 10**18 - 1
 _MAX_ERROR_SIZE = 500
+_ROOT_KEY_VARIABLE = "NAREVA_ROOT_PUBLIC_KEY"
 
 _Result = TypeVar("_Result")
 
@@ -33,36 +35,36 @@ class ReadError(Exception):
 
 
 class VersionNotFoundError(ReadError):
-    """The federation has not saved the requested version."""
+    """The federation has not saved the requested version, or lost its files in a restore."""
 
 
-class _InvalidAnswerError(Exception):
-    """One endpoint's answer is malformed or has a wrong hash."""
+class ForkError(ReadError):
+    """A national majority signed a history that contradicts the one in state_file."""
 
 
 @dataclass(frozen=True)
 class Version:
-    """A saved model version. Hashes are SHA-256 in hexadecimal."""
+    """A model version, from its signed record. Hashes are SHA-256 in hexadecimal."""
 
     number: int
     round: int
     """0 if no round produced the version."""
     origin: str
-    """One of initial, round, supplied and republished."""
+    """One of initial, round, supplied, republished and restored."""
     site_count: int
     hash: str
     previous_hash: str
     weights_hash: str
     weights_size: int
     description: Mapping[str, Any] = field(compare=False, repr=False)
-    """The API's whole JSON object, with the listed contributions."""
+    """The API's JSON object, built from the signed record and its manifest."""
 
 
 class ModelReader:
     """Reads versions from national or regional replicas. Thread-safe.
 
-    Each read tries every endpoint once, starting with the last that worked. A wrong hash, or a
-    latest version below the highest in state_file, counts as a failure of that endpoint.
+    Each read tries every endpoint once, starting with the last that worked. A wrong signature or
+    hash, or a version that contradicts state_file, counts as a failure of that endpoint.
     """
 
     def __init__(
@@ -70,6 +72,7 @@ class ModelReader:
         endpoints: str | Sequence[str],
         state_file: str | os.PathLike[str],
         *,
+        root_public_key: str | None = None,
         token: str | None = None,
         ssl_context: ssl.SSLContext | None = None,
         timeout: float = 30,
@@ -78,6 +81,7 @@ class ModelReader:
 
         endpoints are base URLs, such as https://replica.example.org:7402. state_file is created if
         it does not exist; use one for each federation. timeout is the longest silence, in seconds.
+        root_public_key is that of any node.toml; its default is $NAREVA_ROOT_PUBLIC_KEY.
         """
         urls = [endpoints] if isinstance(endpoints, str) else endpoints
         if not urls:
@@ -85,7 +89,12 @@ class ModelReader:
         self._endpoints = [_validate_endpoint(url) for url in urls]
         self._token = None if token is None else _validate_token(token)
         self._timeout = timeout
+        self._root_public_key = _parse_root_key(root_public_key)
         self._seen = SeenVersions(Path(state_file))
+        try:
+            self._load_roster()
+        except InvalidAnswerError as error:
+            raise ValueError(f"{state_file} belongs to another root_public_key") from error
         # Plain HTTP goes to loopback only, so it is never proxied.
         proxies = {name: url for name, url in urllib.request.getproxies().items() if name != "http"}
         self._opener = urllib.request.build_opener(
@@ -122,43 +131,120 @@ class ModelReader:
             temporary_path.replace(path)
 
     def _download_weights(self, version: Version) -> bytes:
-        def fetch_weights(endpoint: str) -> bytes:
-            content = self._fetch_bytes(endpoint, f"{version.number}/weights", version.weights_size)
-            _require_hash(content, version.weights_hash, "weights")
-            return content
-
-        return self._read_from_any(fetch_weights)
+        path = f"models/{version.number}/weights"
+        return self._read_from_any(
+            lambda endpoint: self._fetch_file(
+                endpoint, path, version.weights_hash, version.weights_size
+            )
+        )
 
     def _fetch_latest(self, endpoint: str) -> Version:
         while True:
             highest = self._seen.get_highest()
-            try:
-                return self._fetch_version(endpoint, None)
-            except ConflictError:
-                # Another reader of state_file may have seen a newer version during the request.
-                if self._seen.get_highest() == highest:
-                    raise
+            version = self._fetch_signed(endpoint, "latest")
+            if highest is not None and version.number < highest:
+                raise InvalidAnswerError(
+                    f"the latest version is {version.number}, but {highest} was already seen"
+                )
+            if self._try_record_version(endpoint, version, is_latest=True):
+                return version
 
-    def _fetch_version(self, endpoint: str, number: int | None) -> Version:
-        name = "latest" if number is None else str(number)
-        version = _parse_version(self._fetch_bytes(endpoint, name, _MAX_DOCUMENT_SIZE))
-        if number not in (None, version.number):
-            raise _InvalidAnswerError(f"received version {version.number}, expected {number}")
-        record = self._fetch_bytes(endpoint, f"{version.number}/record", _MAX_DOCUMENT_SIZE)
-        _require_hash(record, version.hash, "record")
-        self._seen.record_version(
-            version.number, version.hash, version.previous_hash, is_latest=number is None
-        )
+    def _fetch_version(self, endpoint: str, number: int) -> Version:
+        version = self._fetch_signed(endpoint, str(number))
+        if version.number != number:
+            raise InvalidAnswerError(f"received version {version.number}, expected {number}")
+        while not self._try_record_version(endpoint, version, is_latest=False):
+            pass
         return version
 
-    def _fetch_bytes(self, endpoint: str, path: str, max_size: int) -> bytes:
-        request = urllib.request.Request(f"{endpoint}/v1/models/{path}")
+    def _fetch_signed(self, endpoint: str, name: str) -> Version:
+        content = self._fetch_bytes(endpoint, f"models/{name}/signed_record")
+        signed = parse_message("SignedVersion", content)
+        record = verify_record(signed, self._update_roster(endpoint, signed.roster_version))
+        description = describe_record(record, compute_hash(signed.record))
+        if record.manifest.hash:
+            description |= self._fetch_manifest_description(endpoint, record)
+        return Version(
+            number=record.number,
+            round=record.round,
+            origin=description["origin"],
+            site_count=record.site_count,
+            hash=description["hash"],
+            previous_hash=record.previous_hash.hex(),
+            weights_hash=record.weights.hash.hex(),
+            weights_size=record.weights.size,
+            description=description,
+        )
+
+    def _fetch_manifest_description(self, endpoint: str, record: Any) -> dict[str, Any]:
+        """Return no keys if the manifest was lost in a restore."""
+        path = f"models/{record.number}/manifest"
+        try:
+            return describe_manifest(
+                self._fetch_file(endpoint, path, record.manifest.hash.hex(), record.manifest.size)
+            )
+        except urllib.error.HTTPError as error:
+            if error.code != http.HTTPStatus.NOT_FOUND:
+                raise
+            error.close()
+            return {}
+
+    def _load_roster(self) -> Roster | None:
+        content = self._seen.get_roster()
+        return None if content is None else verify_roster(content, self._root_public_key)
+
+    def _update_roster(self, endpoint: str, announced_version: int) -> Roster:
+        """Return the newest roster, after fetching endpoint's if it announces a newer one."""
+        stored = self._load_roster()
+        if stored is not None and stored.version >= announced_version:
+            return stored
+        content = self._fetch_bytes(endpoint, "roster")
+        served = verify_roster(content, self._root_public_key)
+        if stored is not None and served.federation != stored.federation:
+            raise InvalidAnswerError(f"the roster is not that of federation {stored.federation}")
+        self._seen.record_roster(served.version, content)
+        return served if stored is None or served.version > stored.version else stored
+
+    def _try_record_version(self, endpoint: str, version: Version, *, is_latest: bool) -> bool:
+        """Link version to state_file's chain. Return False if another reader changed it first."""
+        hashes = {version.number: version.hash}
+        if version.number > 0:
+            hashes[version.number - 1] = version.previous_hash
+        number, seen_hash = self._seen.find_neighbor(version.number) or (version.number, "")
+        if number < version.number:
+            hashes |= self._fetch_chain(endpoint, number, version.number - 1, version.previous_hash)
+        elif number > version.number and not is_latest:
+            hashes = self._fetch_chain(endpoint, version.number, number, seen_hash)
+            if hashes[version.number] != version.hash:
+                raise ConflictError(f"version {version.number} does not precede version {number}")
+        return self._seen.record_chain(version.number, hashes, is_latest=is_latest)
+
+    def _fetch_chain(self, endpoint: str, first: int, last: int, last_hash: str) -> dict[int, str]:
+        """Return the hashes of versions first to last, which last_hash authenticates."""
+        hashes = {last: last_hash}
+        number = last
+        while number > first:
+            content = self._fetch_bytes(endpoint, f"models/{number}/chain?first={first + 1}")
+            records = parse_message("VersionChain", content).records[: number - first]
+            for record in records or [b""]:
+                _require_hash(record, hashes[number], f"the record of version {number}")
+                number -= 1
+                hashes[number] = parse_message("Version", record).previous_hash.hex()
+        return hashes
+
+    def _fetch_file(self, endpoint: str, path: str, expected_hash: str, size: int) -> bytes:
+        content = self._fetch_bytes(endpoint, path, size)
+        _require_hash(content, expected_hash, path)
+        return content
+
+    def _fetch_bytes(self, endpoint: str, path: str, max_size: int = _MAX_DOCUMENT_SIZE) -> bytes:
+        request = urllib.request.Request(f"{endpoint}/v1/{path}")
         if self._token is not None:
             request.add_unredirected_header("Authorization", f"Bearer {self._token}")
         with self._opener.open(request, timeout=self._timeout) as response:
             content: bytes = response.read(max_size + 1)
         if len(content) > max_size:
-            raise _InvalidAnswerError(f"{path} exceeds {max_size} bytes")
+            raise InvalidAnswerError(f"{path} exceeds {max_size} bytes")
         return content
 
     def _read_from_any(self, read: Callable[[str], _Result]) -> _Result:
@@ -170,14 +256,12 @@ class ModelReader:
                 result = read(endpoint)
             except urllib.error.HTTPError as error:
                 failures.append(f"{endpoint}: HTTP {error.code} {_read_error_body(error)}")
-                if error.code == http.HTTPStatus.NOT_FOUND:
+                if error.code == http.HTTPStatus.NOT_FOUND and error_type is ReadError:
                     error_type = VersionNotFoundError
-            except (
-                OSError,
-                http.client.HTTPException,
-                ConflictError,
-                _InvalidAnswerError,
-            ) as error:
+            except ConflictError as error:
+                failures.append(f"{endpoint}: the history has forked: {error}")
+                error_type = ForkError
+            except (OSError, http.client.HTTPException, InvalidAnswerError) as error:
                 failures.append(f"{endpoint}: {error}")
             else:
                 self._endpoints = endpoints[index:] + endpoints[:index]
@@ -210,33 +294,21 @@ def _is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def _parse_version(content: bytes) -> Version:
-    try:
-        description = json.loads(content)
-        weights = description["artifacts"]["weights"]
-        version = Version(
-            number=int(description["version"]),
-            round=int(description["round"]),
-            origin=str(description["origin"]),
-            site_count=int(description["site_count"]),
-            hash=str(description["hash"]),
-            previous_hash=str(description["previous_hash"]),
-            weights_hash=str(weights["sha256"]),
-            weights_size=int(weights["size"]),
-            description=description,
+def _parse_root_key(text: str | None) -> bytes:
+    if text is None:
+        text = os.environ.get(_ROOT_KEY_VARIABLE, "")
+    digits = text.removeprefix("\ufeff").strip().strip('"')
+    if not re.fullmatch("[0-9a-fA-F]{64}", digits):
+        raise ValueError(
+            f"pass root_public_key or set {_ROOT_KEY_VARIABLE}: "
+            "the 64 hexadecimal digits of root_public_key in any node.toml"
         )
-    except (ValueError, KeyError, TypeError, OverflowError, RecursionError) as error:
-        raise _InvalidAnswerError(f"the answer is not a version: {error!r}") from error
-    if not (
-        0 <= version.number <= _MAX_VERSION_NUMBER and 0 < version.weights_size <= _MAX_WEIGHTS_SIZE
-    ):
-        raise _InvalidAnswerError("the version's number or size is out of range")
-    return version
+    return bytes.fromhex(digits)
 
 
 def _require_hash(content: bytes, expected_hash: str, name: str) -> None:
-    if hashlib.sha256(content).hexdigest() != expected_hash:
-        raise _InvalidAnswerError(f"the {name} file does not have SHA-256 {expected_hash}")
+    if compute_hash(content) != expected_hash:
+        raise InvalidAnswerError(f"{name} does not have SHA-256 {expected_hash}")
 
 
 def _read_error_body(error: urllib.error.HTTPError) -> str:

@@ -16,6 +16,8 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.BaseVersionRequest;
+import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.ControlReply;
@@ -32,6 +34,7 @@ import org.nareva.protocol.v1.Reachability;
 import org.nareva.protocol.v1.ReachabilityRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.RosterFile;
@@ -39,11 +42,14 @@ import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.ShareBatchReply;
+import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.protocol.v1.VersionChain;
 import org.nareva.protocol.v1.VersionReply;
 import org.nareva.protocol.v1.VersionRequest;
 import org.nareva.replication.NotLeaderException;
@@ -119,7 +125,9 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
           }
           Round round = replica.getRound();
           RoundView view = Rounds.createView(round);
-          return isKnown(round, request) ? view.toBuilder().clearSpec().build() : view;
+          return isKnown(round, request)
+              ? view.toBuilder().clearSpec().clearBaseVersion().build()
+              : view;
         });
   }
 
@@ -177,9 +185,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
   @Override
   public void forwardShares(ShareBatch batch, StreamObserver<ShareBatchReply> response) {
-    if (!(duties instanceof NationalDuties national)) {
-      throw new RefusedException(Reason.UNAUTHORIZED, "only the national tier relays key shares");
-    }
+    NationalDuties national = requireNationalTier();
     String regionId = requireChildAtLeader();
     sendReply(
         response,
@@ -210,8 +216,27 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     requireReader();
     OptionalLong number =
         request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
-    sendReply(
-        response, () -> VersionReply.newBuilder().setVersion(duties.getVersion(number)).build());
+    sendVersion(response, () -> duties.getVersion(number));
+  }
+
+  @Override
+  public void getVersionChain(ChainRequest request, StreamObserver<VersionChain> response) {
+    requireReader();
+    sendReply(response, () -> duties.getChain(request));
+  }
+
+  @Override
+  public void getBaseVersion(BaseVersionRequest request, StreamObserver<VersionReply> response) {
+    NationalDuties national = requireNationalTier();
+    requireChildAtLeader();
+    sendVersion(response, () -> national.getBaseVersion(request.getRound()));
+  }
+
+  @Override
+  public void signVersion(SignatureRequest request, StreamObserver<ReplicaSignature> response) {
+    NationalDuties national = requireNationalTier();
+    Callers.require(this::isPeer);
+    sendReply(response, () -> national.signRecord(request.getRecord()));
   }
 
   @Override
@@ -306,6 +331,13 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         .setAppliedIndex(replica.group.getAppliedIndex());
   }
 
+  private NationalDuties requireNationalTier() {
+    if (duties instanceof NationalDuties national) {
+      return national;
+    }
+    throw new RefusedException(Reason.UNAUTHORIZED, "only the national tier serves this call");
+  }
+
   private boolean isPeer(Member caller) {
     return caller.role().isAggregator() && caller.group().equals(replica.config.getSelf().group());
   }
@@ -334,6 +366,11 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private static boolean isKnown(Round round, PollRequest request) {
     return round.getNumber() == request.getKnownRound()
         && round.getPhase() == request.getKnownPhase();
+  }
+
+  private static void sendVersion(
+      StreamObserver<VersionReply> response, Handler<SignedVersion> handler) {
+    sendReply(response, () -> VersionReply.newBuilder().setVersion(handler.handle()).build());
   }
 
   private static <T> void sendReply(StreamObserver<T> response, Handler<T> handler) {

@@ -15,6 +15,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.v1.PublishChunk;
@@ -80,15 +81,21 @@ final class ModelPublisher {
       GroupState state = replica.getState();
       if (Rounds.findPublished(state, request.getRequestId()).isEmpty()) {
         Rounds.requireBetweenRounds(state);
-        if (request.hasFile() && file.isEmpty()) {
-          return PublishReply.getDefaultInstance();
+        ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
+        if ((request.hasFile() && file.isEmpty())
+            || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
+          return PublishReply.newBuilder().setPreviousHash(previousHash).build();
         }
         Version.Builder version =
             request.hasFile()
                 ? prepareSupplied(state, request, file)
                 : prepareRepublished(state, request);
         versionWriter.savePublished(
-            state, version.setOperatorId(operatorId).setRequestId(request.getRequestId()));
+            state,
+            version
+                .setOperatorId(operatorId)
+                .setRequestId(request.getRequestId())
+                .setOperatorApproval(request.getApproval()));
       }
       leaseEndNanos = System.nanoTime();
       return PublishReply.newBuilder()

@@ -27,18 +27,26 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.VersionChain;
 
 /** The national tier: its children are regions, and it drives the key holders. */
 final class NationalDuties implements TierDuties {
   /** Keys are fetched again until the spec, since a holder that restarts has a new one. */
   private static final Duration KEY_REFRESH_INTERVAL = Duration.ofMillis(500);
+
+  /** In bytes: about 500 records. */
+  private static final int CHAIN_REPLY_SIZE = 256 << 10;
 
   private record CollectedKeys(long round, List<Signed> keys) {}
 
@@ -47,6 +55,8 @@ final class NationalDuties implements TierDuties {
   private final KeyHolders keyHolders;
   private final VersionWriter versionWriter;
   private final ModelPublisher publisher;
+  private final VersionSigner signer;
+  private final SignatureCollector signatures;
   private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
 
   NationalDuties(Replica replica, RunningSum sum, ModelPublisher publisher) {
@@ -55,6 +65,8 @@ final class NationalDuties implements TierDuties {
     this.sum = sum;
     keyHolders = new KeyHolders(replica.config);
     versionWriter = new VersionWriter(replica);
+    signer = new VersionSigner(replica);
+    signatures = new SignatureCollector(replica, signer);
   }
 
   @Override
@@ -175,7 +187,37 @@ final class NationalDuties implements TierDuties {
   }
 
   @Override
-  public ByteString getVersion(OptionalLong number) throws InterruptedException {
+  public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
+    return signatures.collectSignatures(readRecord(number));
+  }
+
+  @Override
+  public VersionChain getChain(ChainRequest request) throws InterruptedException {
+    VersionChain.Builder chain =
+        VersionChain.newBuilder().addRecords(readRecord(OptionalLong.of(request.getLast())));
+    GroupState state = replica.getState();
+    int size = 0;
+    for (long number = request.getLast() - 1;
+        number >= Math.max(0, request.getFirst()) && size < CHAIN_REPLY_SIZE;
+        number--) {
+      ByteString record = state.getVersions((int) number);
+      chain.addRecords(record);
+      size += record.size();
+    }
+    return chain.build();
+  }
+
+  SignedVersion getBaseVersion(long round) throws InterruptedException {
+    GroupState state = replica.getState();
+    Rounds.requirePhase(state.getRound(), round, Phase.PHASE_OPEN, Phase.PHASE_SEALED);
+    return signatures.collectSignatures(state.getVersionsList().getLast());
+  }
+
+  ReplicaSignature signRecord(ByteString record) throws IOException, InterruptedException {
+    return signer.signRecord(record);
+  }
+
+  private ByteString readRecord(OptionalLong number) throws InterruptedException {
     replica.requireReady();
     GroupState state = replica.getState();
     if (number.isEmpty() || number.getAsLong() >= state.getVersionsCount()) {
@@ -210,6 +252,7 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public void close() {
+    signatures.close();
     keyHolders.close();
   }
 

@@ -1,6 +1,5 @@
 package org.nareva.aggregator;
 
-import com.google.protobuf.ByteString;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,6 +10,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
@@ -33,6 +34,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
@@ -42,7 +44,9 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.VersionChain;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
@@ -173,9 +177,18 @@ final class RegionalDuties implements TierDuties {
   }
 
   @Override
-  public ByteString getVersion(OptionalLong number) throws InterruptedException {
+  public VersionChain getChain(ChainRequest request) throws InterruptedException {
     try {
-      return national.getVersion(number, READ_TIMEOUT);
+      return national.getVersionChain(request, READ_TIMEOUT);
+    } catch (UnavailableException e) {
+      throw new RefusedException(Reason.BUSY, "the national tier did not send the records");
+    }
+  }
+
+  @Override
+  public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
+    try {
+      return national.getSignedVersion(number, READ_TIMEOUT);
     } catch (UnavailableException e) {
       throw new RefusedException(Reason.BUSY, "the national tier did not confirm the read");
     }
@@ -251,12 +264,21 @@ final class RegionalDuties implements TierDuties {
   private void fetchModelAndOpen(Command open) throws IOException, InterruptedException {
     BlobRef model = open.getOpen().getModel();
     BlobId id = Blobs.toId(model);
+    // The national group signs the version while its model is being downloaded.
+    var baseVersion = new FutureTask<>(() -> national.getBaseVersion(open.getRound(), model));
+    Thread.startVirtualThread(baseVersion);
     try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
       if (writer.getOffset() < id.size()) {
         national.download(model, writer.getOffset(), writer::write);
       }
       writer.finish();
-      replica.commit(open, List.of(id));
+      Command.Builder signedOpen = open.toBuilder();
+      signedOpen.getOpenBuilder().setBaseVersion(baseVersion.get());
+      replica.commit(signedOpen.build(), List.of(id));
+    } catch (ExecutionException e) {
+      throw new IOException("the national tier sent no signed base version", e.getCause());
+    } finally {
+      baseVersion.cancel(true);
     }
   }
 

@@ -92,12 +92,15 @@ final class VersionWriter {
   }
 
   /** Commits an operator's version after the latest version of {@code state}. */
-  void savePublished(GroupState state, Version.Builder model) throws InterruptedException {
+  void savePublished(GroupState state, Version.Builder model)
+      throws IOException, InterruptedException {
     Version version =
         model
             .setNumber(state.getVersionsCount())
             .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
             .build();
+    // A committed record that no majority signs would make the latest version unreadable.
+    RecordValidator.create(replica).validateRecord(state, version);
     commitVersion(Commands.forRound(0).setPublishModel(version.toByteString()).build(), version);
   }
 
@@ -114,7 +117,8 @@ final class VersionWriter {
   Version.Builder createVersion() {
     return Version.newBuilder()
         .setFormatVersion(Versions.FORMAT_VERSION)
-        .setFederation(replica.getRoster().getFederation());
+        .setFederation(replica.getRoster().getFederation())
+        .setRoster(Rosters.getActive(replica.getState()).getFile());
   }
 
   private Version.Builder putModel(Checkpoint checkpoint) throws IOException, InterruptedException {

@@ -47,10 +47,23 @@ public final class AuditState {
    */
   public record SiteEntry(long totalSpent, BitSet versions) {}
 
+  /** A version that records a national restore, and the versions whose files that restore lost. */
+  public record Restore(int version, int copyOf, List<Long> lostVersions) {}
+
   private final List<VersionEntry> versions;
   private final SortedMap<String, SiteEntry> sites;
+  private final List<Restore> restores;
 
-  AuditState(List<VersionEntry> versions, Map<String, SiteEntry> sites) {
+  /** The newest roster whose national keys any audit has counted. */
+  private long signingRosterVersion;
+
+  AuditState(
+      List<VersionEntry> versions,
+      Map<String, SiteEntry> sites,
+      List<Restore> restores,
+      long signingRosterVersion) {
+    this.restores = new ArrayList<>(restores);
+    this.signingRosterVersion = signingRosterVersion;
     this.versions = new ArrayList<>(versions);
     this.sites = new TreeMap<>(sites);
   }
@@ -65,6 +78,29 @@ public final class AuditState {
     return Collections.unmodifiableSortedMap(sites);
   }
 
+  public List<Restore> getRestores() {
+    return Collections.unmodifiableList(restores);
+  }
+
+  long getSigningRosterVersion() {
+    return signingRosterVersion;
+  }
+
+  /**
+   * Returns whether {@code rosterVersion} is newer than before. An older one may have revoked keys,
+   * but is no violation: an honest replica can lag.
+   */
+  boolean raiseSigningRoster(long rosterVersion) {
+    long previous = signingRosterVersion;
+    if (rosterVersion < previous) {
+      throw new IllegalArgumentException(
+          "the read API signs with the keys of roster %d, but an earlier audit used roster %d; pass that one with --roster"
+              .formatted(rosterVersion, previous));
+    }
+    signingRosterVersion = rosterVersion;
+    return rosterVersion > previous;
+  }
+
   /**
    * Adds the next version, or throws {@link ViolationException} and changes nothing.
    *
@@ -76,14 +112,21 @@ public final class AuditState {
     long rosterVersion = number == 0 ? 0 : versions.getLast().rosterVersion();
     Version record = next.record();
     if (next.kind() == Kind.TRAINED) {
-      verifyOrder(next, round, rosterVersion);
+      verifyRoundOrder(next, round);
       verifySpend(
           next.headers(), capOverride.orElseGet(next.roster().getSettings().budget()::getCap));
       round = record.getRound();
+    }
+    if (next.kind() == Kind.TRAINED || next.hasOperatorSignature()) {
+      verifyRosterOrder(next, rosterVersion);
       rosterVersion = next.roster().getVersion();
     }
     String weightsHash = Hashes.toHex(record.getWeights().getHash());
     String stateHash = Hashes.toHex(record.getOptimizerState().getHash());
+    if (record.getOrigin() == Version.Origin.RESTORED) {
+      int copyOf = verifyCopy(record.getRepublishedVersion(), weightsHash, stateHash);
+      restores.add(new Restore(number, copyOf, record.getLostVersionsList()));
+    }
     versions.add(
         new VersionEntry(
             Hashes.toHex(next.hash()),
@@ -103,7 +146,7 @@ public final class AuditState {
     }
   }
 
-  private void verifyOrder(VerifiedVersion next, long previousRound, long previousRosterVersion) {
+  private void verifyRoundOrder(VerifiedVersion next, long previousRound) {
     require(
         next.record().getRound() > previousRound,
         versions.size(),
@@ -111,6 +154,9 @@ public final class AuditState {
         "its round %d does not follow round %d",
         next.record().getRound(),
         previousRound);
+  }
+
+  private void verifyRosterOrder(VerifiedVersion next, long previousRosterVersion) {
     require(
         next.roster().getVersion() >= previousRosterVersion,
         versions.size(),

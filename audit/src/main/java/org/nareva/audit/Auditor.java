@@ -16,10 +16,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
-import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Roster;
 
@@ -76,7 +76,14 @@ public final class Auditor {
    */
   public static Result verifyHistory(ModelReader reader, Options options)
       throws IOException, InterruptedException {
-    return new Auditor(reader, options).verifyUpTo(reader.getLatestVersion());
+    Auditor auditor = new Auditor(reader, options);
+    reader.adoptRoster(options.roster().toBytes());
+    PublishedVersion latest = auditor.history.getLatestVersion();
+    if (auditor.state.raiseSigningRoster(reader.getRosterVersion())
+        && !auditor.state.getVersions().isEmpty()) {
+      auditor.stateFile.write(auditor.state);
+    }
+    return auditor.verifyUpTo(latest);
   }
 
   private Result verifyUpTo(PublishedVersion latest) throws IOException, InterruptedException {
@@ -88,12 +95,12 @@ public final class Auditor {
         Rule.HISTORY,
         "it is served as the latest, but %d versions were verified earlier",
         firstNumber);
-    PublishedVersion previous = null;
+    DownloadedVersion previous = null;
     if (firstNumber > 0) {
-      previous = history.getVersion(firstNumber - 1);
-      requireVerified(previous);
+      PublishedVersion lastVerified = history.getVersion(firstNumber - 1);
+      requireVerified(lastVerified);
       if (lastNumber >= firstNumber) {
-        history.downloadFile(previous.version(), Artifact.OPTIMIZER_STATE);
+        previous = history.downloadOptimizerState(lastVerified);
       }
     }
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -111,19 +118,19 @@ public final class Auditor {
   }
 
   private void verifyRange(
-      ExecutorService executor, @Nullable PublishedVersion lastVerified, long lastNumber)
+      ExecutorService executor, @Nullable DownloadedVersion lastVerified, long lastNumber)
       throws IOException, InterruptedException {
     int windowSize = computeWindowSize();
     Queue<Future<VerifiedVersion>> window = new ArrayDeque<>();
-    Future<PublishedVersion> previous =
+    Future<DownloadedVersion> previous =
         lastVerified == null ? null : CompletableFuture.completedFuture(lastVerified);
     for (long number = state.getVersions().size(); number <= lastNumber; number++) {
       if (window.size() == windowSize) {
         applyResult(window.remove());
       }
       long currentNumber = number;
-      Future<PublishedVersion> predecessor = previous;
-      Future<PublishedVersion> download =
+      Future<DownloadedVersion> predecessor = previous;
+      Future<DownloadedVersion> download =
           executor.submit(() -> history.downloadVersion(currentNumber));
       window.add(executor.submit(() -> verifyVersion(download, predecessor)));
       previous = download;
@@ -134,7 +141,7 @@ public final class Auditor {
   }
 
   private VerifiedVersion verifyVersion(
-      Future<PublishedVersion> download, @Nullable Future<PublishedVersion> predecessor)
+      Future<DownloadedVersion> download, @Nullable Future<DownloadedVersion> predecessor)
       throws IOException, InterruptedException {
     var verifier = new VersionVerifier(history, options.roster(), awaitResult(download));
     return predecessor == null
@@ -160,7 +167,7 @@ public final class Auditor {
         servedHash.equals(verifiedHash),
         number,
         Rule.HISTORY,
-        "it was verified with hash %s, and is now served with hash %s",
+        "the history has forked: it was verified with hash %s, and is now served with hash %s",
         verifiedHash,
         servedHash);
   }

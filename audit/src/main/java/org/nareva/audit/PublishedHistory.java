@@ -8,11 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.client.UnavailableException;
+import org.nareva.client.VerificationException;
 import org.nareva.masking.Ring;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
@@ -20,10 +23,12 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /**
- * The read API, with downloads kept in a temporary directory. A missing file or a wrong hash is a
- * violation; any other failure propagates. Thread-safe.
+ * The read API, with downloads kept in a temporary directory. A missing file, a wrong hash or a
+ * wrong signature is a violation; any other failure propagates. Thread-safe.
  */
 final class PublishedHistory {
   /** A roster is fetched only if it is unknown, and {@link TrustedRosters} verifies it. */
@@ -31,6 +36,10 @@ final class PublishedHistory {
       Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(Artifact.ROSTER)));
 
   private static final long MAX_DOCUMENT_SIZE = 64L << 20;
+
+  /** With {@code isLost}, files are missing, and a later record says that a restore lost them. */
+  record DownloadedVersion(
+      Version version, ByteString hash, JsonNode description, boolean isLost) {}
 
   @FunctionalInterface
   private interface Read<T, E extends Exception> {
@@ -40,6 +49,8 @@ final class PublishedHistory {
   private final ModelReader reader;
   private final Path directory;
   private final long maxTensorFileSize;
+  private final Set<Long> lostNumbers = new HashSet<>();
+  private long lowestScannedNumber = Long.MAX_VALUE;
 
   PublishedHistory(ModelReader reader, Path directory, int dimension) {
     this.reader = reader;
@@ -47,26 +58,70 @@ final class PublishedHistory {
     maxTensorFileSize = (long) Float.BYTES * Ring.getPaddedLength(dimension) + MAX_DOCUMENT_SIZE;
   }
 
-  /** Returns a version's record, once all its files are downloaded and have the record's hashes. */
-  PublishedVersion downloadVersion(long number) throws IOException, InterruptedException {
+  /** Returns a version once all its files are downloaded and have the record's hashes. */
+  DownloadedVersion downloadVersion(long number) throws IOException, InterruptedException {
     PublishedVersion published = getVersion(number);
-    for (Artifact artifact : DOWNLOADED_ARTIFACTS) {
-      if (!artifact.getBlob(published.version()).equals(BlobRef.getDefaultInstance())) {
-        downloadFile(published.version(), artifact);
-      }
+    JsonNode description =
+        runRead(number, Rule.FILE, () -> reader.getUnverifiedDescription(published));
+    return downloadFiles(published, description, DOWNLOADED_ARTIFACTS);
+  }
+
+  /** Downloads only what the check of the next version needs. */
+  DownloadedVersion downloadOptimizerState(PublishedVersion published)
+      throws IOException, InterruptedException {
+    return downloadFiles(published, MissingNode.getInstance(), Set.of(Artifact.OPTIMIZER_STATE));
+  }
+
+  /** A read API that has no signed records is of an older release, which is no violation. */
+  PublishedVersion getLatestVersion() throws InterruptedException {
+    try {
+      return reader.getUnlinkedVersion(OptionalLong.empty());
+    } catch (UnavailableException e) {
+      throw convertFailure(e);
     }
-    return published;
   }
 
   PublishedVersion getVersion(long number) throws InterruptedException {
-    return runRead(number, Rule.FILE, () -> reader.getVersion(number));
+    return runRead(
+        number, Rule.SIGNATURE, () -> reader.getUnlinkedVersion(OptionalLong.of(number)));
   }
 
   ByteString getRosterFile(long number) throws InterruptedException {
     return runRead(number, Rule.ROSTER, () -> reader.getRosterFile(number));
   }
 
-  void downloadFile(Version version, Artifact artifact) throws IOException, InterruptedException {
+  private DownloadedVersion downloadFiles(
+      PublishedVersion published, JsonNode description, Set<Artifact> artifacts)
+      throws IOException, InterruptedException {
+    Version version = published.version();
+    boolean isLost = false;
+    for (Artifact artifact : artifacts) {
+      if (!artifact.getBlob(version).equals(BlobRef.getDefaultInstance())) {
+        isLost |=
+            !runRead(version.getNumber(), Rule.FILE, () -> downloadUnlessLost(version, artifact));
+      }
+    }
+    return new DownloadedVersion(version, published.hash(), description, isLost);
+  }
+
+  /** Returns whether a later signed record lists the version as lost. Reads each record once. */
+  private synchronized boolean isRecordedAsLost(long number) throws InterruptedException {
+    if (lowestScannedNumber == Long.MAX_VALUE) {
+      lowestScannedNumber = getLatestVersion().version().getNumber() + 1;
+    }
+    for (; lowestScannedNumber > number + 1; lowestScannedNumber--) {
+      Version later = getVersion(lowestScannedNumber - 1).version();
+      if (later.getOrigin() == Version.Origin.RESTORED) {
+        later.getLostVersionsList().stream()
+            .filter(lost -> lost < later.getNumber())
+            .forEach(lostNumbers::add);
+      }
+    }
+    return lostNumbers.contains(number);
+  }
+
+  private boolean downloadUnlessLost(Version version, Artifact artifact)
+      throws IOException, InterruptedException {
     long number = version.getNumber();
     BlobRef blob = artifact.getBlob(version);
     boolean isDocument = artifact == Artifact.MANIFEST || artifact == Artifact.APPROVALS;
@@ -79,13 +134,15 @@ final class PublishedHistory {
         artifact.getPathName(),
         maxSize,
         blob.getSize());
-    runRead(
-        number,
-        Rule.FILE,
-        () -> {
-          reader.downloadArtifact(version, artifact, getFile(number, artifact));
-          return blob;
-        });
+    try {
+      reader.downloadArtifact(version, artifact, getFile(number, artifact));
+      return true;
+    } catch (RefusedException e) {
+      if (e.getReason() == Reason.NOT_FOUND && isRecordedAsLost(number)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   Path getFile(long number, Artifact artifact) {
@@ -106,10 +163,16 @@ final class PublishedHistory {
       require(e.getReason() != Reason.NOT_FOUND, number, rule, "%s", e.getRefusal().getDetail());
       throw e;
     } catch (UnavailableException e) {
-      if (e.getCause() instanceof ModelReader.ContentMismatchException cause) {
-        throw new ViolationException(number, rule, String.valueOf(cause.getMessage()));
-      }
-      throw e;
+      throw convertFailure(e);
     }
+  }
+
+  private static RuntimeException convertFailure(UnavailableException failure) {
+    if (failure.getCause() instanceof VerificationException cause) {
+      Rule rule = cause.getKind() == VerificationException.Kind.HASH ? Rule.FILE : Rule.SIGNATURE;
+      return new ViolationException(
+          cause.getVersionNumber(), rule, String.valueOf(cause.getMessage()));
+    }
+    return failure;
   }
 }

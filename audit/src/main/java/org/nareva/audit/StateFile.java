@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import org.nareva.audit.AuditState.Restore;
 import org.nareva.audit.AuditState.SiteEntry;
 import org.nareva.audit.AuditState.VersionEntry;
 import org.nareva.storage.DurableFiles;
@@ -16,10 +17,11 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Stores an {@link AuditState} as JSON. A write is atomic, and an unusable file is left intact. */
 record StateFile(Path path, String federation, String rootPublicKey) {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -31,7 +33,9 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       String federation,
       String rootPublicKey,
       List<VersionEntry> versions,
-      Map<String, Site> sites) {}
+      Map<String, Site> sites,
+      List<Restore> restores,
+      long signingRosterVersion) {}
 
   /** {@code versions} is a little-endian bit set in Base64. */
   private record Site(long totalSpent, String versions) {
@@ -48,12 +52,15 @@ record StateFile(Path path, String federation, String rootPublicKey) {
   /** Returns the empty state if the file does not exist. */
   AuditState read() {
     if (Files.notExists(path)) {
-      return new AuditState(List.of(), Map.of());
+      return new AuditState(List.of(), Map.of(), List.of(), 0);
     }
     try {
       JsonNode tree = MAPPER.readTree(path);
-      if (tree.path("format_version").asInt(0) != FORMAT_VERSION) {
-        throw new IllegalArgumentException("format_version is not " + FORMAT_VERSION);
+      int formatVersion = tree.path("format_version").asInt(0);
+      if (formatVersion == 1) {
+        ((ObjectNode) tree).put("signing_roster_version", 0).putArray("restores");
+      } else if (formatVersion != FORMAT_VERSION) {
+        throw new IllegalArgumentException("format_version is not 1 or " + FORMAT_VERSION);
       }
       Content content = MAPPER.treeToValue(tree, Content.class);
       if (!federation.equals(content.federation())
@@ -61,7 +68,10 @@ record StateFile(Path path, String federation, String rootPublicKey) {
         throw new IllegalArgumentException("it belongs to another federation or root key");
       }
       return new AuditState(
-          content.versions(), Maps.transformValues(content.sites(), Site::decodeEntry));
+          content.versions(),
+          Maps.transformValues(content.sites(), Site::decodeEntry),
+          content.restores(),
+          content.signingRosterVersion());
     } catch (JacksonException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "%s is not a state file of this audit (%s); name another file with --state to start from version 0"
@@ -77,7 +87,9 @@ record StateFile(Path path, String federation, String rootPublicKey) {
             federation,
             rootPublicKey,
             state.getVersions(),
-            Maps.transformValues(state.getSites(), Site::encodeEntry));
+            Maps.transformValues(state.getSites(), Site::encodeEntry),
+            state.getRestores(),
+            state.getSigningRosterVersion());
     DurableFiles.createDirectories(path.toAbsolutePath().resolveSibling(""));
     DurableFiles.write(path, MAPPER.writeValueAsBytes(content));
   }

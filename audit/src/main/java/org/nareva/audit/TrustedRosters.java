@@ -4,8 +4,10 @@ import static org.nareva.audit.ViolationException.require;
 
 import com.google.protobuf.ByteString;
 import org.nareva.audit.ViolationException.Rule;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Version;
 
 /** Finds the roster that a spec names, and accepts only those that the root signed. Thread-safe. */
 final class TrustedRosters {
@@ -30,11 +32,7 @@ final class TrustedRosters {
     if (roster.getHash().equals(rosterHash)) {
       return roster;
     }
-    try {
-      roster = Roster.verify(history.getRosterFile(number), rootPublicKey);
-    } catch (ConfigException e) {
-      throw new ViolationException(number, Rule.ROSTER, String.valueOf(e.getMessage()));
-    }
+    roster = verifyFile(number, history.getRosterFile(number));
     require(
         roster.getHash().equals(rosterHash)
             && roster.getFederation().equals(suppliedRoster.getFederation()),
@@ -43,5 +41,26 @@ final class TrustedRosters {
         "the served roster is not the one that the spec names, or is of another federation");
     lastFetchedRoster = roster;
     return roster;
+  }
+
+  /** Returns the roster whose file {@code version}'s record names. */
+  Roster getRecordedRoster(Version version) throws InterruptedException {
+    ByteString content = history.getRosterFile(version.getNumber());
+    Roster roster = verifyFile(version.getNumber(), content);
+    require(
+        Hashes.compute(content).equals(version.getRoster().getHash())
+            && roster.getFederation().equals(suppliedRoster.getFederation()),
+        version.getNumber(),
+        Rule.ROSTER,
+        "the served roster is not the one that the record names, or is of another federation");
+    return roster;
+  }
+
+  private Roster verifyFile(long number, ByteString content) {
+    try {
+      return Roster.verify(content, rootPublicKey);
+    } catch (ConfigException e) {
+      throw new ViolationException(number, Rule.ROSTER, String.valueOf(e.getMessage()));
+    }
   }
 }

@@ -9,11 +9,15 @@ import org.nareva.protocol.v1.Version;
 /**
  * A version that has passed every check that needs only itself and its predecessor.
  *
- * @param roster the roster of its round; the auditor's own if it has no round
+ * @param roster the roster of its round or its operator's signature; otherwise the auditor's own
  * @param headers empty unless {@code kind} is {@code TRAINED}
  */
 record VerifiedVersion(
     Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers) {
+  boolean hasOperatorSignature() {
+    return (kind == Kind.SUPPLIED || kind == Kind.REPUBLISHED) && record.getFormatVersion() > 1;
+  }
+
   /** Where a version's model comes from. */
   enum Kind {
     /** Version 0, as the signed roster specifies it. */
@@ -23,6 +27,10 @@ record VerifiedVersion(
     /** The server step of a round. */
     TRAINED,
     /** Must be a copy of an earlier version's model, which {@link AuditState} checks. */
-    REPUBLISHED
+    REPUBLISHED,
+    /** Likewise a copy, made by a national group that was restored from a backup. */
+    RESTORED,
+    /** Its files were lost in a restore, so only its record is verified. */
+    LOST
   }
 }

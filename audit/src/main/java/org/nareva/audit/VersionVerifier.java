@@ -6,35 +6,28 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
+import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
-import org.nareva.client.ModelReader.PublishedVersion;
-import org.nareva.model.Checkpoint;
-import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.Safetensors;
-import org.nareva.model.ServerOptimizer;
-import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
-import org.nareva.protocol.ModelDescriptions;
+import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.VersionModels;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
@@ -55,11 +48,11 @@ final class VersionVerifier {
 
   private final PublishedHistory history;
   private final Roster suppliedRoster;
-  private final PublishedVersion published;
+  private final DownloadedVersion published;
   private final Version version;
   private final long number;
 
-  VersionVerifier(PublishedHistory history, Roster suppliedRoster, PublishedVersion published) {
+  VersionVerifier(PublishedHistory history, Roster suppliedRoster, DownloadedVersion published) {
     this.history = history;
     this.suppliedRoster = suppliedRoster;
     this.published = published;
@@ -68,51 +61,86 @@ final class VersionVerifier {
   }
 
   VerifiedVersion verifyInitial() throws IOException {
-    verifyRecord(ByteString.EMPTY);
+    verifyLink(ByteString.EMPTY, 1);
+    if (published.isLost()) {
+      return createResult(Kind.LOST, suppliedRoster, List.of());
+    }
+    verifyRecord();
     require(
         !version.hasManifest() && version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED,
         number,
         Rule.RECORD,
         "the initial version has a manifest or an origin");
-    Settings settings = suppliedRoster.getSettings();
-    String expectedHash = settings.initialModelSha256();
     require(
-        expectedHash == null
-            ? matchesModel(ServerOptimizer.createInitial(settings.dimension()), Privacy.PUBLIC)
-            : expectedHash.equals(runCheck(Rule.MODEL, this::computeInitialHash))
-                && runCheck(Rule.MODEL, this::matchesSuppliedModel),
+        runCheck(
+            Rule.MODEL,
+            () ->
+                VersionModels.matchesInitialModel(
+                    version, suppliedRoster, getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "it is not the initial model that the roster specifies");
     return createResult(Kind.INITIAL, suppliedRoster, List.of());
   }
 
-  /** Requires the optimizer state of {@code previous} to be downloaded. */
-  VerifiedVersion verifyNext(PublishedVersion previous, TrustedRosters rosters)
+  /** Requires the optimizer state of {@code previous} to be downloaded, unless it is lost. */
+  VerifiedVersion verifyNext(DownloadedVersion previous, TrustedRosters rosters)
       throws IOException, InterruptedException {
-    verifyRecord(previous.hash());
+    verifyLink(previous.hash(), previous.version().getFormatVersion());
+    if (published.isLost()) {
+      return createResult(Kind.LOST, suppliedRoster, List.of());
+    }
+    verifyRecord();
     require(
         version.hasManifest() == (version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED)
             && version.getOrigin() != Version.Origin.UNRECOGNIZED,
         number,
         Rule.RECORD,
         "it needs either a manifest or a known operator origin, and not both");
-    return version.hasManifest() ? verifyRound(previous, rosters) : verifyOperatorVersion();
+    return switch (version.getOrigin()) {
+      case ORIGIN_UNSPECIFIED -> verifyRound(previous, rosters);
+      case RESTORED -> verifyRestored();
+      default -> verifyOperatorVersion(rosters);
+    };
   }
 
-  private VerifiedVersion verifyOperatorVersion() throws IOException {
+  /** Format 1 has no operator's signature: the national majority's vouches for such a record. */
+  private VerifiedVersion verifyOperatorVersion(TrustedRosters rosters)
+      throws IOException, InterruptedException {
+    boolean isSigned = version.getFormatVersion() > 1;
+    Roster roster = isSigned ? rosters.getRecordedRoster(version) : suppliedRoster;
+    if (isSigned) {
+      runCheck(
+          Rule.SIGNATURE,
+          () -> {
+            OperatorApprovals.verify(version, roster);
+            return version;
+          });
+    }
     if (version.getOrigin() == Version.Origin.REPUBLISHED) {
-      return createResult(Kind.REPUBLISHED, suppliedRoster, List.of());
+      return createResult(Kind.REPUBLISHED, roster, List.of());
     }
     require(
-        runCheck(Rule.MODEL, this::matchesSuppliedModel),
+        runCheck(
+            Rule.MODEL,
+            () -> VersionModels.matchesSuppliedModel(version, roster, getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "the optimizer state is not the initial state of the supplied weights");
-    return createResult(Kind.SUPPLIED, suppliedRoster, List.of());
+    return createResult(Kind.SUPPLIED, roster, List.of());
   }
 
-  private VerifiedVersion verifyRound(PublishedVersion previous, TrustedRosters rosters)
+  private VerifiedVersion verifyRestored() {
+    require(
+        Versions.skipsOnlyLostVersions(version),
+        number,
+        Rule.RECORD,
+        "it continues from version %d, but does not list every later version as lost",
+        version.getRepublishedVersion());
+    return createResult(Kind.RESTORED, suppliedRoster, List.of());
+  }
+
+  private VerifiedVersion verifyRound(DownloadedVersion previous, TrustedRosters rosters)
       throws IOException, InterruptedException {
     ByteString bytes = ByteString.copyFrom(Files.readAllBytes(getFile(Artifact.MANIFEST)));
     Spec claimedSpec =
@@ -134,7 +162,12 @@ final class VersionVerifier {
             roster, manifest.getSpec().getCalibration(), aggregate, manifest.getHeaders().size());
     Path previousState = history.getFile(number - 1, Artifact.OPTIMIZER_STATE);
     require(
-        runCheck(Rule.MODEL, () -> matchesModel(step.apply(previousState), Privacy.NOISED)),
+        previous.isLost()
+            || runCheck(
+                Rule.MODEL,
+                () ->
+                    VersionModels.matchesCheckpoint(
+                        version, roster, step.apply(previousState), Privacy.NOISED)),
         number,
         Rule.MODEL,
         "the weights or the optimizer state are not the server step from version %d",
@@ -142,8 +175,8 @@ final class VersionVerifier {
     return createResult(Kind.TRAINED, roster, manifest.getHeaders());
   }
 
-  private void verifyRecord(ByteString previousHash) throws IOException {
-    if (version.getFormatVersion() != Versions.FORMAT_VERSION) {
+  private void verifyLink(ByteString previousHash, int previousFormat) throws IOException {
+    if (version.getFormatVersion() > Versions.FORMAT_VERSION) {
       throw new IOException(
           "version %d has format_version %d, and this release reads %d; upgrade Nareva"
               .formatted(number, version.getFormatVersion(), Versions.FORMAT_VERSION));
@@ -160,6 +193,16 @@ final class VersionVerifier {
         Rule.HASH_CHAIN,
         "previous_hash is not the hash of its predecessor, '%s'",
         Hashes.toHex(previousHash));
+    require(
+        version.getFormatVersion() >= previousFormat,
+        number,
+        Rule.RECORD,
+        "its format_version is %d, expected at least %d",
+        version.getFormatVersion(),
+        previousFormat);
+  }
+
+  private void verifyRecord() throws IOException {
     for (Artifact artifact : PublishedHistory.DOWNLOADED_ARTIFACTS) {
       boolean isExpected =
           switch (artifact) {
@@ -182,17 +225,12 @@ final class VersionVerifier {
         Rule.RECORD,
         "it states a round or contributions but has no manifest");
     require(
-        !version.hasTrainingCopy() || runCheck(Rule.MODEL, this::matchesTrainingCopy),
+        runCheck(
+            Rule.MODEL,
+            () -> VersionModels.matchesTrainingCopy(version, getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "its training copy is not derived from its weights");
-  }
-
-  private boolean matchesTrainingCopy() throws IOException {
-    return TrainingCopy.encode(Safetensors.readFloats(getFile(Artifact.WEIGHTS)))
-        .map(Hashes::compute)
-        .filter(version.getTrainingCopy().getHash()::equals)
-        .isPresent();
   }
 
   private Approvals verifyApprovals(RoundManifest manifest) throws IOException {
@@ -201,7 +239,7 @@ final class VersionVerifier {
     return approvals;
   }
 
-  /** Readers rely on the record and its JSON description, which no site or key holder signs. */
+  /** Clients rely on the record and its JSON description, which no site or key holder signs. */
   private void verifyListing(RoundManifest manifest) {
     List<Header> headers = manifest.getHeaders();
     require(
@@ -256,34 +294,6 @@ final class VersionVerifier {
         "masked with key_sum, it does not match the sum of the %d signed fingerprints",
         manifest.getHeaders().size());
     return aggregate;
-  }
-
-  private boolean matchesSuppliedModel() throws IOException {
-    FloatTensors model = Safetensors.readFloats(getFile(Artifact.WEIGHTS));
-    return matchesModel(ServerOptimizer.createInitial(model), Privacy.PUBLIC);
-  }
-
-  /** Returns the hash by which a roster names an initial model, which omits its description. */
-  private String computeInitialHash() throws IOException {
-    FloatTensors model = Safetensors.readFloats(getFile(Artifact.WEIGHTS));
-    return Hashes.toHex(computeHash(ServerOptimizer.createInitial(model).weights()));
-  }
-
-  /** The weights have the roster's description, or none, as in format 1. */
-  private boolean matchesModel(Checkpoint checkpoint, Privacy privacy) throws IOException {
-    FloatTensors described =
-        ModelDescriptions.create(suppliedRoster, privacy).attachTo(checkpoint.weights());
-    ByteString weightsHash = version.getWeights().getHash();
-    return (computeHash(described).equals(weightsHash)
-            || computeHash(checkpoint.weights()).equals(weightsHash))
-        && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
-  }
-
-  private static ByteString computeHash(FloatTensors tensors) throws IOException {
-    MessageDigest digest = Hashes.createDigest();
-    Safetensors.writeFloats(
-        new DigestOutputStream(OutputStream.nullOutputStream(), digest), tensors);
-    return ByteString.copyFrom(digest.digest());
   }
 
   /** Reports rejected content as a violation of {@code rule}. Local I/O failures propagate. */

@@ -8,6 +8,7 @@ public final class ViolationException extends RuntimeException {
 
   /** The rules of an audit, as listed in {@code docs/audit.md}. */
   public enum Rule {
+    SIGNATURE,
     HISTORY,
     HASH_CHAIN,
     FILE,

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
+import org.nareva.client.ReadEndpoints;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.RosterSigner;
 import org.nareva.protocol.testing.TestFederation;
@@ -56,7 +57,10 @@ abstract class AuditFixture {
   }
 
   Auditor.Result runAudit() throws IOException, InterruptedException {
-    try (var reader = new ModelReader(List.of(api.getUri()), Duration.ofMinutes(1))) {
+    try (var reader =
+        new ModelReader(
+            new ReadEndpoints(List.of(api.getUri()), Duration.ofMinutes(1)),
+            RosterSigner.getRootPublicKey(federationDirectory))) {
       return Auditor.verifyHistory(
           reader,
           new Auditor.Options(

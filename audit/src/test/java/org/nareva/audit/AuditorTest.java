@@ -76,7 +76,9 @@ class AuditorTest extends AuditFixture {
   void rollbackFails() throws Exception {
     runAudit();
     Files.copy(
-        history.getFile("0"), history.getFile("latest"), StandardCopyOption.REPLACE_EXISTING);
+        history.getFile("0.signed_record"),
+        history.getFile("latest.signed_record"),
+        StandardCopyOption.REPLACE_EXISTING);
     assertViolation(0, Rule.HISTORY, "2 versions were verified earlier");
   }
 
@@ -174,7 +176,7 @@ class AuditorTest extends AuditFixture {
             "",
             "{\"format_version\":1}",
             valid.substring(0, valid.length() / 2),
-            valid.replace("\"format_version\":1", "\"format_version\":2"),
+            valid.replace("\"format_version\":2", "\"format_version\":3"),
             valid.replace("\"root_public_key\":\"", "\"root_public_key\":\"00"))) {
       Files.writeString(getStateFile(), content);
       assertThatIllegalArgumentException()

@@ -24,7 +24,7 @@ final class MockReadApi implements AutoCloseable {
     this.directory = directory;
     System.setProperty("sun.net.httpserver.nodelay", "true");
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext("/v1/models/", this::sendFile);
+    server.createContext("/v1/", this::sendFile);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.start();
   }
@@ -35,7 +35,8 @@ final class MockReadApi implements AutoCloseable {
 
   private void sendFile(HttpExchange exchange) throws IOException {
     try (exchange) {
-      String name = exchange.getRequestURI().getPath().replace("/v1/models/", "").replace('/', '.');
+      String name =
+          exchange.getRequestURI().getPath().replaceFirst("/v1/(models/)?", "").replace('/', '.');
       Path file = directory.resolve(name);
       requestedFiles.add(name);
       if (unavailableFiles.contains(name) || !Files.exists(file)) {

@@ -36,7 +36,7 @@ class TamperingTest extends AuditFixture {
             Rule.HASH_CHAIN,
             "previous_hash",
             r -> r.editRecord = v -> v.setPreviousHash(OTHER_HASH)),
-        createCase(Rule.RECORD, "federation", r -> r.editRecord = v -> v.setFederation("other")),
+        createCase(Rule.SIGNATURE, "federation", r -> r.editRecord = v -> v.setFederation("other")),
         createCase(Rule.RECORD, "with 27 sites", r -> r.editRecord = v -> v.setSiteCount(27)),
         createCase(Rule.RECORD, "states round 9", r -> r.editRecord = v -> v.setRound(9)),
         createCase(Rule.RECORD, "no approvals", r -> r.editRecord = v -> v.clearApprovals()),

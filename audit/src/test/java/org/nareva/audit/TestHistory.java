@@ -19,10 +19,14 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
+import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.testing.TestFederation;
 import org.nareva.protocol.v1.Approvals;
@@ -30,6 +34,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -65,6 +70,8 @@ final class TestHistory {
 
   final List<Version> versions = new ArrayList<>();
 
+  int formatVersion = Versions.FORMAT_VERSION;
+
   private final TestFederation federation;
   private final Path directory;
   private final Random random = new Random(1);
@@ -91,8 +98,15 @@ final class TestHistory {
   /** Publishes a version that has no round. */
   void publishModel(byte[] weights, byte[] state, Consumer<Version.Builder> edit)
       throws IOException {
-    Version.Builder record = createRecord(weights, state);
+    Version.Builder record =
+        createRecord(weights, state)
+            .setRoster(putFile("roster", federation.getRoster().toBytes().toByteArray()));
+    record.setOperatorId(NodePlan.OPERATOR_ID);
     edit.accept(record);
+    if (record.getFormatVersion() > 1 && !record.hasOperatorApproval()) {
+      record.setOperatorApproval(
+          OperatorApprovals.sign(federation.getIdentity(NodePlan.OPERATOR_ID), record));
+    }
     publishRecord(record.build(), List.of());
   }
 
@@ -187,7 +201,7 @@ final class TestHistory {
 
   private Version.Builder createRecord(byte[] weights, byte[] state) throws IOException {
     return Version.newBuilder()
-        .setFormatVersion(1)
+        .setFormatVersion(formatVersion)
         .setFederation(federation.getRoster().getFederation())
         .setNumber(versions.size())
         .setPreviousHash(
@@ -214,7 +228,16 @@ final class TestHistory {
           .put("total_spent", header.getTotalSpent());
     }
     Files.writeString(getFile(Integer.toString(versions.size())), description.toString());
-    Files.writeString(getFile("latest"), description.toString());
+
+    byte[] signed =
+        SignedVersion.newBuilder()
+            .setRecord(record.toByteString())
+            .addSignatures(
+                VersionSignatures.sign(federation.getIdentity("national-0"), record.toByteString()))
+            .build()
+            .toByteArray();
+    putFile("signed_record", signed);
+    Files.write(getFile("latest.signed_record"), signed);
     versions.add(record);
   }
 

@@ -108,7 +108,7 @@ final class AuditCommand implements Callable<Integer> {
             : OptionalLong.of(new Budget(maxEpsilon, delta, 1).getCap());
     Path directory = Files.createTempDirectory("nareva-audit-");
     Runtime.getRuntime().addShutdownHook(new Thread(() -> deleteDirectory(directory)));
-    try (ModelReader reader = readApi.openReader()) {
+    try (ModelReader reader = new ModelReader(readApi.openEndpoints(), rootPublicKey)) {
       return Auditor.verifyHistory(
           reader, new Auditor.Options(roster, rootPublicKey, stateFile, directory, cap));
     }

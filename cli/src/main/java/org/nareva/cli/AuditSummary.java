@@ -24,6 +24,7 @@ record AuditSummary(
     double highestEpsilonSpent,
     double delta,
     List<OperatorVersion> operatorVersions,
+    List<AuditState.Restore> restores,
     @Nullable Site site) {
 
   /** A version whose model an operator chose: a supplied file, or a copy of an earlier version. */
@@ -54,6 +55,7 @@ record AuditSummary(
         Accountant.computeEpsilonForUnits(highestTotal, delta),
         delta,
         operatorVersions,
+        state.getRestores(),
         siteId == null ? null : createSite(state, siteId, delta));
   }
 
@@ -82,6 +84,13 @@ record AuditSummary(
           version.copyOf() == null
               ? "is a supplied model, with SHA-256 " + version.weightsSha256()
               : "republishes version " + version.copyOf());
+    }
+    for (AuditState.Restore restore : restores) {
+      out.printf(
+          "Version %d records a national restore, and continues from version %d. The files of versions %s were lost, so a new audit can verify only their signed records.%n",
+          restore.version(),
+          restore.copyOf(),
+          formatRanges(restore.lostVersions().stream().map(Long::intValue).toList()));
     }
     if (site != null && site.versions().isEmpty()) {
       out.printf("%s is not included in any version.%n", site.id());

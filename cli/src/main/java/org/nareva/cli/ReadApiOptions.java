@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
-import org.nareva.client.ModelReader;
+import org.nareva.client.ReadEndpoints;
 import org.nareva.client.ReaderTls;
 import picocli.CommandLine.Option;
 
@@ -36,8 +36,8 @@ final class ReadApiOptions {
       description = "PEM certificates to trust for HTTPS. Default: those of the JDK.")
   @Nullable Path certificateFile;
 
-  ModelReader openReader() throws IOException {
-    return new ModelReader(
+  ReadEndpoints openEndpoints() throws IOException {
+    return new ReadEndpoints(
         urls.stream().map(ReadApiOptions::parseBaseUrl).toList(),
         TIMEOUT,
         tokenFile == null ? null : readToken(tokenFile),

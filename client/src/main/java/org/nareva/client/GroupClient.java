@@ -5,6 +5,7 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,13 +19,18 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.ReplicaCall.Target;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.BaseVersionRequest;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.ControlRequest;
@@ -41,8 +47,12 @@ import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatch;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionChain;
+import org.nareva.protocol.v1.VersionReply;
 import org.nareva.protocol.v1.VersionRequest;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
@@ -210,26 +220,58 @@ public final class GroupClient implements Upstream {
         });
   }
 
-  /**
-   * Returns the serialized Version with this {@code number}, or the latest if it is empty.
-   *
-   * @throws UnavailableException if no replica answers within {@code timeout}
-   */
+  /** Returns the record of {@link #getSignedVersion}. */
   public ByteString getVersion(OptionalLong number, Duration timeout) throws InterruptedException {
-    VersionRequest.Builder builder = VersionRequest.newBuilder();
-    number.ifPresent(builder::setNumber);
-    VersionRequest request = builder.build();
+    return getSignedVersion(number, timeout).getRecord();
+  }
+
+  /**
+   * Returns the version with this {@code number}, or the latest if it is empty, after verifying its
+   * signatures.
+   *
+   * @throws UnavailableException if no replica gives a valid answer within {@code timeout}
+   */
+  public SignedVersion getSignedVersion(OptionalLong number, Duration timeout)
+      throws InterruptedException {
+    VersionRequest.Builder request = VersionRequest.newBuilder();
+    number.ifPresent(request::setNumber);
     Operation operation = createOperation("GetVersion", timeout);
-    return operation
-        .callAnyReplica(
-            target ->
-                ReplicaCall.callUnary(
-                    target,
-                    AggregatorGrpc.getGetVersionMethod(),
-                    request,
-                    Duration.ZERO,
-                    operation.limitTimeout(UNARY_TIMEOUT)))
-        .getVersion();
+    return operation.callAnyReplica(
+        target ->
+            fetchSignedVersion(
+                operation,
+                target,
+                AggregatorGrpc.getGetVersionMethod(),
+                request.build(),
+                version -> number.isEmpty() || version.getNumber() == number.getAsLong()));
+  }
+
+  /** Returns the verified version whose training model is {@code model} of {@code round}. */
+  public SignedVersion getBaseVersion(long round, BlobRef model) throws InterruptedException {
+    BaseVersionRequest request = BaseVersionRequest.newBuilder().setRound(round).build();
+    Operation operation = createOperation("GetBaseVersion", Operation.NO_TIMEOUT);
+    return operation.callLeader(
+        target ->
+            fetchSignedVersion(
+                operation,
+                target,
+                AggregatorGrpc.getGetBaseVersionMethod(),
+                request,
+                version -> Versions.getTrainingModel(version).equals(model)));
+  }
+
+  /** Returns unverified records. */
+  public VersionChain getVersionChain(ChainRequest request, Duration timeout)
+      throws InterruptedException {
+    Operation operation = createOperation("GetVersionChain", timeout);
+    return operation.callAnyReplica(
+        target ->
+            ReplicaCall.callUnary(
+                target,
+                AggregatorGrpc.getGetVersionChainMethod(),
+                request,
+                Duration.ZERO,
+                operation.limitTimeout(UNARY_TIMEOUT)));
   }
 
   /**
@@ -246,17 +288,24 @@ public final class GroupClient implements Upstream {
    * the same request id, so at most one version is saved.
    *
    * @param file the file that {@code request} names, or null to republish a version
-   * @return the serialized Version
+   * @return the serialized Version, once a national majority has signed it
    * @throws UnavailableException if it is not confirmed within {@code timeout}
    */
   public ByteString publishModel(PublishRequest request, @Nullable Path file, Duration timeout)
       throws IOException, InterruptedException {
-    return createOperation("PublishModel", timeout)
-        .callLeader(
-            target -> {
-              ByteString version = Transfers.publishModel(target, request, null);
-              return version.isEmpty() ? Transfers.publishModel(target, request, file) : version;
-            });
+    BlobRef weights =
+        request.hasFile()
+            ? request.getFile()
+            : Versions.parse(getVersion(OptionalLong.of(request.getRepublishedVersion()), timeout))
+                .getWeights();
+    ByteString claimed =
+        createOperation("PublishModel", timeout)
+            .callLeader(new Publication(config, request, weights, file)::sendTo);
+    ByteString record = getVersion(OptionalLong.of(Versions.parse(claimed).getNumber()), timeout);
+    if (!Versions.parse(record).getRequestId().equals(request.getRequestId())) {
+      throw new IOException("the leader confirmed a version of another request_id");
+    }
+    return record;
   }
 
   /** Asks all replicas at once. The map is in roster order, with empty for one that failed. */
@@ -279,6 +328,32 @@ public final class GroupClient implements Upstream {
   public void close() {
     closed = true;
     channels.forEach(ManagedChannel::shutdownNow);
+  }
+
+  /** An invalid answer fails only the attempt, since another replica may give a valid one. */
+  private <Q> SignedVersion fetchSignedVersion(
+      Operation operation,
+      Target target,
+      MethodDescriptor<Q, VersionReply> method,
+      Q request,
+      Predicate<Version> isRequested)
+      throws StatusException, InterruptedException {
+    SignedVersion signed =
+        ReplicaCall.callUnary(
+                target, method, request, Duration.ZERO, operation.limitTimeout(UNARY_TIMEOUT))
+            .getVersion();
+    if (signed.getRosterVersion() > rosters.getVersion()) {
+      rosters.fetchRoster(target.replica(), operation.limitTimeout(UNARY_TIMEOUT));
+    }
+    String failure = "the answer is not the requested version";
+    try {
+      if (isRequested.test(VersionSignatures.verify(signed, config.getRoster()))) {
+        return signed;
+      }
+    } catch (RefusedException e) {
+      failure = e.getRefusal().getDetail();
+    }
+    throw Status.DATA_LOSS.withDescription(failure).asException();
   }
 
   private Receipt reserveAndUpload(Operation operation, Target target, Offer offer, Path payload)

@@ -1,106 +1,84 @@
 package org.nareva.client;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandler;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.VerificationException.Kind;
 import org.nareva.protocol.Artifact;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionChain;
 import org.nareva.storage.BlobId;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A client of the HTTP read API. Thread-safe.
+ * A client of the HTTP read API that trusts only the root key. Thread-safe.
  *
- * <p>Each read tries every endpoint once, starting with the last that worked. An answer with a
- * wrong hash, or a latest version below one that this reader has returned, counts as a failure of
- * that endpoint. A read throws {@link RefusedException} ({@code NOT_FOUND}, {@code UNAUTHORIZED})
- * or {@link UnavailableException} if no endpoint gives a valid answer.
+ * <p>An endpoint fails if its answer has a wrong hash, lacks the signatures of a national majority
+ * of the newest roster seen, or contradicts a version that this reader has returned. A read throws
+ * {@link RefusedException} ({@code NOT_FOUND}, {@code UNAUTHORIZED}) or {@link
+ * UnavailableException} if no endpoint gives a valid answer.
  */
 public final class ModelReader implements AutoCloseable {
-  /** A version's record, its hash, and the API's JSON description of it. */
-  public record PublishedVersion(Version version, ByteString hash, JsonNode description) {}
+  /** A signed record and its hash. */
+  public record PublishedVersion(Version version, ByteString hash) {}
 
-  /** The cause of an {@link UnavailableException} if an endpoint's answer had a wrong hash. */
-  public static final class ContentMismatchException extends IOException {
-    private static final long serialVersionUID = 1;
+  private final ReadEndpoints endpoints;
+  private final ByteString rootPublicKey;
+  private final SeenVersions seen = new SeenVersions();
+  private volatile @Nullable Roster newestRoster;
 
-    ContentMismatchException(String message) {
-      super(message);
-    }
-  }
-
-  @FunctionalInterface
-  private interface Read<T> {
-    T readFrom(URI endpoint) throws IOException, InterruptedException;
-  }
-
-  private static final long MAX_DOCUMENT_SIZE = 64L << 20;
-  private static final long MIN_BYTES_PER_SECOND = 50_000;
-
-  private final List<URI> endpoints;
-  private final @Nullable String token;
-  private final Duration timeout;
-  private final HttpClient http;
-  private final AtomicInteger preferredIndex = new AtomicInteger();
-  private final AtomicLong highestVersion = new AtomicLong(-1);
-
-  /** Creates a reader without a credential, for endpoints on loopback. */
-  public ModelReader(List<URI> endpoints, Duration timeout) {
-    this(endpoints, timeout, null, null);
+  /** Creates a reader, which closes {@code endpoints}. */
+  public ModelReader(ReadEndpoints endpoints, ByteString rootPublicKey) {
+    this.endpoints = endpoints;
+    this.rootPublicKey = rootPublicKey;
   }
 
   /**
-   * Creates a reader.
+   * Verifies a roster file, and returns the newest roster seen. Only its keys count from now on.
    *
-   * @param endpoints base URLs of national or regional replicas
-   * @param timeout for each request; a download gets extra time in proportion to its size
-   * @param token the bearer credential
-   * @param tls the TLS context, or null for the JVM's default
+   * @throws ConfigException if the root did not sign it, or it is of another federation
    */
-  public ModelReader(
-      List<URI> endpoints, Duration timeout, @Nullable String token, @Nullable SSLContext tls) {
-    if (endpoints.isEmpty()) {
-      throw new IllegalArgumentException("endpoints is empty");
+  @CanIgnoreReturnValue
+  public synchronized Roster adoptRoster(ByteString content) {
+    Roster roster = Roster.verify(content, rootPublicKey);
+    Roster known = Objects.requireNonNullElse(newestRoster, roster);
+    if (!roster.getFederation().equals(known.getFederation())) {
+      throw new ConfigException("the roster is not that of federation " + known.getFederation());
     }
-    this.endpoints = List.copyOf(endpoints);
-    this.timeout = timeout;
-    this.token = token;
-    HttpClient.Builder builder =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(timeout);
-    http = (tls == null ? builder : builder.sslContext(tls)).build();
+    Roster newest = roster.getVersion() > known.getVersion() ? roster : known;
+    newestRoster = newest;
+    return newest;
+  }
+
+  /** Returns the version of the newest roster seen, or 0. */
+  public long getRosterVersion() {
+    Roster roster = newestRoster;
+    return roster == null ? 0 : roster.getVersion();
   }
 
   public PublishedVersion getLatestVersion() throws InterruptedException {
-    return readFromAnyEndpoint(
+    return endpoints.readFromAnyEndpoint(
         endpoint -> {
-          PublishedVersion latest = fetchVersion(endpoint, "latest");
+          PublishedVersion latest = fetchLinked(endpoint, OptionalLong.empty());
           long number = latest.version().getNumber();
-          long highest = highestVersion.accumulateAndGet(number, Math::max);
+          long highest = seen.getHighestNumber();
           if (number < highest) {
             throw new IOException(
                 "the latest version is %d, but %d was already seen".formatted(number, highest));
@@ -110,15 +88,33 @@ public final class ModelReader implements AutoCloseable {
   }
 
   public PublishedVersion getVersion(long number) throws InterruptedException {
-    return readFromAnyEndpoint(
+    return endpoints.readFromAnyEndpoint(
+        endpoint -> fetchLinked(endpoint, OptionalLong.of(number)));
+  }
+
+  /**
+   * Returns a version, or the latest, after verifying only its signatures. It is for an auditor,
+   * which verifies the whole chain itself.
+   */
+  public PublishedVersion getUnlinkedVersion(OptionalLong number) throws InterruptedException {
+    return endpoints.readFromAnyEndpoint(endpoint -> fetchSigned(endpoint, number));
+  }
+
+  /** Returns the API's JSON description, of which only the number and the hash are verified. */
+  public JsonNode getUnverifiedDescription(PublishedVersion published) throws InterruptedException {
+    long number = published.version().getNumber();
+    return endpoints.readFromAnyEndpoint(
         endpoint -> {
-          PublishedVersion result = fetchVersion(endpoint, Long.toString(number));
-          if (result.version().getNumber() != number) {
-            throw new IOException(
-                "received version %d, expected %d".formatted(result.version().getNumber(), number));
+          String path = "models/" + number;
+          JsonNode json = JsonMapper.shared().readTree(endpoints.fetchDocument(endpoint, path));
+          byte[] record = endpoints.fetchDocument(endpoint, path + "/record");
+          if (json.required("version").asLong() != number
+              || !json.required("hash").asString().equals(Hashes.toHex(published.hash()))
+              || !Hashes.compute(record).equals(published.hash())) {
+            throw new VerificationException(
+                Kind.HASH, number, path + " or its record differs from the signed record");
           }
-          highestVersion.accumulateAndGet(number, Math::max);
-          return result;
+          return json;
         });
   }
 
@@ -126,7 +122,7 @@ public final class ModelReader implements AutoCloseable {
   public void downloadArtifact(Version version, Artifact artifact, Path outputFile)
       throws IOException, InterruptedException {
     BlobRef blob = artifact.getBlob(version);
-    String path = version.getNumber() + "/" + artifact.getPathName();
+    String path = "models/" + version.getNumber() + "/" + artifact.getPathName();
     if (blob.getHash().isEmpty()) {
       throw new RefusedException(
           Reason.NOT_FOUND,
@@ -135,16 +131,13 @@ public final class ModelReader implements AutoCloseable {
     BlobId expected = BlobId.of(blob.getHash().toByteArray(), blob.getSize());
     Path partialFile = Files.createFile(outputFile.resolveSibling(UUID.randomUUID() + ".part"));
     try {
-      readFromAnyEndpoint(
+      endpoints.readFromAnyEndpoint(
           endpoint -> {
-            Files.write(partialFile, new byte[0]);
-            fetchBody(
-                endpoint,
-                path,
-                BodyHandlers.limiting(BodyHandlers.ofFile(partialFile), blob.getSize()),
-                timeout.plusSeconds(blob.getSize() / MIN_BYTES_PER_SECOND));
+            endpoints.fetchFile(endpoint, path, blob.getSize(), partialFile);
             if (!BlobId.compute(partialFile).equals(expected)) {
-              throw new ContentMismatchException(
+              throw new VerificationException(
+                  Kind.HASH,
+                  version.getNumber(),
                   path + " does not have the hash " + expected.hash());
             }
             return partialFile;
@@ -155,88 +148,53 @@ public final class ModelReader implements AutoCloseable {
     }
   }
 
-  /** Returns the signed roster that a version's spec names. The caller must verify it. */
+  /** Returns the signed roster that a version names. The caller must verify it. */
   public ByteString getRosterFile(long number) throws InterruptedException {
-    return readFromAnyEndpoint(
-        endpoint -> ByteString.copyFrom(fetchDocument(endpoint, number + "/roster")));
+    return endpoints.readFromAnyEndpoint(
+        endpoint ->
+            ByteString.copyFrom(endpoints.fetchDocument(endpoint, "models/" + number + "/roster")));
   }
 
   @Override
   public void close() {
-    http.shutdownNow();
+    endpoints.close();
   }
 
-  private <T> T readFromAnyEndpoint(Read<T> read) throws InterruptedException {
-    int firstIndex = preferredIndex.get();
-    RefusedException refusal = null;
-    ContentMismatchException mismatch = null;
-    var failures = new StringBuilder("no endpoint gave a valid answer");
-    for (int count = 0; count < endpoints.size(); count++) {
-      int index = (firstIndex + count) % endpoints.size();
-      try {
-        T result = read.readFrom(endpoints.get(index));
-        preferredIndex.set(index);
-        return result;
-      } catch (RefusedException failure) {
-        refusal = failure;
-      } catch (IOException | JacksonException failure) {
-        mismatch = failure instanceof ContentMismatchException cause ? cause : mismatch;
-        failures.append("; ").append(endpoints.get(index)).append(": ").append(failure);
-      }
-    }
-    throw refusal != null ? refusal : new UnavailableException(failures.toString(), mismatch);
-  }
-
-  private PublishedVersion fetchVersion(URI endpoint, String name)
+  private PublishedVersion fetchLinked(URI endpoint, OptionalLong number)
       throws IOException, InterruptedException {
-    JsonNode description = JsonMapper.shared().readTree(fetchDocument(endpoint, name));
-    long number = description.required("version").asLong();
-    byte[] record = fetchDocument(endpoint, number + "/record");
-    BlobId id = BlobId.compute(record);
-    Version version = Version.parseFrom(record);
-    if (version.getNumber() != number
-        || !id.hash().equals(description.required("hash").asString())) {
-      throw new ContentMismatchException(
-          "the record of version " + number + " does not match its description");
-    }
-    return new PublishedVersion(version, ByteString.copyFrom(id.getHashBytes()), description);
+    PublishedVersion published = fetchSigned(endpoint, number);
+    seen.addVersion(
+        published.version().getNumber(),
+        published.hash(),
+        (first, last) -> {
+          String path = "models/" + last + "/chain?first=" + first;
+          return VersionChain.parseFrom(endpoints.fetchDocument(endpoint, path)).getRecordsList();
+        });
+    return published;
   }
 
-  private byte[] fetchDocument(URI endpoint, String path) throws IOException, InterruptedException {
-    return fetchBody(
-        endpoint,
-        path,
-        BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_DOCUMENT_SIZE),
-        timeout);
-  }
-
-  /** {@code totalTimeout} covers the body, which the request's own timeout does not. */
-  private <T> T fetchBody(URI endpoint, String path, BodyHandler<T> handler, Duration totalTimeout)
+  private PublishedVersion fetchSigned(URI endpoint, OptionalLong requested)
       throws IOException, InterruptedException {
-    URI uri = URI.create(endpoint.toString().replaceFirst("/$", "") + "/v1/models/" + path);
-    HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(timeout);
-    if (token != null) {
-      request.header("Authorization", "Bearer " + token);
+    String name = requested.isPresent() ? Long.toString(requested.getAsLong()) : "latest";
+    SignedVersion signed =
+        SignedVersion.parseFrom(
+            endpoints.fetchDocument(endpoint, "models/" + name + "/signed_record"));
+    long number = Version.parseFrom(signed.getRecord()).getNumber();
+    if (number != requested.orElse(number)) {
+      throw new IOException("received version %d, expected %s".formatted(number, name));
     }
-    CompletableFuture<HttpResponse<T>> pending =
-        http.sendAsync(
-            request.build(),
-            head ->
-                head.statusCode() == 200 ? handler.apply(head) : BodySubscribers.replacing(null));
+    Roster known = newestRoster;
+    boolean isCurrent = known != null && known.getVersion() >= signed.getRosterVersion();
+    byte[] rosterFile = isCurrent ? null : endpoints.fetchDocument(endpoint, "roster");
     try {
-      HttpResponse<T> response = pending.get(totalTimeout.toNanos(), TimeUnit.NANOSECONDS);
-      return switch (response.statusCode()) {
-        case 200 -> response.body();
-        case 401 -> throw new RefusedException(Reason.UNAUTHORIZED, uri + " needs a valid token");
-        case 404 -> throw new RefusedException(Reason.NOT_FOUND, uri + " does not exist");
-        default -> throw new IOException("HTTP status " + response.statusCode());
-      };
-    } catch (ExecutionException failure) {
-      throw new IOException(failure.getCause());
-    } catch (TimeoutException failure) {
-      throw new IOException("no answer within " + totalTimeout.toMillis() + " ms", failure);
-    } finally {
-      pending.cancel(true);
+      Roster roster =
+          rosterFile == null
+              ? Objects.requireNonNull(known)
+              : adoptRoster(ByteString.copyFrom(rosterFile));
+      return new PublishedVersion(
+          VersionSignatures.verify(signed, roster), Hashes.compute(signed.getRecord()));
+    } catch (RefusedException | ConfigException e) {
+      throw new VerificationException(Kind.SIGNATURE, number, String.valueOf(e.getMessage()));
     }
   }
 }

@@ -123,9 +123,11 @@ final class Operation {
         if (refusal.isPresent() && isFinalForRead(refusal.get(), replica)) {
           throw refusal.get();
         }
-        lastFailure = failure;
+        boolean isTimeout = failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED;
+        // The operation's own timeout ends the last attempt, which must not hide the cause.
+        lastFailure = isTimeout && lastFailure != null ? lastFailure : failure;
         failedReplicas.add(replica);
-        if (failure.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        if (isTimeout) {
           // The wait has probed for a successor. A new discovery would suspend the heartbeat.
           stallTimeout = Comparators.min(stallTimeout.multipliedBy(2), STALL_TIMEOUT);
         } else if (refusal.isEmpty() || refusal.get().getReason() == Reason.NOT_LEADER) {

@@ -18,6 +18,7 @@ import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.PublishChunk;
+import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.UploadChunk;
@@ -62,8 +63,7 @@ final class Transfers {
     }
   }
 
-  /** Returns the saved Version, or nothing if the leader needs the file and none was sent. */
-  static ByteString publishModel(Target target, PublishRequest request, @Nullable Path file)
+  static PublishReply publishModel(Target target, PublishRequest request, @Nullable Path file)
       throws IOException, StatusException, InterruptedException {
     try (InputStream input =
             file == null ? InputStream.nullInputStream() : Files.newInputStream(file);
@@ -78,7 +78,7 @@ final class Transfers {
         chunk = PublishChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(data)).build();
       }
       call.finishRequests();
-      return call.receiveOnlyResponse(Duration.ZERO).getVersion();
+      return call.receiveOnlyResponse(Duration.ZERO);
     }
   }
 

@@ -22,6 +22,7 @@ import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.protocol.v1.VersionReply;
@@ -49,6 +50,8 @@ final class FakeGroup implements AutoCloseable {
 
   private final CountDownLatch closed = new CountDownLatch(1);
   private final List<RpcServer> servers = new ArrayList<>();
+
+  volatile SignedVersion signedVersion = SignedVersion.getDefaultInstance();
 
   FakeGroup(FederationDirectory federation) throws IOException {
     for (int index = 0; index < 3; index++) {
@@ -172,7 +175,7 @@ final class FakeGroup implements AutoCloseable {
     public void getVersion(VersionRequest request, StreamObserver<VersionReply> responses) {
       runStep("version", request.hasNumber() ? request.getNumber() : -1);
       requireBlob();
-      sendReply(responses, VersionReply.newBuilder().setVersion(blob).build());
+      sendReply(responses, VersionReply.newBuilder().setVersion(signedVersion).build());
     }
 
     private void requireBlob() {

@@ -29,6 +29,7 @@ import org.nareva.client.FakeGroup.Step;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Provisioner;
@@ -39,6 +40,8 @@ import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.Version;
 
 @Timeout(60)
 class GroupClientTest {
@@ -298,11 +301,36 @@ class GroupClientTest {
   }
 
   @Test
+  void refusesVersionWithoutNationalMajority() {
+    publishVersion("national-0", "national-0", "region-0-replica-0");
+
+    assertThatThrownBy(() -> client.getVersion(OptionalLong.empty(), Duration.ofSeconds(3)))
+        .hasMessageContaining("2 are required");
+  }
+
+  private ByteString publishVersion(String... signerIds) {
+    var nodes = new FederationDirectory(directory.resolve("nodes"));
+    ByteString record =
+        Version.newBuilder()
+            .setFederation(nodes.loadOperator().getRoster().getFederation())
+            .build()
+            .toByteString();
+    SignedVersion.Builder signed = SignedVersion.newBuilder().setRecord(record);
+    for (String id : signerIds) {
+      signed.addSignatures(VersionSignatures.sign(nodes.loadNode(id).getIdentity(), record));
+    }
+    group.signedVersion = signed.build();
+    return record;
+  }
+
+  @Test
   void readsVersionWithoutLeader() throws Exception {
     group.electLeader(0, 0);
     group.replicas.get(0).blobMissing = true;
 
-    assertThat(client.getVersion(OptionalLong.of(0), TIMEOUT)).isEqualTo(content);
+    ByteString record = publishVersion("national-0", "national-2");
+
+    assertThat(client.getVersion(OptionalLong.of(0), TIMEOUT)).isEqualTo(record);
     assertThat(group.getSteps("version")).extracting(Step::offset).containsOnly(0L);
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -13,30 +14,51 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionChain;
 
 /** One server stands for two endpoints, {@code /first} and {@code /second}. */
 class ModelReaderTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static NodeConfig national;
 
   private final Map<String, byte[]> resources = new ConcurrentHashMap<>();
   @TempDir Path directory;
   private HttpServer server;
   private List<URI> endpoints;
   private ModelReader reader;
+
+  @BeforeAll
+  static void createFederation(@TempDir Path path) {
+    Settings settings = Settings.create(2048, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
+    national =
+        Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), path)
+            .loadNode("national-0");
+  }
 
   @BeforeEach
   void startServer() throws IOException {
@@ -45,7 +67,9 @@ class ModelReaderTest {
     server.start();
     String base = "http://127.0.0.1:" + server.getAddress().getPort();
     endpoints = List.of(URI.create(base + "/first"), URI.create(base + "/second/"));
-    reader = new ModelReader(endpoints, TIMEOUT, "secret", null);
+    reader =
+        new ModelReader(
+            new ReadEndpoints(endpoints, TIMEOUT, "secret", null), national.getRootPublicKey());
   }
 
   @AfterEach
@@ -71,13 +95,40 @@ class ModelReaderTest {
   }
 
   @Test
-  void skipsRecordWithWrongHash() throws Exception {
+  void skipsRecordWithWrongSignature() throws Exception {
     Version expected = publishVersion("second", 1);
     publishVersion("first", 1);
-    resources.put(
-        "/first/v1/models/1/record", expected.toBuilder().setSiteCount(9).build().toByteArray());
+    SignedVersion forged =
+        signVersion(expected).toBuilder()
+            .setRecord(expected.toBuilder().setNumber(999_999).build().toByteString())
+            .build();
+    resources.put("/first/v1/models/latest/signed_record", forged.toByteArray());
 
     assertThat(reader.getLatestVersion().version()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6, 16})
+  void reportsForkAtAnyDistance(int latestNumber) throws Exception {
+    publishVersion("first", 5);
+    assertThat(reader.getLatestVersion().version().getNumber()).isEqualTo(5);
+
+    publishHistory("first", latestNumber, "forked");
+    assertThatThrownBy(reader::getLatestVersion).hasMessageContaining("the history has forked");
+
+    // The refused history has left nothing behind.
+    publishVersion("second", 6);
+    assertThat(reader.getLatestVersion().version().getNumber()).isEqualTo(6);
+  }
+
+  @Test
+  void reportsOldVersionOfAnotherHistory() throws Exception {
+    Version forked = publishHistory("first", 1, "forked");
+    publishVersion("first", 9);
+    assertThat(reader.getLatestVersion().version().getNumber()).isEqualTo(9);
+    resources.put("/first/v1/models/1/signed_record", signVersion(forked).toByteArray());
+
+    assertThatThrownBy(() -> reader.getVersion(1)).hasMessageContaining("the history has forked");
   }
 
   @ParameterizedTest
@@ -107,29 +158,48 @@ class ModelReaderTest {
     assertThatThrownBy(() -> reader.getVersion(2))
         .isInstanceOf(RefusedException.class)
         .hasMessageStartingWith("NOT_FOUND");
-    try (var anonymous = new ModelReader(endpoints, TIMEOUT)) {
+    try (var anonymous =
+        new ModelReader(new ReadEndpoints(endpoints, TIMEOUT), national.getRootPublicKey())) {
       assertThatThrownBy(anonymous::getLatestVersion).hasMessageStartingWith("UNAUTHORIZED");
     }
   }
 
   private Version publishVersion(String endpoint, long number) {
-    byte[] weights = ("weights " + number).getBytes(UTF_8);
-    Version version =
-        Version.newBuilder()
-            .setNumber(number)
-            .setWeights(
-                BlobRef.newBuilder().setHash(Hashes.compute(weights)).setSize(weights.length))
-            .build();
-    byte[] description =
-        "{\"version\": %d, \"hash\": \"%s\"}"
-            .formatted(number, Hashes.toHex(Hashes.compute(version.toByteArray())))
-            .getBytes(UTF_8);
+    return publishHistory(endpoint, number, "weights");
+  }
+
+  /** Serves versions 0 to {@code latestNumber}, with 3 records in each part of the chain. */
+  private Version publishHistory(String endpoint, long latestNumber, String label) {
+    resources.put("/" + endpoint + "/v1/roster", national.getRoster().toBytes().toByteArray());
     String prefix = "/" + endpoint + "/v1/models/";
-    resources.put(prefix + "latest", description);
-    resources.put(prefix + number, description);
-    resources.put(prefix + number + "/record", version.toByteArray());
-    resources.put(prefix + number + "/weights", weights);
+    List<ByteString> records = new ArrayList<>();
+    Version version = Version.getDefaultInstance();
+    for (long number = 0; number <= latestNumber; number++) {
+      byte[] weights = (label + " " + number).getBytes(UTF_8);
+      version =
+          Version.newBuilder()
+              .setFederation(national.getRoster().getFederation())
+              .setNumber(number)
+              .setPreviousHash(number == 0 ? ByteString.EMPTY : Hashes.compute(records.getFirst()))
+              .setWeights(
+                  BlobRef.newBuilder().setHash(Hashes.compute(weights)).setSize(weights.length))
+              .build();
+      records.addFirst(version.toByteString());
+      VersionChain chain =
+          VersionChain.newBuilder().addAllRecords(records.stream().limit(3).toList()).build();
+      resources.put(prefix + number + "/signed_record", signVersion(version).toByteArray());
+      resources.put(prefix + number + "/chain", chain.toByteArray());
+      resources.put(prefix + number + "/weights", weights);
+    }
+    resources.put(prefix + "latest/signed_record", signVersion(version).toByteArray());
     return version;
+  }
+
+  private static SignedVersion signVersion(Version version) {
+    return SignedVersion.newBuilder()
+        .setRecord(version.toByteString())
+        .addSignatures(VersionSignatures.sign(national.getIdentity(), version.toByteString()))
+        .build();
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {

@@ -9,7 +9,7 @@ import org.nareva.protocol.v1.Version;
 
 /** Rules about a saved version that the national tier and auditors share. */
 public final class Versions {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** The size in bytes of the random id that makes an operator's publication idempotent. */
   public static final int REQUEST_ID_SIZE = 16;

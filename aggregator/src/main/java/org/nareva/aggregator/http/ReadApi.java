@@ -14,6 +14,7 @@ import io.javalin.util.JavalinException;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,9 @@ import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.HttpsCredentials;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -33,6 +36,7 @@ public final class ReadApi implements AutoCloseable {
   private static final int MIN_THREADS = 2;
   private static final String LATEST = "latest";
 
+  private final NodeConfig node;
   private final HttpConfig config;
   private final @Nullable HttpsCredentials credentials;
   private final VersionSource source;
@@ -42,6 +46,7 @@ public final class ReadApi implements AutoCloseable {
 
   private ReadApi(NodeConfig node, VersionSource source, @Nullable Dashboard dashboard) {
     this.dashboard = dashboard;
+    this.node = node;
     config = node.getHttp();
     credentials = node.findHttpsCredentials().orElse(null);
     this.source = source;
@@ -79,6 +84,7 @@ public final class ReadApi implements AutoCloseable {
     javalin.jetty.addConnector(
         (jetty, http) -> Connectors.create(jetty, http, config, credentials));
     javalin.routes.before(this::requireCredential);
+    javalin.routes.get("/v1/roster", this::sendRoster);
     javalin.routes.get("/v1/models/{version}", this::sendDescription);
     javalin.routes.get("/v1/models/{version}/{artifact}", this::sendArtifact);
     if (dashboard != null) {
@@ -122,19 +128,32 @@ public final class ReadApi implements AutoCloseable {
 
   private void sendDescription(Context context) throws IOException, InterruptedException {
     context
-        .result(json.describeVersion(readRecord(context)))
+        .result(json.describeVersion(readVersion(context).getRecord()))
         .contentType(ContentType.APPLICATION_JSON);
   }
 
   private void sendArtifact(Context context) throws IOException, InterruptedException {
-    ByteString record = readRecord(context);
+    SignedVersion signed = readVersion(context);
+    ByteString record = signed.getRecord();
     String name = context.pathParam("artifact");
     context.contentType(ContentType.APPLICATION_OCTET_STREAM);
     if (name.equals("record")) {
       context.result(record.toByteArray());
       return;
     }
+    if (name.equals("signed_record")) {
+      // The signatures change with the national keys.
+      context.header(Header.CACHE_CONTROL, "no-store").result(signed.toByteArray());
+      return;
+    }
     Version version = Version.parseFrom(record);
+    if (name.equals("chain")) {
+      long first = parseNumber(Objects.requireNonNullElse(context.queryParam("first"), "0"));
+      ChainRequest.Builder request =
+          ChainRequest.newBuilder().setFirst(first).setLast(version.getNumber());
+      context.result(source.getChain(request.build()).toByteArray());
+      return;
+    }
     BlobRef file =
         Artifact.findByPathName(name)
             .flatMap(artifact -> artifact.findBlob(version))
@@ -147,18 +166,29 @@ public final class ReadApi implements AutoCloseable {
     source.copyArtifact(file, context.res().getOutputStream());
   }
 
-  private ByteString readRecord(Context context) throws InterruptedException {
+  private SignedVersion readVersion(Context context) throws InterruptedException {
     String version = context.pathParam("version");
     if (version.equals(LATEST)) {
       context.header(Header.CACHE_CONTROL, "no-store");
       return source.getVersion(OptionalLong.empty());
     }
+    SignedVersion signed = source.getVersion(OptionalLong.of(parseNumber(version)));
+    context.header(Header.CACHE_CONTROL, "max-age=31536000, immutable");
+    return signed;
+  }
+
+  private static long parseNumber(String version) {
     if (!version.matches("[0-9]{1,18}")) {
       throw new RefusedException(Reason.MALFORMED, "version must be a number or \"latest\"");
     }
-    ByteString record = source.getVersion(OptionalLong.of(Long.parseLong(version)));
-    context.header(Header.CACHE_CONTROL, "max-age=31536000, immutable");
-    return record;
+    return Long.parseLong(version);
+  }
+
+  private void sendRoster(Context context) {
+    context
+        .header(Header.CACHE_CONTROL, "no-store")
+        .contentType(ContentType.APPLICATION_OCTET_STREAM)
+        .result(node.getRoster().toBytes().toByteArray());
   }
 
   private static void sendRefusal(RefusedException refusal, Context context) {

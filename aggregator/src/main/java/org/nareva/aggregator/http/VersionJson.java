@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
@@ -62,20 +64,32 @@ final class VersionJson {
                       .put("sha256", Hashes.toHex(file.getHash()))
                       .put("size", file.getSize()));
     }
-    ArrayNode contributions = json.putArray("contributions");
-    if (version.hasManifest()) {
-      Manifest manifest = readManifest(version);
-      manifest.getRegionsList().forEach(region -> addContributions(contributions, region));
-      Spec spec = Spec.parseFrom(manifest.getSpec());
-      json.putObject("privacy")
-          .put("dimension", spec.getDimension())
-          .put("floor", spec.getFloor())
-          .put("sigma", spec.getSigma())
-          .put("quantization_step", spec.getQuantizationStep())
-          .put("modulus", spec.getModulus())
-          .put("spec_sha256", computeHexHash(manifest.getSpec()));
+    try {
+      if (version.hasManifest()) {
+        addManifest(json, readManifest(version));
+      } else {
+        json.putArray("contributions");
+      }
+    } catch (RefusedException e) {
+      // A version whose files were lost in a restore is described by its record alone.
+      if (e.getReason() != Reason.NOT_FOUND) {
+        throw e;
+      }
     }
     return json;
+  }
+
+  private static void addManifest(ObjectNode json, Manifest manifest) throws IOException {
+    ArrayNode contributions = json.putArray("contributions");
+    manifest.getRegionsList().forEach(region -> addContributions(contributions, region));
+    Spec spec = Spec.parseFrom(manifest.getSpec());
+    json.putObject("privacy")
+        .put("dimension", spec.getDimension())
+        .put("floor", spec.getFloor())
+        .put("sigma", spec.getSigma())
+        .put("quantization_step", spec.getQuantizationStep())
+        .put("modulus", spec.getModulus())
+        .put("spec_sha256", computeHexHash(manifest.getSpec()));
   }
 
   private static void addOrigin(ObjectNode json, Version version) {

@@ -1,15 +1,23 @@
 package org.nareva.aggregator.http;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.OptionalLong;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainRequest;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.VersionChain;
 
 /** Where a replica reads saved versions. Failures are typed {@code RefusedException}s. */
 public interface VersionSource {
-  /** Returns a serialized {@code Version}. Without a number it is the latest, linearizably. */
-  ByteString getVersion(OptionalLong number) throws InterruptedException;
+  /**
+   * Returns a version once a majority has signed it. Without a number it is the latest,
+   * linearizably.
+   */
+  SignedVersion getVersion(OptionalLong number) throws InterruptedException;
+
+  /** Returns records from {@code last} down to {@code first}, or as many as fit one reply. */
+  VersionChain getChain(ChainRequest request) throws InterruptedException;
 
   /** Copies one file of a saved version to {@code output}. */
   void copyArtifact(BlobRef artifact, OutputStream output) throws IOException, InterruptedException;

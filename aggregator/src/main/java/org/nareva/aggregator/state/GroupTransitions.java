@@ -96,6 +96,9 @@ public final class GroupTransitions {
     if (state.getVersionsCount() > 0) {
       return state;
     }
+    if (!Rounds.hasCurrentFormatAndRoster(state, Rounds.parseVersion(initialize.getVersion()))) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, "version 0 has an old format or roster");
+    }
     return state.toBuilder()
         .addVersions(initialize.getVersion())
         .setPauseCause(initialize.getPaused() ? "start_paused is set" : "")
@@ -130,6 +133,9 @@ public final class GroupTransitions {
                     ? Suspensions.getActive(state, number)
                     : open.getSuspendedSitesMap())
             .addAllBarredSites(open.getBarredSitesList());
+    if (open.hasBaseVersion()) {
+      round.setBaseVersion(open.getBaseVersion());
+    }
     for (Child child : open.getChildrenList()) {
       Child.Builder entry = child.toBuilder();
       Rounds.findExclusion(round, child.getId())

@@ -38,6 +38,9 @@ public final class Rounds {
             .setRosterVersion(round.getRosterVersion())
             .putAllSuspendedSites(round.getSuspendedSitesMap())
             .addAllBarredSites(round.getBarredSitesList());
+    if (round.hasBaseVersion()) {
+      view.setBaseVersion(round.getBaseVersion());
+    }
     if (round.hasRefusal()) {
       view.setRefusal(round.getRefusal());
     }
@@ -174,10 +177,18 @@ public final class Rounds {
     return parseVersion(state.getVersionsList().getLast());
   }
 
-  /** Returns whether {@code version} has the next number and names the latest version's hash. */
+  /** Returns whether {@code version} may be the next record of {@code state}. */
   static boolean extendsChain(GroupState state, Version version) {
     return version.getNumber() == state.getVersionsCount()
-        && version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()));
+        && version.getPreviousHash().equals(Hashes.compute(state.getVersionsList().getLast()))
+        && hasCurrentFormatAndRoster(state, version);
+  }
+
+  /** A format-1 record needs no operator's signature, and an older roster may list revoked keys. */
+  static boolean hasCurrentFormatAndRoster(GroupState state, Version version) {
+    return state.getFormatVersion() == 1
+        || (version.getFormatVersion() != 1
+            && version.getRoster().equals(Rosters.getActive(state).getFile()));
   }
 
   /** Returns the files that {@code version} has. */

@@ -30,7 +30,7 @@ final class TestGroup {
   TestGroup(Tier tier) {
     this.tier = tier;
     if (tier == Tier.NATIONAL) {
-      ByteString version = Version.newBuilder().setFormatVersion(1).build().toByteString();
+      ByteString version = Version.newBuilder().setFormatVersion(2).build().toByteString();
       apply(Commands.forRound(0).setInitialize(Initialize.newBuilder().setVersion(version)));
     }
   }

@@ -13,6 +13,7 @@ import org.nareva.bench.history.Replica;
 import org.nareva.bench.report.RoundLog;
 import org.nareva.bench.workload.Workload;
 import org.nareva.client.ModelReader;
+import org.nareva.client.ReadEndpoints;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.Evaluation;
 import org.nareva.model.ModelFile;
@@ -51,10 +52,14 @@ final class VersionEvaluator implements AutoCloseable {
             .toList();
     reader =
         new ModelReader(
-            replicas.stream().map(Replica::baseUri).toList(),
-            READ_TIMEOUT,
-            replicas.getFirst().token(),
-            cluster.createReaderContext());
+            new ReadEndpoints(
+                replicas.stream().map(Replica::baseUri).toList(),
+                READ_TIMEOUT,
+                replicas.getFirst().token(),
+                cluster.createReaderContext()),
+            cluster
+                .getConfig(cluster.listReplicaIds(Roster.NATIONAL_GROUP).getFirst())
+                .getRootPublicKey());
     weightsFile = cluster.getDirectory().resolve("weights.safetensors");
     thread = Thread.ofPlatform().daemon().name("evaluator").unstarted(this::evaluateVersions);
   }
@@ -94,7 +99,8 @@ final class VersionEvaluator implements AutoCloseable {
     try {
       ModelReader.PublishedVersion published = reader.getVersion(number);
       Version version = published.version();
-      for (JsonNode contribution : published.description().required("contributions")) {
+      for (JsonNode contribution :
+          reader.getUnverifiedDescription(published).required("contributions")) {
         highestTotalSpent =
             Math.max(highestTotalSpent, contribution.required("total_spent").asLong());
       }

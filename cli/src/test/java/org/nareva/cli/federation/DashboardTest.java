@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.GroupClient;
 import org.nareva.client.ModelReader;
+import org.nareva.client.ReadEndpoints;
 import org.nareva.model.Evaluation;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.Artifact;
@@ -168,7 +169,9 @@ class DashboardTest {
     Path file = directory.resolve("weights.safetensors");
     try (var reader =
         new ModelReader(
-            List.of(federation.getHttpUri(id)), InProcessFederation.TIMEOUT, TOKEN, null)) {
+            new ReadEndpoints(
+                List.of(federation.getHttpUri(id)), InProcessFederation.TIMEOUT, TOKEN, null),
+            federation.directory.loadOperator().getRootPublicKey())) {
       reader.downloadArtifact(reader.getVersion(version).version(), Artifact.WEIGHTS, file);
     }
     var validation = federation.directory.loadNode(id).getValidation().orElseThrow();

@@ -37,6 +37,7 @@ import org.nareva.cli.JvmCommand;
 import org.nareva.cli.Main;
 import org.nareva.client.GroupClient;
 import org.nareva.client.ModelReader;
+import org.nareva.client.ReadEndpoints;
 import org.nareva.client.UnavailableException;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -359,13 +360,16 @@ class EnrolmentTest {
     List<URI> endpoints =
         Stream.of("national-0", "national-1", "national-2").map(federation::getHttpUri).toList();
     List<String> sites = new ArrayList<>();
-    try (var reader = new ModelReader(endpoints, Duration.ofSeconds(10))) {
+    try (var reader =
+        new ModelReader(
+            new ReadEndpoints(endpoints, Duration.ofSeconds(10)),
+            federation.directory.loadOperator().getRootPublicKey())) {
       waitUntil(
           () -> {
             ModelReader.PublishedVersion latest = reader.getLatestVersion();
             sites.clear();
-            latest
-                .description()
+            reader
+                .getUnverifiedDescription(latest)
                 .get("contributions")
                 .forEach(each -> sites.add(each.get("site").asString()));
             return latest.version().getRoster().getHash().equals(rosterHash)

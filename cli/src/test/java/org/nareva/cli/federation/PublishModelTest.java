@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.client.GroupClient;
-import org.nareva.client.ModelReader;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
@@ -41,8 +40,7 @@ class PublishModelTest {
   void savesSuppliedAndRepublishedModelsBetweenRoundsAndOnceAcrossAFailover() throws Exception {
     try (var federation = new InProcessFederation(directory, List.of(8), 3, 2);
         var operator = openOperator(federation);
-        var reader =
-            new ModelReader(List.of(federation.getHttpUri("region-0-replica-0")), TIMEOUT)) {
+        var reader = Readers.openReader(federation, "region-0-replica-0")) {
       var leaderId = new CompletableFuture<String>();
       var opened = new CompletableFuture<Void>();
       federation.aggregatorListener =
@@ -75,8 +73,10 @@ class PublishModelTest {
       for (float weight : ModelFile.read(weights)) {
         assertThat(weight).isBetween(90f, 110f);
       }
-      assertThat(reader.getVersion(2).description().get("origin").asString()).isEqualTo("supplied");
-      assertThat(reader.getVersion(3).description().get("origin").asString()).isEqualTo("round");
+      assertThat(reader.getUnverifiedDescription(reader.getVersion(2)).get("origin").asString())
+          .isEqualTo("supplied");
+      assertThat(reader.getUnverifiedDescription(reader.getVersion(3)).get("origin").asString())
+          .isEqualTo("round");
       Version first = reader.getVersion(1).version();
 
       federation.stopNode(leaderId.getNow(""));

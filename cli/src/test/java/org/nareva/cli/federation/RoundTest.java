@@ -85,14 +85,14 @@ class RoundTest {
 
   private void assertAggregateIsExact(InProcessFederation federation, String replicaId, long number)
       throws Exception {
-    try (var reader =
-        new ModelReader(List.of(federation.getHttpUri(replicaId)), InProcessFederation.TIMEOUT)) {
+    try (var reader = Readers.openReader(federation, replicaId)) {
       ModelReader.PublishedVersion published = reader.getVersion(number);
       Path file = directory.resolve("aggregate-" + number);
       reader.downloadArtifact(published.version(), Artifact.AGGREGATE, file);
       int[] aggregate = Safetensors.readInts(file, "aggregate");
       int[] expected = new int[aggregate.length];
-      for (JsonNode contribution : published.description().get("contributions")) {
+      for (JsonNode contribution :
+          reader.getUnverifiedDescription(published).get("contributions")) {
         int[] release = federation.releases.get(number).get(contribution.get("site").asString());
         Arrays.setAll(expected, index -> expected[index] + release[index]);
       }

@@ -167,6 +167,10 @@ public final class NodeConfig {
     return new Membership(roster, self, findIdentity(self).orElse(getIdentity()));
   }
 
+  public ByteString getRootPublicKey() {
+    return directory.getRootPublicKey();
+  }
+
   /** Reads a roster file, which this node's pinned root must have signed. */
   public Roster readRoster(Path rosterFile) {
     return RosterFiles.load(rosterFile, directory.getRootPublicKey());

@@ -1,0 +1,157 @@
+package org.nareva.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.audit.ViolationException.Rule;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.Safetensors;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.RosterSigner;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.Version.Origin;
+
+/** The national majority's and the operator's signatures, and the record of a restore. */
+class SignatureAuditTest extends AuditFixture {
+  @Test
+  void versionThatOneRegionalReplicaAppendedFails() throws IOException {
+    publishSupplied(version -> version.setOperatorId("nobody"));
+    editSignedRecord(
+        "latest",
+        signed ->
+            signed.setSignatures(
+                0,
+                VersionSignatures.sign(
+                    federation.getIdentity("region-0-replica-0"), signed.getRecord())));
+
+    assertViolation(2, Rule.SIGNATURE, "0 national replicas");
+  }
+
+  @Test
+  void unsignedEarlierVersionFails() throws IOException {
+    editSignedRecord("0", SignedVersion.Builder::clearSignatures);
+
+    assertViolation(0, Rule.SIGNATURE, "0 national replicas");
+  }
+
+  @Test
+  void operatorVersionNeedsItsOwnApproval() throws IOException {
+    publishSupplied(version -> version.setOperatorId("nobody"));
+    assertViolation(2, Rule.SIGNATURE, "'nobody' is not a OPERATOR");
+
+    history.versions.removeLast();
+    publishSupplied(version -> version.setOperatorApproval(Signed.getDefaultInstance()));
+    assertViolation(2, Rule.SIGNATURE, "signature of operator is invalid");
+
+    history.versions.removeLast();
+    publishSupplied(_ -> {});
+    publishSupplied(
+        version -> version.setOperatorApproval(history.versions.get(2).getOperatorApproval()));
+    assertViolation(3, Rule.SIGNATURE, "is for another version");
+  }
+
+  @Test
+  void format1IsAcceptedOnlyBeforeTheFirstFormat2Record() throws Exception {
+    history.versions.clear();
+    history.formatVersion = 1;
+    history.publishInitial();
+    publishSupplied(_ -> {});
+    history.formatVersion = 2;
+    history.publishRound(_ -> {});
+    assertThat(runAudit().newVersionCount()).isEqualTo(3);
+
+    history.formatVersion = 1;
+    publishSupplied(_ -> {});
+    assertViolation(3, Rule.RECORD, "format_version is 1");
+  }
+
+  @Test
+  void doesNotReturnToTheKeysOfAnOlderRoster() throws Exception {
+    Files.write(
+        history.getFile("roster"),
+        RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2)
+            .toBytes()
+            .toByteArray());
+    editSignedRecord("latest", signed -> signed.setRosterVersion(2));
+    assertThat(runAudit().newVersionCount()).isEqualTo(2);
+
+    publishSupplied(_ -> {});
+    assertThatIllegalArgumentException()
+        .isThrownBy(this::runAudit)
+        .withMessageContaining("used roster 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsMissingFilesOnlyIfARestoreListsThem(boolean wasAuditedBefore) throws Exception {
+    if (wasAuditedBefore) {
+      assertThat(runAudit().newVersionCount()).isEqualTo(2);
+    }
+    history.publishRound(_ -> {});
+    history.publishRound(_ -> {});
+    for (String name : List.of("1.optimizer_state", "1.manifest", "3.weights")) {
+      Files.delete(history.getFile(name));
+    }
+    publishRestored(2, List.of(3L));
+    assertViolation(1, Rule.FILE, "does not exist");
+
+    history.versions.removeLast();
+    publishRestored(2, List.of(1L, 3L));
+    history.publishRound(_ -> {});
+    assertThat(runAudit().state().getVersions()).hasSize(6);
+    assertThat(runAudit().state().getRestores())
+        .containsExactly(new AuditState.Restore(4, 2, List.of(1L, 3L)));
+  }
+
+  @Test
+  void restoreThatDiscardsAnIntactVersionFails() throws IOException {
+    publishRestored(0, List.of());
+
+    assertViolation(2, Rule.RECORD, "does not list every later version as lost");
+  }
+
+  private void publishSupplied(Consumer<Version.Builder> edit) throws IOException {
+    Checkpoint model =
+        ServerOptimizer.createInitial(Safetensors.readFloats(history.getFile("0.weights")));
+    history.publishModel(
+        TestHistory.encodeTensors(model.weights()),
+        TestHistory.encodeTensors(model.optimizerState()),
+        version -> edit.accept(version.setOrigin(Origin.SUPPLIED)));
+  }
+
+  private void publishRestored(int number, List<Long> lostVersions) throws IOException {
+    publishCopy(
+        number,
+        version ->
+            version
+                .setOrigin(Origin.RESTORED)
+                .setRepublishedVersion(number)
+                .addAllLostVersions(lostVersions));
+  }
+
+  private void publishCopy(int number, Consumer<Version.Builder> edit) throws IOException {
+    history.publishModel(
+        Files.readAllBytes(history.getFile(number + ".weights")),
+        Files.readAllBytes(history.getFile(number + ".optimizer_state")),
+        edit);
+  }
+
+  private void editSignedRecord(String name, Consumer<SignedVersion.Builder> edit)
+      throws IOException {
+    Path file = history.getFile(name + ".signed_record");
+    SignedVersion.Builder signed = SignedVersion.parseFrom(Files.readAllBytes(file)).toBuilder();
+    edit.accept(signed);
+    Files.write(file, signed.build().toByteArray());
+  }
+}

@@ -1,0 +1,63 @@
+"""Verification of the root's signature on a roster, and a national majority's on a record."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+
+from nareva._messages import InvalidAnswerError, parse_message
+
+_ROSTER_DOMAIN = b"nareva.roster.v1"
+_VERSION_DOMAIN = b"nareva.version.v2"
+_MAX_FORMAT_VERSION = 2
+
+
+@dataclass(frozen=True)
+class Roster:
+    """The part of a verified roster that a reader needs."""
+
+    federation: str
+    version: int
+    national_keys: Mapping[str, bytes]
+
+
+def verify_roster(content: bytes, root_public_key: bytes) -> Roster:
+    signed = parse_message("Signed", content)
+    if not _is_signed(root_public_key, _ROSTER_DOMAIN, signed.body, signed.signature):
+        raise InvalidAnswerError("the roster is not signed by root_public_key")
+    document = parse_message("RosterDocument", signed.body)
+    keys = {each.id: each.signing_key for each in document.members if each.role == "NATIONAL"}
+    return Roster(document.federation, document.version, keys)
+
+
+def verify_record(signed_version: Any, roster: Roster) -> Any:
+    """Return the Version message if a majority of roster's national replicas signed it."""
+    record = parse_message("Version", signed_version.record)
+    signatures = {each.replica_id: each.signature for each in signed_version.signatures}
+    signer_count = sum(
+        _is_signed(key, _VERSION_DOMAIN, signed_version.record, signatures.get(replica_id, b""))
+        for replica_id, key in roster.national_keys.items()
+    )
+    quorum_size = len(roster.national_keys) // 2 + 1
+    if signer_count < quorum_size:
+        raise InvalidAnswerError(
+            f"version {record.number} has valid signatures of {signer_count} national replicas "
+            f"of roster {roster.version}; {quorum_size} are required"
+        )
+    if record.federation != roster.federation:
+        raise InvalidAnswerError(f"version {record.number} belongs to another federation")
+    if not 1 <= record.format_version <= _MAX_FORMAT_VERSION:
+        raise InvalidAnswerError(
+            f"version {record.number} has format_version {record.format_version}; upgrade nareva"
+        )
+    return record
+
+
+def _is_signed(public_key: bytes, domain: bytes, body: bytes, signature: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, domain + b"\0" + body)
+    except (InvalidSignature, ValueError):
+        return False
+    return True

@@ -1,0 +1,116 @@
+"""A read API on loopback, with real signatures."""
+
+import hashlib
+import urllib.parse
+from collections.abc import Callable, Sequence
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import numpy as np
+import safetensors.numpy
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from nareva._messages import MESSAGE_CLASSES
+
+CHAIN_PAGE_SIZE = 3
+
+
+def create_key(name: str) -> Ed25519PrivateKey:
+    return Ed25519PrivateKey.from_private_bytes(hashlib.sha256(name.encode()).digest())
+
+
+def get_public_key(name: str) -> bytes:
+    return create_key(name).public_key().public_bytes_raw()
+
+
+def encode_message(message_name: str, **fields: object) -> bytes:
+    return bytes(MESSAGE_CLASSES[message_name](**fields).SerializeToString())
+
+
+def create_blob_ref(content: bytes) -> dict[str, object]:
+    return {"hash": hashlib.sha256(content).digest(), "size": len(content)}
+
+
+class FakeReplica(ThreadingHTTPServer):
+    """Key "b2" is the second key of national replica "b"."""
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), RequestHandler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.files: dict[str, bytes] = {}
+        self.token: str | None = None
+        self.before_response: Callable[[], None] = lambda: None
+        self.publish_roster(1, ["a1", "b1", "c1"])
+
+    def publish_roster(self, version: int, key_names: Sequence[str], root: str = "root") -> None:
+        members = [
+            {"id": name[0], "role": "NATIONAL", "signing_key": get_public_key(name)}
+            for name in key_names
+        ]
+        members.append({"id": "r", "role": "REGION", "signing_key": get_public_key("r1")})
+        body = encode_message("RosterDocument", federation="test", version=version, members=members)
+        signature = create_key(root).sign(b"nareva.roster.v1\0" + body)
+        self.files["roster"] = encode_message("Signed", body=body, signature=signature)
+        self.roster_version = version
+
+    def publish_versions(
+        self,
+        latest_number: int,
+        fork_number: int | None = None,
+        key_names: Sequence[str] = ("a1", "b1"),
+    ) -> None:
+        """The records from fork_number on differ from those of the default history."""
+        records: list[bytes] = []
+        for number in range(latest_number + 1):
+            weights = safetensors.numpy.save({"weight": np.full(2, number, np.float32)})
+            header = encode_message("Header", site_id="site", total_spent=number)
+            regions = [{"region_id": "north", "headers": [{"body": header}]}]
+            manifest = encode_message("Manifest", regions=regions)
+            record = encode_message(
+                "Version",
+                format_version=2,
+                federation="test",
+                number=number,
+                round=number,
+                site_count=9 if number == fork_number else 8,
+                previous_hash=hashlib.sha256(records[0]).digest() if records else b"",
+                weights=create_blob_ref(weights),
+                manifest=create_blob_ref(manifest),
+            )
+            records.insert(0, record)
+            message = b"nareva.version.v2\0" + record
+            signatures = [
+                {"replica_id": name[0], "signature": create_key(name).sign(message)}
+                for name in key_names
+            ]
+            signed = encode_message(
+                "SignedVersion",
+                record=record,
+                signatures=signatures,
+                roster_version=self.roster_version,
+            )
+            self.files |= {
+                "latest/signed_record": signed,
+                f"{number}/signed_record": signed,
+                f"{number}/chain": encode_message(
+                    "VersionChain", records=records[:CHAIN_PAGE_SIZE]
+                ),
+                f"{number}/weights": weights,
+                f"{number}/manifest": manifest,
+            }
+
+
+class RequestHandler(BaseHTTPRequestHandler):
+    server: FakeReplica
+
+    def do_GET(self) -> None:
+        path = urllib.parse.urlsplit(self.path).path
+        content = self.server.files.get(path.removeprefix("/v1/").removeprefix("models/"))
+        self.server.before_response()
+        if self.server.token and self.headers["Authorization"] != f"Bearer {self.server.token}":
+            self.send_error(401)
+        elif content is None:
+            self.send_error(404)
+        else:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(content)

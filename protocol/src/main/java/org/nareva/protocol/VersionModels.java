@@ -1,0 +1,71 @@
+package org.nareva.protocol;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.Safetensors;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingCopy;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.Version;
+
+/** Recomputes the model files that a record names, for signers and auditors. */
+public final class VersionModels {
+  private VersionModels() {}
+
+  /** Returns whether {@code version} has the initial model that {@code roster} specifies. */
+  public static boolean matchesInitialModel(Version version, Roster roster, Path weightsFile)
+      throws IOException {
+    Settings settings = roster.getSettings();
+    String expectedHash = settings.initialModelSha256();
+    Checkpoint initial =
+        expectedHash == null
+            ? ServerOptimizer.createInitial(settings.dimension())
+            : ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
+    // A roster names an initial model by its hash without a description.
+    return (expectedHash == null
+            || expectedHash.equals(Hashes.toHex(computeHash(initial.weights()))))
+        && matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+  }
+
+  /** Returns whether {@code version}'s optimizer state is the initial state of its weights. */
+  public static boolean matchesSuppliedModel(Version version, Roster roster, Path weightsFile)
+      throws IOException {
+    Checkpoint initial = ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
+    return matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+  }
+
+  /** Returns whether {@code version} has no training copy, or the one of its weights. */
+  public static boolean matchesTrainingCopy(Version version, Path weightsFile) throws IOException {
+    return !version.hasTrainingCopy()
+        || TrainingCopy.encode(Safetensors.readFloats(weightsFile))
+            .map(Hashes::compute)
+            .filter(version.getTrainingCopy().getHash()::equals)
+            .isPresent();
+  }
+
+  /** The weights have the roster's description, or none, as in format 1. */
+  public static boolean matchesCheckpoint(
+      Version version, Roster roster, Checkpoint checkpoint, Privacy privacy) throws IOException {
+    FloatTensors described =
+        ModelDescriptions.create(roster, privacy).attachTo(checkpoint.weights());
+    ByteString weightsHash = version.getWeights().getHash();
+    return (computeHash(described).equals(weightsHash)
+            || computeHash(checkpoint.weights()).equals(weightsHash))
+        && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
+  }
+
+  private static ByteString computeHash(FloatTensors tensors) throws IOException {
+    MessageDigest digest = Hashes.createDigest();
+    Safetensors.writeFloats(
+        new DigestOutputStream(OutputStream.nullOutputStream(), digest), tensors);
+    return ByteString.copyFrom(digest.digest());
+  }
+}
