@@ -1,14 +1,12 @@
 package org.nareva.cli;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -18,12 +16,11 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Header;
-import org.nareva.protocol.v1.Manifest;
+import org.nareva.site.LedgerContents;
 import org.nareva.site.LedgerEntry;
-import org.nareva.site.LedgerRestore;
+import org.nareva.site.LedgerNote;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -49,10 +46,21 @@ final class LedgerCommand implements Callable<Integer> {
       double rhoSpent,
       double epsilonSpent,
       String headerSha256,
-      String payloadSha256) {}
+      String payloadSha256,
+      String training) {}
 
+  private record Note(long round, String recordedAt, String kind, String description) {}
+
+  /** {@code rhoAssumed} is the part of the budget's spend that no signed header confirms. */
   private record Export(
-      String federation, String site, BudgetStatus budget, List<Release> releases) {}
+      String federation,
+      String site,
+      BudgetStatus budget,
+      double rhoAssumed,
+      @Nullable String reconciledAt,
+      List<String> warnings,
+      List<Release> releases,
+      List<Note> notes) {}
 
   @Spec CommandSpec spec;
   @Mixin SiteOptions options;
@@ -63,22 +71,12 @@ final class LedgerCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the budget and every release as one JSON object.")
   boolean json;
 
-  @Option(
-      names = "--adopt",
-      paramLabel = "MANIFEST",
-      description =
-          "First raise the spend to the site's total in a version's manifest. Stop the site for this.")
-  @Nullable Path manifestFile;
-
   @Override
   public Integer call() throws IOException {
     if (csv && json) {
       throw new ParameterException(spec.commandLine(), "Give at most one of --csv and --json");
     }
     NodeConfig config = options.loadConfig();
-    if (manifestFile != null) {
-      adoptHeader(config, manifestFile);
-    }
     Export export = readLedger(config);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
@@ -91,22 +89,6 @@ final class LedgerCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private void adoptHeader(NodeConfig config, Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      boolean adopted = LedgerRestore.adoptHeader(config, Manifest.parseFrom(input));
-      spec.commandLine()
-          .getErr()
-          .println(
-              adopted
-                  ? "Adopted the manifest's total."
-                  : "The ledger is not behind this manifest.");
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalArgumentException(file + ": expected /v1/models/VERSION/manifest", e);
-    } catch (RefusedException e) {
-      throw new IllegalArgumentException(file + ": " + e.getRefusal().getDetail(), e);
-    }
-  }
-
   private static Export readLedger(NodeConfig config) throws IOException {
     LedgerSnapshot ledger;
     try {
@@ -115,6 +97,7 @@ final class LedgerCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           e.getFile() + " does not exist: the site has never run here, or has lost its ledger", e);
     }
+    LedgerContents contents = ledger.contents();
     double delta = config.getPolicy().budget().delta();
     return new Export(
         config.getRoster().getFederation(),
@@ -124,7 +107,20 @@ final class LedgerCommand implements Callable<Integer> {
             config.getRoster().getSettings(),
             ledger.computeTotalSpent(),
             Instant.now()),
-        ledger.entries().stream().map(entry -> createRelease(entry, delta)).toList());
+        Accountant.convertUnitsToRho(contents.computeAssumedSpend()),
+        contents.reconciledAt(),
+        ledger.listWarnings(),
+        contents.entries().stream().map(entry -> createRelease(entry, delta)).toList(),
+        contents.notes().stream().map(LedgerCommand::createNote).toList());
+  }
+
+  private static Note createNote(LedgerNote note) {
+    return new Note(
+        note.round(), note.recordedAt(), formatName(note.kind()), note.kind().getDescription());
+  }
+
+  private static String formatName(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
   }
 
   private static Release createRelease(LedgerEntry entry, double delta) {
@@ -132,13 +128,14 @@ final class LedgerCommand implements Callable<Integer> {
     return new Release(
         header.getRound(),
         Instant.parse(entry.recordedAt()).truncatedTo(ChronoUnit.SECONDS),
-        entry.origin().name().toLowerCase(Locale.ROOT),
+        formatName(entry.origin()),
         entry.receipt() != null,
         Accountant.convertUnitsToRho(header.getCost()),
         Accountant.convertUnitsToRho(header.getTotalSpent()),
         Accountant.computeEpsilonForUnits(header.getTotalSpent(), delta),
         Hashes.toHex(Hashes.compute(entry.signedHeader().getBody())),
-        Hashes.toHex(header.getPayload().getHash()));
+        Hashes.toHex(header.getPayload().getHash()),
+        formatName(entry.training()));
   }
 
   /** No cell can start with a character that a spreadsheet takes for a formula. */
@@ -154,7 +151,8 @@ final class LedgerCommand implements Callable<Integer> {
         "rho_spent",
         "epsilon_spent",
         "header_sha256",
-        "payload_sha256");
+        "payload_sha256",
+        "training");
     for (Release release : export.releases()) {
       writer.writeRecord(
           export.site(),
@@ -166,21 +164,42 @@ final class LedgerCommand implements Callable<Integer> {
           BigDecimal.valueOf(release.rhoSpent()).toPlainString(),
           BigDecimal.valueOf(release.epsilonSpent()).toPlainString(),
           release.headerSha256(),
-          release.payloadSha256());
+          release.payloadSha256(),
+          release.training());
     }
     writer.flush();
+  }
+
+  private static void printLocalProblems(PrintWriter out, Export export) {
+    ListMultimap<String, Long> roundsByProblem = LinkedListMultimap.create();
+    for (Release release : export.releases()) {
+      if (release.training().equals("failed") || release.training().equals("overran")) {
+        roundsByProblem.put(
+            "training " + release.training() + ", so the site paid for a release without an update",
+            release.round());
+      }
+    }
+    export.notes().forEach(note -> roundsByProblem.put(note.description(), note.round()));
+    for (String problem : roundsByProblem.keySet()) {
+      List<Long> rounds = roundsByProblem.get(problem);
+      out.printf(
+          "Warning: in %sround %d, %s.%n",
+          rounds.size() == 1 ? "" : rounds.size() + " rounds up to ", rounds.getLast(), problem);
+    }
   }
 
   private static void printText(PrintWriter out, Export export) {
     BudgetStatus budget = export.budget();
     List<Release> releases = export.releases();
-    // An adopted total includes releases that have no entry.
-    boolean hasAdopted = releases.stream().anyMatch(release -> release.origin().equals("adopted"));
+    // A recovered total includes releases that have no entry.
+    boolean isComplete = releases.stream().allMatch(release -> release.origin().equals("drawn"));
+    long signedCount =
+        releases.stream().filter(release -> !release.origin().equals("assumed")).count();
     Output.printTable(
         out,
         List.of(
             List.of("Site", export.site() + " in " + export.federation()),
-            List.of("Releases", (hasAdopted ? "at least " : "") + releases.size()),
+            List.of("Releases", (isComplete ? "" : "at least ") + signedCount),
             List.of("Spent", budget.describeSpend()),
             List.of(
                 "Remaining",
@@ -192,12 +211,14 @@ final class LedgerCommand implements Callable<Integer> {
     if (budget.policyConflict() != null) {
       out.println("Warning: " + budget.policyConflict());
     }
+    export.warnings().forEach(warning -> out.println("Warning: " + warning));
+    printLocalProblems(out, export);
     if (releases.isEmpty()) {
       return;
     }
     int omittedCount = Math.max(0, releases.size() - RECENT_RELEASE_COUNT);
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ROUND", "RECORDED", "ORIGIN", "RECEIPT", "EPSILON SPENT"));
+    rows.add(List.of("ROUND", "RECORDED", "ORIGIN", "RECEIPT", "EPSILON SPENT", "TRAINING"));
     for (Release release : releases.subList(omittedCount, releases.size())) {
       rows.add(
           List.of(
@@ -205,7 +226,8 @@ final class LedgerCommand implements Callable<Integer> {
               release.recordedAt().toString(),
               release.origin(),
               release.hasReceipt() ? "yes" : "no",
-              Output.formatEpsilon(release.epsilonSpent())));
+              Output.formatEpsilon(release.epsilonSpent()),
+              release.training()));
     }
     out.println();
     Output.printTable(out, rows);

@@ -19,10 +19,14 @@ class LedgerTest {
   /** The log of a process that was killed before its fsync can still vanish in a power loss. */
   @Test
   void keepsRecoveredReleaseAfterLosingWriteAheadLog() throws IOException {
-    Header header = Header.newBuilder().setRound(1).setCost(5).setTotalSpent(5).build();
+    Header header =
+        Header.newBuilder().setSiteId(SITE_ID).setRound(1).setCost(5).setTotalSpent(5).build();
     Path afterKill;
     try (Ledger ledger = Ledger.open(directory, SITE_ID)) {
-      ledger.recordRelease(Signed.newBuilder().setBody(header.toByteString()).build(), 10);
+      ledger.recordRelease(
+          Signed.newBuilder().setBody(header.toByteString()).build(),
+          10,
+          TrainingOutcome.SUCCEEDED);
       afterKill = copyFiles(directory, Ledger.FILE_NAME, LOG_FILE_NAME);
     }
 

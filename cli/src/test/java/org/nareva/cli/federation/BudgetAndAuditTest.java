@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,9 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
 import org.nareva.privacy.Accountant;
-import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.Signed;
 import org.nareva.site.Ledger;
 import tools.jackson.databind.JsonNode;
 
@@ -115,34 +112,6 @@ class BudgetAndAuditTest {
   }
 
   @Test
-  void emptyLedgerAdoptsOnlyAHigherTotalThatItsSiteSigned() throws IOException {
-    Path site = copySite(0, "adopting", directory.resolve("empty-data"));
-    Manifest.Builder unsigned =
-        Manifest.parseFrom(Files.readAllBytes(downloadManifest(2))).toBuilder();
-    unsigned.getRegionsBuilder(0).getHeadersBuilderList().forEach(Signed.Builder::clearSignature);
-    Path unsignedFile = Files.write(directory.resolve("unsigned"), unsigned.build().toByteArray());
-
-    assertThat(runCommand("ledger", site, "--adopt", unsignedFile).err()).contains("no key of");
-    assertThat(runCommand("ledger", site, "--adopt", site).status()).isEqualTo(2);
-    assertThat(runCommand("ledger", getSiteFile(1), "--adopt", downloadManifest(2)).err())
-        .contains("no header of region-0-site-1");
-    assertThat(runCommand("ledger", getSiteFile(0), "--adopt", downloadManifest(2)).err())
-        .contains("in use");
-    assertThat(runCommand("ledger", site, "--adopt", downloadManifest(2)).out())
-        .contains("at least 1");
-    assertThat(runCommand("ledger", site, "--adopt", downloadManifest(1)).err())
-        .contains("not behind");
-    assertThat(
-            runCommand("ledger", site, "--json").parseJson().at("/budget/rho_spent").doubleValue())
-        .isPositive()
-        .isEqualTo(
-            runCommand("ledger", getSiteFile(0), "--json")
-                .parseJson()
-                .at("/budget/rho_spent")
-                .doubleValue());
-  }
-
-  @Test
   void reportRefusesTheLedgerOfAnotherSite() throws IOException {
     Path site = copySite(0, "other-ledger", getSiteFile(1).resolveSibling("data"));
 
@@ -155,13 +124,6 @@ class BudgetAndAuditTest {
     return Files.writeString(
         getSiteFile(index).resolveSibling(name + ".toml"),
         "data_directory = '" + dataDirectory + "'\n" + Files.readString(getSiteFile(index)));
-  }
-
-  private static Path downloadManifest(int version) throws IOException {
-    var url = federation.getHttpUri("national-0").resolve("/v1/models/" + version + "/manifest");
-    try (InputStream input = url.toURL().openStream()) {
-      return Files.write(directory.resolve("manifest-" + version), input.readAllBytes());
-    }
   }
 
   @Test
