@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;

@@ -11,7 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Comparator;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.privacy.Accountant;
@@ -46,9 +46,11 @@ final class PrivacyReport {
         Calibration.computeFloor(minSites, settings.floorFraction(), roster.getSites().size());
   }
 
-  /** {@code totalSpent} is empty if the site has no ledger. */
-  String renderPage(Member site, OptionalLong totalSpent, KeyProvenance keys, Instant now) {
-    BudgetStatus status = BudgetStatus.create(policy, settings, totalSpent.orElse(0), now);
+  /** {@code ledger} is empty if the site has none. */
+  String renderPage(Member site, Optional<LedgerSnapshot> ledger, KeyProvenance keys, Instant now) {
+    BudgetStatus status =
+        BudgetStatus.create(
+            policy, settings, ledger.map(LedgerSnapshot::computeTotalSpent).orElse(0L), now);
     return String.join(
         "\n",
         """
@@ -65,7 +67,7 @@ final class PrivacyReport {
                 LocalDate.ofInstant(now, ZoneOffset.UTC),
                 roster.getVersion(),
                 Hashes.toHex(roster.getHash())),
-        renderGuarantee(status, totalSpent.isPresent()),
+        renderGuarantee(status, ledger),
         renderSharedPatients(),
         renderCollusion(),
         keys.renderSection(),
@@ -87,7 +89,7 @@ final class PrivacyReport {
         rhoFactor * Accountant.convertUnitsToRho(budget.getCap()), budget.delta());
   }
 
-  private String renderGuarantee(BudgetStatus status, boolean hasLedger) {
+  private String renderGuarantee(BudgetStatus status, Optional<LedgerSnapshot> ledger) {
     return """
     ## The guarantee
 
@@ -104,10 +106,14 @@ final class PrivacyReport {
                 formatNumber(budget.epsilon()),
                 formatNumber(budget.delta()),
                 minFloor,
-                hasLedger
+                ledger.isPresent()
                     ? "Spent: " + status.describeSpend() + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
                 status.describeForecast())
+        + ledger.stream()
+            .flatMap(snapshot -> snapshot.listWarnings().stream())
+            .map(warning -> "- Warning: " + warning + "\n")
+            .collect(Collectors.joining())
         + (status.policyConflict() == null ? "" : "- Warning: " + status.policyConflict() + ".\n");
   }
 

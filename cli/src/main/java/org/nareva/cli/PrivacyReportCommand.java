@@ -3,7 +3,7 @@ package org.nareva.cli;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.nareva.protocol.config.NodeConfig;
 import picocli.CommandLine.Command;
@@ -23,18 +23,17 @@ final class PrivacyReportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     NodeConfig config = options.loadConfig();
-    OptionalLong totalSpent;
+    Optional<LedgerSnapshot> ledger;
     try {
-      totalSpent = OptionalLong.of(LedgerSnapshot.read(config).computeTotalSpent());
+      ledger = Optional.of(LedgerSnapshot.read(config));
     } catch (NoSuchFileException _) {
-      totalSpent = OptionalLong.empty();
+      ledger = Optional.empty();
     }
     PrivacyReport report = new PrivacyReport(config.getRoster(), config.getPolicy());
     spec.commandLine()
         .getOut()
         .println(
-            report.renderPage(
-                config.getSelf(), totalSpent, new KeyProvenance(config), Instant.now()));
+            report.renderPage(config.getSelf(), ledger, new KeyProvenance(config), Instant.now()));
     return ExitCode.OK;
   }
 }

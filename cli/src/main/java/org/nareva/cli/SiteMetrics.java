@@ -39,6 +39,7 @@ final class SiteMetrics implements Consumer<SiteEvent> {
   public void accept(SiteEvent event) {
     switch (event) {
       case SiteEvent.RoundOpened e -> round.set(e.round());
+      case SiteEvent.SpendAssumed e -> raiseTotal(e.totalSpent());
       case SiteEvent.TotalAdopted e -> raiseTotal(e.totalSpent());
       case SiteEvent.Recorded e -> {
         raiseTotal(SiteHeader.parse(e.header()).getTotalSpent());

@@ -121,10 +121,6 @@ public final class Ledger implements AutoCloseable {
         new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training));
   }
 
-  synchronized void recordRelease(Signed signedHeader, long cap) throws IOException {
-    recordRelease(signedHeader, cap, TrainingOutcome.UNKNOWN);
-  }
-
   /** Commits a header that this site signed earlier. The caller has verified the signature. */
   synchronized void adoptHeader(Signed signedHeader) throws IOException {
     appendEntry(new LedgerEntry(Origin.ADOPTED, signedHeader, Instant.now().toString(), null));

@@ -78,6 +78,7 @@ final class RoundWorker implements Runnable {
 
   private void performActions() throws IOException, InterruptedException {
     emitEvent(new SiteEvent.RoundOpened(round));
+    SpendRecovery.reconcileLedger(site, round);
     while (true) {
       checkInterrupt();
       RoundView view = site.heartbeat().getView();

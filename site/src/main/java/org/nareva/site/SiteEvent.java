@@ -25,8 +25,11 @@ public sealed interface SiteEvent {
   /** The site sits the round out, and is about to tell its region. */
   record Declined(long round, Refusal refusal) implements SiteEvent {}
 
-  /** The ledger was behind the region's copy of the site's own signed {@code header}. */
+  /** The ledger was behind an aggregator's copy of the site's own signed {@code header}. */
   record TotalAdopted(long round, long totalSpent, Signed header) implements SiteEvent {}
+
+  /** The ledger was charged {@code cost} for rounds without a verifiable record. */
+  record SpendAssumed(long round, long totalSpent, long cost) implements SiteEvent {}
 
   /** The model is on disk and its hash is verified. The spec is next. */
   record ModelDownloaded(long round) implements SiteEvent {}

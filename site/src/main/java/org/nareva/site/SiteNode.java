@@ -147,6 +147,7 @@ public final class SiteNode implements AutoCloseable {
           runRound(view.getRound());
         }
         deletePayloads(closedRound);
+        reconcileBetweenRounds(closedRound);
       }
     } catch (InterruptedException _) {
       LOGGER.debug("{} stopped", siteId);
@@ -164,6 +165,16 @@ public final class SiteNode implements AutoCloseable {
       }
     } finally {
       stopThread(thread);
+    }
+  }
+
+  /** Training may be paused or finished, and the ledger must still show the whole spend. */
+  private void reconcileBetweenRounds(long round) throws InterruptedException {
+    try {
+      SpendRecovery.reconcileLedger(site, round);
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.warn(
+          "{} cannot recover its spend until the next round: {}", siteId, failure.toString());
     }
   }
 

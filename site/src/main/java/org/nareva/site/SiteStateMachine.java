@@ -73,15 +73,29 @@ public final class SiteStateMachine {
     }
     LedgerEntry lastEntry = ledger.lastEntry();
     if (lastEntry != null && ledger.getLastRound() == progress.round()) {
-      return lastEntry.receipt() == null
-          ? new SiteAction.Deliver(lastEntry)
-          : new SiteAction.Finish();
+      return decideRecordedRelease(lastEntry, view, progress);
     }
     try {
       return decideNewRelease(ledger, view, progress);
     } catch (RefusedException refusal) {
       return new SiteAction.Decline(refusal.getRefusal());
     }
+  }
+
+  private static SiteAction decideRecordedRelease(
+      LedgerEntry entry, RoundView view, RoundProgress progress) {
+    // A region that no longer has the spec has lost its state, and waits for an answer again.
+    boolean isReopened = view.getPhase() == Phase.PHASE_OPEN;
+    if (entry.receipt() == null) {
+      return isReopened && progress.checkInReply() == null
+          ? new SiteAction.CheckIn()
+          : new SiteAction.Deliver(entry);
+    }
+    return isReopened
+        ? new SiteAction.Decline(
+            RefusedException.createRefusal(
+                Reason.PAYLOAD_LOST, "the payload was deleted after its receipt"))
+        : new SiteAction.Finish();
   }
 
   private SiteAction decideNewRelease(LedgerState ledger, RoundView view, RoundProgress progress) {

@@ -27,6 +27,7 @@ import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
@@ -128,6 +129,20 @@ class SiteStateMachineTest {
   }
 
   @Test
+  void checksInAgainAtRegionThatLostRecordedRound() {
+    ledger = createLedger(5, 1000);
+    var machine = new SiteStateMachine(SITE_ID, federation.roster, policy);
+    view = federation.createView(5, Phase.PHASE_OPEN);
+
+    assertThat(machine.decideAction(ledger, view, RoundProgress.start(5)))
+        .isInstanceOf(SiteAction.CheckIn.class);
+    assertThat(decideAction()).isInstanceOf(SiteAction.Deliver.class);
+
+    ledger = ledger.withEntry(ledger.lastEntry().withReceipt(Receipt.getDefaultInstance()));
+    assertDeclined(Reason.PAYLOAD_LOST);
+  }
+
+  @Test
   void declinesWhenBarred() {
     view = view.toBuilder().addBarredSites(SITE_ID).build();
     assertDeclined(Reason.SITE_BARRED);
@@ -171,15 +186,16 @@ class SiteStateMachineTest {
   @Test
   void ledgerRefusesReleaseThatDoesNotContinueIt(@TempDir Path directory) throws IOException {
     try (Ledger stored = Ledger.open(directory, SITE_ID)) {
-      stored.recordRelease(createHeader(SITE_ID, 2, 100), 200);
+      stored.recordRelease(createHeader(SITE_ID, 2, 100), 200, TrainingOutcome.SUCCEEDED);
       for (Signed invalid :
           new Signed[] {createHeader(SITE_ID, 2, 200), createHeader(SITE_ID, 3, 100)}) {
-        assertThatThrownBy(() -> stored.recordRelease(invalid, 200))
+        assertThatThrownBy(() -> stored.recordRelease(invalid, 200, TrainingOutcome.SUCCEEDED))
             .isInstanceOf(IllegalStateException.class);
       }
       Signed next = createHeader(SITE_ID, 3, 200);
-      assertThatThrownBy(() -> stored.recordRelease(next, 199)).hasMessageContaining("cap 199");
-      stored.recordRelease(next, 200);
+      assertThatThrownBy(() -> stored.recordRelease(next, 199, TrainingOutcome.SUCCEEDED))
+          .hasMessageContaining("cap 199");
+      stored.recordRelease(next, 200, TrainingOutcome.SUCCEEDED);
 
       assertThat(Ledger.readState(directory)).isEqualTo(stored.getState());
       assertThat(Ledger.readEntries(directory)).hasSize(2);
