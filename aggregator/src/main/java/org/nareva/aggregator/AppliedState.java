@@ -7,9 +7,11 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.BatchResult;
 import org.nareva.aggregator.v1.Child;
@@ -140,16 +142,8 @@ final class AppliedState implements ReplicatedState {
 
   private void publishState(GroupState next) {
     TimedState previous = current;
-    for (int number = previous.state().getVersionsCount();
-        number < next.getVersionsCount();
-        number++) {
-      Rounds.getArtifacts(Rounds.parseVersion(next.getVersions(number)))
-          .forEach(artifact -> versionArtifacts.add(Blobs.toId(artifact)));
-    }
+    updateVersionArtifacts(previous.state(), next);
     int knownRosterCount = previous.state().getRostersCount();
-    next.getRostersList().stream()
-        .skip(knownRosterCount)
-        .forEach(roster -> versionArtifacts.add(Blobs.toId(roster.getFile())));
     Round previousRound = previous.state().getRound();
     boolean newRound = next.getRound().getNumber() != previousRound.getNumber();
     boolean newPhase = newRound || next.getRound().getPhase() != previousRound.getPhase();
@@ -162,6 +156,15 @@ final class AppliedState implements ReplicatedState {
     stateChanged.raise();
     if (newPhase || next.getRostersCount() != knownRosterCount) {
       viewChanged.raise();
+    }
+  }
+
+  private void updateVersionArtifacts(GroupState previous, GroupState next) {
+    if (StoredFiles.mayDiffer(previous, next)) {
+      Set<BlobId> files =
+          StoredFiles.listFiles(next).stream().map(Blobs::toId).collect(Collectors.toSet());
+      versionArtifacts.addAll(files);
+      versionArtifacts.retainAll(files);
     }
   }
 

@@ -47,6 +47,7 @@ final class KeyHolders implements AutoCloseable {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration KEY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STATUS_LINGER = Duration.ofMillis(500);
 
   /** How long a summary's acceptance waits for the slowest holders once 5 have answered. */
   private static final Duration RELAY_LINGER = Duration.ofMillis(100);
@@ -105,14 +106,24 @@ final class KeyHolders implements AutoCloseable {
 
   /** Returns whether 5 holders answer within {@code timeout}. */
   boolean reachesThreshold(Duration timeout) throws InterruptedException {
+    return fetchStatuses(timeout, Duration.ZERO).size() >= Roster.KEY_THRESHOLD;
+  }
+
+  /** Returns the round of each holder that answers. */
+  List<Long> fetchRounds() throws InterruptedException {
+    return fetchStatuses(KEY_TIMEOUT, STATUS_LINGER).stream()
+        .map(KeyHolderStatus::getRound)
+        .toList();
+  }
+
+  private List<KeyHolderStatus> fetchStatuses(Duration timeout, Duration linger)
+      throws InterruptedException {
     List<Member> holders = config.getRoster().getKeyHolders();
     KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
-    List<KeyHolderStatus> statuses =
-        callAll(
-            holders.size(),
-            Duration.ZERO,
-            index -> call(holders.get(index), timeout, stub -> stub.getStatus(request)));
-    return statuses.size() >= Roster.KEY_THRESHOLD;
+    return callAll(
+        holders.size(),
+        linger,
+        index -> call(holders.get(index), timeout, stub -> stub.getStatus(request)));
   }
 
   private Signed fetchRoundKey(Member holder, RoundKeyRequest request, Roster roster) {

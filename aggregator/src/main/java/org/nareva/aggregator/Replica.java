@@ -56,6 +56,7 @@ final class Replica implements AutoCloseable {
   final Tier tier;
   final AppliedState applied;
   final ReplicaGroup group;
+  final TermConfirmation confirmation;
   final Consumer<AggregatorEvent> listener;
 
   private final Executor afterBatchInterval =
@@ -81,6 +82,7 @@ final class Replica implements AutoCloseable {
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
+    confirmation = new TermConfirmation(group::getTerm, applied);
   }
 
   Roster getRoster() {

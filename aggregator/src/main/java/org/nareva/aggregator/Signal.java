@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 
 /** Wakes threads that wait for a change. Subscribe first, then read the state, then wait. */
 final class Signal {
@@ -20,6 +21,22 @@ final class Signal {
   Subscription subscribe() {
     CountDownLatch current = latch.get();
     return timeout -> current.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Returns whether {@code condition} holds now, or after a signal within {@code timeout}. */
+  boolean waitUntil(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      Subscription change = subscribe();
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        return false;
+      }
+      change.await(Duration.ofNanos(remainingNanos));
+    }
   }
 
   void raise() {

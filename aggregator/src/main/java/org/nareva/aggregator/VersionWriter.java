@@ -34,7 +34,8 @@ final class VersionWriter {
     this.replica = replica;
   }
 
-  void saveInitial() throws IOException, InterruptedException {
+  /** Stores the model files of version 0 again, as a record of {@code formatVersion} has them. */
+  Version putInitial(int formatVersion) throws IOException, InterruptedException {
     Settings settings = replica.getRoster().getSettings();
     Checkpoint initial =
         replica
@@ -42,11 +43,15 @@ final class VersionWriter {
             .readInitialModel()
             .map(ServerOptimizer::createInitial)
             .orElseGet(() -> ServerOptimizer.createInitial(settings.dimension()));
-    Version version = putModel(describeAsPublic(initial)).build();
+    return putModel(formatVersion == 1 ? initial : describeAsPublic(initial)).build();
+  }
+
+  void saveInitial() throws IOException, InterruptedException {
+    Version version = putInitial(Versions.FORMAT_VERSION);
     Initialize.Builder initialize =
         Initialize.newBuilder()
             .setVersion(version.toByteString())
-            .setPaused(settings.schedule().startPaused());
+            .setPaused(replica.getSchedule().startPaused());
     commitVersion(Commands.forRound(0).setInitialize(initialize).build(), version);
   }
 

@@ -308,6 +308,16 @@ public final class GroupClient implements Upstream {
     return record;
   }
 
+  /**
+   * Makes an idempotent call of any service at the leader.
+   *
+   * @throws UnavailableException if it is not answered within {@code timeout}
+   */
+  public <Q, R> R callLeader(MethodDescriptor<Q, R> method, Q request, Duration timeout)
+      throws InterruptedException {
+    return callLeader(method, request, Duration.ZERO, timeout);
+  }
+
   /** Asks all replicas at once. The map is in roster order, with empty for one that failed. */
   public Map<String, Optional<ReplicaStatus>> getStatuses(Duration timeout)
       throws InterruptedException {

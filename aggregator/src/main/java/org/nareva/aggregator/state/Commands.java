@@ -6,6 +6,8 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Marker;
 import org.nareva.aggregator.v1.Open;
+import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
@@ -39,6 +41,14 @@ public final class Commands {
 
   public static Command createSeal(long round) {
     return forRound(round).setSeal(MARKER).build();
+  }
+
+  public static Command createRecovery(RecoveryCommand.Builder command) {
+    return forRound(0).setRecovery(command).build();
+  }
+
+  public static Command createWitness(WitnessCommand.Builder command) {
+    return forRound(0).setWitness(command).build();
   }
 
   /** Opens a national round for every region of {@code roster}. */

@@ -45,7 +45,8 @@ public final class GroupTransitions {
    */
   public static GroupState apply(Tier tier, GroupState state, Command command) {
     requireFormatVersion(command.getFormatVersion());
-    return applyKind(tier, upgradeFormat(tier, state, command.getFormatVersion()), command);
+    return RecoveryTransitions.updateControlRevision(
+        state, applyKind(tier, upgradeFormat(tier, state, command.getFormatVersion()), command));
   }
 
   /** Every replica upgrades its state at the same entry: the first of the newer format. */
@@ -79,6 +80,8 @@ public final class GroupTransitions {
       case CONTROL -> OperatorTransitions.applyControl(state, command.getControl());
       case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
       case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());
+      case RECOVERY -> RecoveryTransitions.apply(state, command.getRecovery());
+      case WITNESS -> WitnessTransitions.apply(state, command.getWitness());
       case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
     };
   }

@@ -52,6 +52,9 @@ final class OperatorTransitions {
       return state;
     }
     Rounds.requireBetweenRounds(state);
+    if (version.getOrigin() == Version.Origin.RESTORED) {
+      throw new RefusedException(Reason.MALFORMED, "only a recovery saves a restored version");
+    }
     if (!Rounds.extendsChain(state, version)) {
       throw new RefusedException(
           Reason.ROUND_NOT_READY,

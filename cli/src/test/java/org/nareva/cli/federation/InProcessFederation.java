@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
@@ -65,6 +66,9 @@ final class InProcessFederation implements AutoCloseable {
 
   /** API calls between two nodes fail while this holds for them in either order. */
   volatile BiPredicate<Member, Member> isLinkCut = (_, _) -> false;
+
+  /** API calls fail while this holds for their method's name. */
+  volatile Predicate<String> isMethodBlocked = _ -> false;
 
   /** A running node that has been revoked can no longer load its configuration. */
   private final Map<String, NodeConfig> startedConfigs = new ConcurrentHashMap<>();
@@ -200,7 +204,9 @@ final class InProcessFederation implements AutoCloseable {
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Member caller = Callers.getCaller();
-        if (isLinkCut.test(server, caller) || isLinkCut.test(caller, server)) {
+        if (isLinkCut.test(server, caller)
+            || isLinkCut.test(caller, server)
+            || isMethodBlocked.test(call.getMethodDescriptor().getBareMethodName())) {
           call.close(Status.UNAVAILABLE, new Metadata());
           return new ServerCall.Listener<>() {};
         }

@@ -1,0 +1,250 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.nareva.aggregator.v1.FinishRecovery;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.RecoveryState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.Versions;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChainPage;
+import org.nareva.protocol.v1.ControlState;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.WitnessStatus;
+
+/** Decides what a national group that may have been restored takes from the regions' answers. */
+public final class RecoveryPlanner {
+  /**
+   * One region's answer.
+   *
+   * @param page has all of the region's records that continue the group's witnessed ones, if a
+   *     national majority signed the last of them, and otherwise no record
+   */
+  public record Answer(String regionId, ChainPage page) {
+    WitnessStatus getStatus() {
+      return page.getStatus();
+    }
+  }
+
+  /** Bounds an unsigned round or generation, so that no answer can make either overflow. */
+  private static final long MAX_ADVANCE = 1L << 32;
+
+  private RecoveryPlanner() {}
+
+  public static boolean isPlausible(GroupState state, WitnessStatus status) {
+    return isPlausibleRound(state, status.getRound())
+        && status.getGeneration() <= status.getClaimedGeneration()
+        && status.getClaimedGeneration() <= state.getRecovery().getGeneration() + MAX_ADVANCE;
+  }
+
+  /** Returns whether a region knows of more than {@code state}, which was read after its reply. */
+  public static boolean isBehind(GroupState state, WitnessStatus status) {
+    return status.getRound() > OpeningPolicy.getPreviousRound(state)
+        || status.getGeneration() > state.getRecovery().getGeneration()
+        || status.getWitnessedCount() > state.getVersionsCount();
+  }
+
+  /**
+   * Returns whether {@code answers} include every served record. A region without records may have
+   * lost its data, so it counts only if all regions have answered, or no record is known at all.
+   */
+  public static boolean hasQuorum(GroupState state, Roster roster, Collection<Answer> answers) {
+    Set<String> answeredIds = getRegionIds(answers.stream());
+    Set<String> witnessIds =
+        getRegionIds(answers.stream().filter(answer -> answer.getStatus().getRecordCount() > 0));
+    boolean isFirstStart =
+        witnessIds.isEmpty() && state.getRecovery().getWitnessed().getCount() == 0;
+    return answeredIds.containsAll(roster.getRegionIds())
+        || WitnessQuorum.create(state, roster)
+            .isReadQuorum(isFirstStart ? answeredIds : witnessIds);
+  }
+
+  public static long computeGeneration(GroupState state, Collection<Answer> answers) {
+    return 1
+        + answers.stream()
+            .mapToLong(answer -> answer.getStatus().getClaimedGeneration())
+            .reduce(state.getRecovery().getGeneration(), Math::max);
+  }
+
+  /**
+   * Returns the answer whose records the group must restore, or nothing if its own chain stands.
+   *
+   * <p>Chains are taken in descending order of generation, and each replaces the selected one only
+   * if it extends it. The group's own chain follows those of its last witnessed generation.
+   */
+  public static Optional<Answer> selectChain(GroupState state, Collection<Answer> answers) {
+    record Candidate(long generation, List<ByteString> records, Optional<Answer> answer) {}
+    List<Candidate> candidates = new ArrayList<>();
+    for (Answer answer : answers) {
+      candidates.add(
+          new Candidate(
+              answer.getStatus().getGeneration(),
+              answer.page().getRecordsList(),
+              Optional.of(answer)));
+    }
+    var witnessed = state.getRecovery().getWitnessed();
+    candidates.add(
+        new Candidate(
+            witnessed.getGeneration(),
+            state.getVersionsList().subList((int) witnessed.getCount(), state.getVersionsCount()),
+            Optional.empty()));
+    candidates.sort(Comparator.comparingLong(Candidate::generation).reversed());
+    Candidate selected = new Candidate(0, List.of(), Optional.empty());
+    for (Candidate candidate : candidates) {
+      int selectedCount = selected.records().size();
+      if (candidate.records().size() > selectedCount
+          && candidate.records().subList(0, selectedCount).equals(selected.records())) {
+        selected = candidate;
+      }
+    }
+    return selected.answer();
+  }
+
+  /**
+   * Returns the last command of a recovery.
+   *
+   * @param state has the selected chain, and every file that could be fetched
+   * @param holderRounds the round of each key holder that answered
+   */
+  public static FinishRecovery planFinish(
+      GroupState state,
+      Roster roster,
+      long generation,
+      Collection<Answer> answers,
+      List<Long> holderRounds) {
+    List<Version> chain = state.getVersionsList().stream().map(Rounds::parseVersion).toList();
+    int baseNumber = chain.size() - 1;
+    // Any replica can compute the model of version 0 again.
+    while (baseNumber > 0 && !RecoveryTransitions.hasFiles(state, baseNumber)) {
+      baseNumber--;
+    }
+    ByteString restoredVersion = createRestoredVersion(state, chain, baseNumber);
+    FinishRecovery.Builder finish =
+        FinishRecovery.newBuilder().setGeneration(generation).setRestoredVersion(restoredVersion);
+
+    long ownRound = OpeningPolicy.getPreviousRound(state);
+    long storedRound =
+        Stream.concat(
+                answers.stream().map(answer -> answer.getStatus().getRound()),
+                chain.stream().map(Version::getRound))
+            .reduce(ownRound, Math::max);
+    long usedRound = Math.max(storedRound, selectHolderRound(state, holderRounds));
+    if (usedRound > ownRound
+        || (Rounds.isInProgress(state.getRound())
+            && (!restoredVersion.isEmpty() || isRoundOutdated(state, answers)))) {
+      finish.setUsedRound(usedRound);
+    }
+
+    ControlState controls = findNewerControls(state.getRecovery(), answers);
+    controls.getBarredSitesList().stream()
+        .distinct()
+        .filter(roster::hasSite)
+        .forEach(finish::addBarredSites);
+    if (controls.getPaused()) {
+      finish.setPauseCause("training was paused before the national group was restored");
+    } else if (usedRound > storedRound + 1) {
+      finish.setPauseCause(
+          "key holders are at round %d, but no aggregator stores a round after %d; versions may be lost"
+              .formatted(usedRound, storedRound));
+    } else if (chain.stream().skip(baseNumber + 1L).anyMatch(RecoveryPlanner::isByOperator)) {
+      finish.setPauseCause("the files of an operator's version were lost in a restore");
+    }
+    return finish.build();
+  }
+
+  /** Returns the record that lists the newly lost versions, or no bytes if there are none. */
+  private static ByteString createRestoredVersion(
+      GroupState state, List<Version> chain, int baseNumber) {
+    Set<Long> lostNumbers = new TreeSet<>(state.getRecovery().getMissingVersionsList());
+    for (Version version : chain.subList(0, baseNumber + 1)) {
+      version.getLostVersionsList().forEach(lostNumbers::remove);
+    }
+    if (lostNumbers.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    Version base = chain.get(baseNumber);
+    Version.Builder version =
+        Version.newBuilder()
+            .setFormatVersion(Versions.FORMAT_VERSION)
+            .setFederation(base.getFederation())
+            .setNumber(chain.size())
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .setOrigin(Version.Origin.RESTORED)
+            .setRepublishedVersion(baseNumber)
+            .addAllLostVersions(lostNumbers)
+            .setRoster(Rosters.getLast(state).getFile())
+            .setWeights(base.getWeights())
+            .setOptimizerState(base.getOptimizerState());
+    if (base.hasTrainingCopy()) {
+      version.setTrainingCopy(base.getTrainingCopy());
+    }
+    return version.build().toByteString();
+  }
+
+  /** A holder refuses rounds below its own, and a round needs all but 2 of the holders. */
+  private static long selectHolderRound(GroupState state, List<Long> holderRounds) {
+    return holderRounds.stream()
+        .filter(round -> isPlausibleRound(state, round))
+        .sorted(Comparator.reverseOrder())
+        .skip(Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD)
+        .findFirst()
+        .orElse(0L);
+  }
+
+  /** Returns whether the group has forgotten a step of its round in progress. */
+  private static boolean isRoundOutdated(GroupState state, Collection<Answer> answers) {
+    Round round = state.getRound();
+    Version latest = Rounds.getLatestVersion(state);
+    if (latest.getRound() == round.getNumber()
+        || !Versions.getTrainingModel(latest).equals(round.getModel())) {
+      return true;
+    }
+    List<String> acceptedIds =
+        Rounds.getAcceptedChildren(round).stream().map(child -> child.getId()).toList();
+    return answers.stream()
+        .filter(answer -> answer.getStatus().getRound() == round.getNumber())
+        .anyMatch(
+            answer ->
+                (answer.getStatus().getHasSpec() && round.getSpec().isEmpty())
+                    || (answer.getStatus().getDeliveredSummary()
+                        && !acceptedIds.contains(answer.regionId())));
+  }
+
+  /** Returns the newest controls, or empty ones unless they are newer than the group's. */
+  private static ControlState findNewerControls(RecoveryState own, Collection<Answer> answers) {
+    ControlState newest = ControlState.newBuilder().setRevision(own.getControlRevision()).build();
+    long newestGeneration = own.getGeneration();
+    for (Answer answer : answers) {
+      long generation = answer.getStatus().getGeneration();
+      ControlState controls = answer.page().getControls();
+      if (generation > newestGeneration
+          || (generation == newestGeneration && controls.getRevision() > newest.getRevision())) {
+        newestGeneration = generation;
+        newest = controls;
+      }
+    }
+    return newest;
+  }
+
+  private static boolean isByOperator(Version version) {
+    return !version.getOperatorId().isEmpty();
+  }
+
+  private static boolean isPlausibleRound(GroupState state, long round) {
+    return round <= OpeningPolicy.getPreviousRound(state) + MAX_ADVANCE;
+  }
+
+  private static Set<String> getRegionIds(Stream<Answer> answers) {
+    return answers.map(Answer::regionId).collect(Collectors.toSet());
+  }
+}

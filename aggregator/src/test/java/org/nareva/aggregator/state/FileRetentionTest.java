@@ -1,0 +1,41 @@
+package org.nareva.aggregator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.protocol.v1.BlobRef;
+
+class FileRetentionTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 28})
+  void twoRegionsKeepEachVersion(int regionCount) {
+    List<ByteString> records = TestChains.createChain(60, 1000);
+    List<String> regionIds = IntStream.range(0, regionCount).mapToObj(Integer::toString).toList();
+
+    List<List<BlobRef>> copies =
+        regionIds.stream()
+            .flatMap(id -> FileRetention.selectVersions(records, regionIds, id).stream())
+            .toList();
+
+    for (ByteString record : records) {
+      assertThat(copies)
+          .filteredOn(RecordChains.getFiles(record)::equals)
+          .hasSize(Math.min(2, regionCount));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 64", "100, 5", "1000, 1"})
+  void regionKeepsNewestVersionsWithinLimits(long mebibytes, int expectedCount) {
+    List<ByteString> records = TestChains.createChain(100, mebibytes << 20);
+
+    assertThat(FileRetention.selectVersions(records, List.of("north"), "north"))
+        .isEqualTo(
+            records.reversed().stream().limit(expectedCount).map(RecordChains::getFiles).toList());
+  }
+}
