@@ -36,6 +36,19 @@ groups:
         expr: increase(nareva_refusals_total{subject="site", reason!="BUDGET_EXHAUSTED"}[1h]) > 1.5
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} repeatedly misses rounds: {{ $labels.reason }}."}
+      - alert: NarevaSiteRecordsStale
+        expr: nareva_site_records_stale == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} rejected its changed records file, and trains on the previous one. Its log has the cause."}
+      - alert: NarevaSiteRecordsUnavailable
+        expr: nareva_site_records_unavailable == 1
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} has no valid records, and declines every round. Its log has the cause."}
+      - alert: NarevaSiteRecordsPartial
+        expr: nareva_site_records_partial == 1
+        labels: {severity: info}
+        annotations: {summary: "{{ $labels.node }} skips invalid rows of its records file. Run nareva doctor."}
       - alert: NarevaSiteBudgetLow
         expr: nareva_site_releases_remaining < 72
         labels: {severity: info}

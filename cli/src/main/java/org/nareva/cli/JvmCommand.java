@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.nareva.model.EncodedRecords;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Settings;
 import org.nareva.transport.EventLoops;
 
 /**
@@ -32,6 +34,10 @@ public final class JvmCommand {
   private static final String LARGE_NETTY_CHUNKS =
       "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10";
 
+  // Heap bytes for each distinct feature in training, with a third for the young generation.
+  private static final int NEWTON_FEATURE_SIZE = 150;
+  private static final int LBFGS_FEATURE_SIZE = 450;
+
   private JvmCommand() {}
 
   /** Prints the options for {@code bin/nareva}, one on each line. */
@@ -50,8 +56,7 @@ public final class JvmCommand {
     }
     try {
       NodeConfig config = NodeConfig.load(paths.getFirst());
-      int dimension = config.getRoster().getSettings().dimension();
-      return createOptions(config.getSelf().role(), dimension, paths.size());
+      return createOptions(config.getSelf().role(), config.getRoster().getSettings(), paths.size());
     } catch (ConfigException _) {
       return List.of();
     }
@@ -65,17 +70,30 @@ public final class JvmCommand {
    */
   public static List<String> create(
       Role role, int dimension, int nodeCount, Class<?> mainClass, List<String> arguments) {
+    return createCommand(createOptions(role, dimension, nodeCount), mainClass, arguments);
+  }
+
+  static List<String> createCommand(
+      List<String> options, Class<?> mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(createOptions(role, dimension, nodeCount));
+    command.addAll(options);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
     command.addAll(arguments);
     return command;
   }
 
+  static List<String> createOptions(Role role, Settings settings, int nodeCount) {
+    return createOptionsWithHeap(role, nodeCount, computeHeapSize(role, settings, nodeCount));
+  }
+
+  /** For a federation without CSV records. */
   static List<String> createOptions(Role role, int dimension, int nodeCount) {
+    return createOptionsWithHeap(role, nodeCount, computeHeapSize(role, dimension, nodeCount));
+  }
+
+  private static List<String> createOptionsWithHeap(Role role, int nodeCount, long heapSize) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int busyNodeCount = Math.min(nodeCount, coreCount);
     // A thread that serves several sites finds work without a wake-up more often.
     int ioThreadCount = Math.min(Math.ceilDiv(nodeCount, NODES_PER_IO_THREAD), coreCount / 2);
     int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, ioThreadCount);
@@ -86,7 +104,7 @@ public final class JvmCommand {
     options.add("-XX:+ExitOnOutOfMemoryError");
     options.addAll(createCollectorOptions(role, nodeCount));
     options.add("-Xms48m");
-    options.add("-Xmx" + computeHeapSize(role, dimension, nodeCount, busyNodeCount) / MIB + "m");
+    options.add("-Xmx" + heapSize / MIB + "m");
     options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
     options.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
     // Netty's default is two arenas for each core, and short-lived threads end up using them all.
@@ -166,10 +184,26 @@ public final class JvmCommand {
   }
 
   /** A site holds vectors only while it computes, which at most one site for each core does. */
-  static long computeHeapSize(Role role, int dimension, int nodeCount, int busyNodeCount) {
+  private static int countBusyNodes(int nodeCount) {
+    return Math.min(nodeCount, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Allows the largest accepted CSV file for each busy site, and for one reload beside them. */
+  static long computeHeapSize(Role role, Settings settings, int nodeCount) {
+    long heapSize = computeHeapSize(role, settings.dimension(), nodeCount);
+    if (role != Role.SITE || settings.records() == null) {
+      return heapSize;
+    }
+    long featureCount = Math.min(settings.dimension(), EncodedRecords.MAX_FEATURE_COUNT);
+    int featureSize =
+        settings.training().localEpochs() == 1 ? NEWTON_FEATURE_SIZE : LBFGS_FEATURE_SIZE;
+    return heapSize + (countBusyNodes(nodeCount) + 1) * featureCount * featureSize;
+  }
+
+  private static long computeHeapSize(Role role, int dimension, int nodeCount) {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
-      case SITE -> (160 + 2L * nodeCount) * MIB + busyNodeCount * 13L * vectorSize;
+      case SITE -> (160 + 2L * nodeCount) * MIB + countBusyNodes(nodeCount) * 13L * vectorSize;
       case REGION -> nodeCount * (128 * MIB + 2 * vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;

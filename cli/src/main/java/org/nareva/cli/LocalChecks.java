@@ -12,15 +12,18 @@ import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.nareva.model.CsvSummary;
+import org.nareva.model.Trainer;
 import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.site.CsvTrainer;
 import org.nareva.site.SiteNode;
 import org.nareva.site.TrainerTrial;
 import org.nareva.storage.DurableFiles;
@@ -155,7 +158,12 @@ final class LocalChecks {
     boolean hasCommand = config.getTrainer().isPresent();
     String subject = hasCommand ? "trainer" : "records";
     try {
-      TrainerTrial.run(config, SiteNode.createTrainer(config), /* sharesCores= */ false);
+      Trainer trainer = SiteNode.createTrainer(config);
+      TrainerTrial.run(config, trainer, /* sharesCores= */ false);
+      if (trainer instanceof CsvTrainer csvTrainer) {
+        csvTrainer.close();
+        return diagnoseRecords(csvTrainer.getSummary());
+      }
     } catch (NoSuchFileException e) {
       return Diagnosis.fail(
           subject, e.getFile() + " does not exist; correct the path in node.toml");
@@ -165,9 +173,17 @@ final class LocalChecks {
     if (hasCommand) {
       return Diagnosis.pass(subject, "the command passed its trial");
     }
-    return config.getRecords() instanceof RecordsConfig.Csv csv
-        ? Diagnosis.pass(subject, "every row of " + csv.path() + " is valid")
-        : Diagnosis.warn(subject, "synthetic; set records.csv in node.toml to train on real ones");
+    return Diagnosis.warn(subject, "synthetic; set records.csv in node.toml to train on real ones");
+  }
+
+  private static Diagnosis diagnoseRecords(CsvSummary summary) {
+    String detail =
+        summary.describeSkippedRows().stream()
+            .map(message -> "; " + message)
+            .collect(Collectors.joining("", summary.getRecordCount() + " valid rows", ""));
+    return summary.getInvalidRowCount() == 0
+        ? Diagnosis.pass("records", detail)
+        : Diagnosis.warn("records", detail);
   }
 
   private static Diagnosis checkInitialModel(NodeConfig config) {

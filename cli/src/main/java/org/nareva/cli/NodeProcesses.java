@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Settings;
 
 /** The child processes of {@code up}. Each also ends by itself when this process does. */
 final class NodeProcesses implements AutoCloseable {
@@ -31,13 +32,13 @@ final class NodeProcesses implements AutoCloseable {
   }
 
   private final FederationDirectory federation;
-  private final int dimension;
+  private final Settings settings;
   private final List<Child> children = new ArrayList<>();
   private boolean closed;
 
-  NodeProcesses(FederationDirectory federation, int dimension) {
+  NodeProcesses(FederationDirectory federation, Settings settings) {
     this.federation = federation;
-    this.dimension = dimension;
+    this.settings = settings;
   }
 
   Path getLogDirectory() {
@@ -58,7 +59,10 @@ final class NodeProcesses implements AutoCloseable {
     Path logFile = Files.createDirectories(getLogDirectory()).resolve(name + ".log");
     Process process =
         new ProcessBuilder(
-                JvmCommand.create(role, dimension, members.size(), Main.class, arguments))
+                JvmCommand.createCommand(
+                    JvmCommand.createOptions(role, settings, members.size()),
+                    Main.class,
+                    arguments))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .start();

@@ -169,7 +169,7 @@ final class PrivacyReport {
                 floor -> Calibration.compute(settings.dimension(), rosterSize, floor, allowance))
             .max(Comparator.comparingInt(Calibration::modulus))
             .orElseThrow();
-    SiteResources resources = SiteResources.estimate(widest, releaseCount);
+    SiteResources resources = SiteResources.estimate(settings, widest, releaseCount);
     Duration period = settings.schedule().period();
     long monthlyCount =
         period.isZero()

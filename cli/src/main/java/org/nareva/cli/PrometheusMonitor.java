@@ -92,6 +92,7 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
   @Override
   public void addSite(NodeConfig config, SiteNode node) throws IOException {
     getSiteMetrics(config).addGauges(Ledger.readState(config.getDataDirectory()).totalSpent());
+    getSiteMetrics(config).addRecordsGauges(node);
     addNode(config, node::isConnected);
   }
 

@@ -6,7 +6,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.site.RecordsState;
 import org.nareva.site.SiteEvent;
+import org.nareva.site.SiteNode;
 
 /**
  * A site's metrics. They report only what its region also learns, and its policy. The outcome and
@@ -33,6 +35,16 @@ final class SiteMetrics implements Consumer<SiteEvent> {
     meters.addGauge("site.epsilon.spent", () -> getBudget().epsilonSpent());
     meters.addGauge("site.epsilon.cap", () -> getBudget().epsilonCap());
     meters.addGauge("site.releases.remaining", () -> getBudget().remainingReleases());
+  }
+
+  /** Each is 0 or 1, because a count of rows would reveal more about the records. */
+  void addRecordsGauges(SiteNode node) {
+    meters.addGauge(
+        "site.records.stale", () -> node.getRecordsState() == RecordsState.STALE ? 1 : 0);
+    meters.addGauge(
+        "site.records.unavailable",
+        () -> node.getRecordsState() == RecordsState.UNAVAILABLE ? 1 : 0);
+    meters.addGauge("site.records.partial", () -> node.hasInvalidRows() ? 1 : 0);
   }
 
   @Override

@@ -6,6 +6,7 @@ import org.nareva.masking.Ring;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
 
 /**
  * Planning figures for one site, in bytes.
@@ -34,7 +35,7 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
   private static final long NON_HEAP_SIZE = 200 * MIB;
 
   /** {@code calibration} has the largest modulus of any floor. */
-  static SiteResources estimate(Calibration calibration, long releaseCount) {
+  static SiteResources estimate(Settings settings, Calibration calibration, long releaseCount) {
     Modulus modulus = Modulus.of(calibration.modulus());
     int fullShareCount = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;
     long uploadSize =
@@ -48,6 +49,6 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
         uploadSize,
         modelSize + Roster.KEY_HOLDER_COUNT * KEY_OVERHEAD,
         diskSize,
-        JvmCommand.computeHeapSize(Role.SITE, calibration.dimension(), 1, 1) + NON_HEAP_SIZE);
+        JvmCommand.computeHeapSize(Role.SITE, settings, 1) + NON_HEAP_SIZE);
   }
 }

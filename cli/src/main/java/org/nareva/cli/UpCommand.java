@@ -58,7 +58,7 @@ final class UpCommand implements Callable<Integer> {
             .toList();
     nodes.forEach(UpCommand::requireFreePorts);
     PrintWriter out = spec.commandLine().getOut();
-    try (NodeProcesses processes = new NodeProcesses(federation, roster.getSettings().dimension());
+    try (NodeProcesses processes = new NodeProcesses(federation, roster.getSettings());
         GroupClient national = ClientOptions.openClient(operator)) {
       Runtime.getRuntime().addShutdownHook(new Thread(processes::close));
       for (NodeConfig node : nodes) {

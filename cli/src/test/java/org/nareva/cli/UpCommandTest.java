@@ -84,7 +84,7 @@ class UpCommandTest {
       assertThat(runCommand("model", "publish", path, model).out()).startsWith("Saved version 3");
       Path published = directory.resolve("published");
       assertThat(runCommand("model", "get", path, "-o", published).out()).contains("version 3");
-      assertThat(published).hasSameBinaryContentAs(model);
+      assertThat(ModelFile.read(published)).isEqualTo(weights);
     } finally {
       up.destroyForcibly();
     }

@@ -1,7 +1,9 @@
 package org.nareva.model;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.function.Consumer;
 
 /**
@@ -36,8 +38,12 @@ public final class CsvRecords implements RecordSource {
     return dimension;
   }
 
-  public long countRecords() throws IOException {
-    return readRecords(_ -> {}, _ -> {}).getRecordCount();
+  /** The file is opened several times, and a pipe would lose the rows of the earlier reads. */
+  public static void requireRegularFile(Path file) throws IOException {
+    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+      throw new InvalidRecordsException(
+          file, "expected a regular file, not a directory or a pipe; save the records to a file");
+    }
   }
 
   Path getFile() {

@@ -18,7 +18,7 @@ public final class CsvSummary {
   private long positiveCount;
   private long skippedRowCount;
   private long invalidRowCount;
-  private boolean lastRowInvalid;
+  private boolean lastRowIncomplete;
   private @Nullable SkippedRow firstInvalidRow;
   private @Nullable SkippedRow firstInvalidLabel;
 
@@ -33,8 +33,8 @@ public final class CsvSummary {
     return invalidRowCount;
   }
 
-  public boolean isLastRowInvalid() {
-    return lastRowInvalid;
+  public boolean isLastRowIncomplete() {
+    return lastRowIncomplete;
   }
 
   /** Returns one message for each of the first skipped rows, and one that counts the rest. */
@@ -50,15 +50,15 @@ public final class CsvSummary {
   void addRecord(EncodedRecord record) {
     recordCount++;
     positiveCount += record.isPositive() ? 1 : 0;
-    lastRowInvalid = false;
+    lastRowIncomplete = false;
   }
 
   void addSkippedRow(SkippedRow row) {
     if (skippedRowCount++ < MAX_EXAMPLE_COUNT) {
       examples.add(row);
     }
-    lastRowInvalid = row.kind() != SkippedRow.Kind.ANNOTATION;
-    if (lastRowInvalid && invalidRowCount++ == 0) {
+    lastRowIncomplete = row.kind() == SkippedRow.Kind.INCOMPLETE;
+    if (row.kind() != SkippedRow.Kind.ANNOTATION && invalidRowCount++ == 0) {
       firstInvalidRow = row;
     }
     if (row.kind() == SkippedRow.Kind.INVALID_LABEL && firstInvalidLabel == null) {

@@ -7,9 +7,7 @@ import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -77,11 +75,7 @@ final class CsvTable {
 
   /** Finds the header: the first row that names all columns under some separator. */
   static CsvTable open(Path file, RecordSchema schema, boolean labelled) throws IOException {
-    // The file is opened several times, and a pipe would lose the rows of the earlier reads.
-    if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
-      throw new InvalidRecordsException(
-          file, "expected a regular file, not a directory or a pipe; save the records to a file");
-    }
+    CsvRecords.requireRegularFile(file);
     List<String> columns = new ArrayList<>(schema.listFeatureColumns());
     if (labelled) {
       columns.add(schema.label());
@@ -142,7 +136,7 @@ final class CsvTable {
         return;
       } catch (CsvParseException _) {
         errorLine = 1 + (row == null ? errorLine : computeLastLine(row));
-        skippedRows.accept(new SkippedRow(errorLine, Kind.INVALID, null, SYNTAX_ERROR));
+        skippedRows.accept(new SkippedRow(errorLine, Kind.INCOMPLETE, null, SYNTAX_ERROR));
       }
     }
     throw new InvalidRecordsException(
@@ -178,7 +172,8 @@ final class CsvTable {
       String detail =
           "the row has %d fields and the header has %d"
               .formatted(row.getFieldCount(), header.getFieldCount());
-      return Optional.of(new SkippedRow(line, Kind.INVALID, null, detail));
+      Kind kind = row.getFieldCount() < namedFieldCount ? Kind.INCOMPLETE : Kind.INVALID;
+      return Optional.of(new SkippedRow(line, kind, null, detail));
     }
     for (int column = 0; column < fieldIndices.length; column++) {
       String cell = row.getField(fieldIndices[column]);

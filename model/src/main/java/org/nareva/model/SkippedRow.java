@@ -11,6 +11,8 @@ public record SkippedRow(long line, Kind kind, @Nullable String column, String d
   public enum Kind {
     /** Totals, units or a note. */
     ANNOTATION,
+    /** Too few fields or an unbalanced quote, as at the end of a truncated file. */
+    INCOMPLETE,
     INVALID_LABEL,
     INVALID
   }

@@ -2,6 +2,7 @@ package org.nareva.model;
 
 import static org.nareva.model.FeatureHash.combine;
 
+import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
@@ -28,21 +29,34 @@ final class SyntheticHospital {
   private static final int SPECIALTY_COUNT = 24;
   private static final double DIAGNOSIS_EFFECT_DEVIATION = 0.36;
   private static final double MEDICATION_EFFECT_DEVIATION = 0.22;
-  private static final long DIAGNOSES = combine(0, "diagnosis");
-  private static final long MEDICATIONS = combine(0, "medication");
   private static final long SPECIALTIES = combine(0, "specialty");
   private static final long ATTRIBUTES = combine(0, "attribute");
 
-  // A feature's id is the first id of its vocabulary plus its level or rank.
+  // The first feature ids are those of the attributes' levels.
   private static final int MAX_LEVEL_COUNT = 8;
-  private static final int FIRST_DIAGNOSIS_ID = LEVEL_COUNTS.length * MAX_LEVEL_COUNT;
-  private static final int FIRST_MEDICATION_ID = FIRST_DIAGNOSIS_ID + (1 << DIAGNOSIS_OCTAVES);
-  private static final int FIRST_SPECIALTY_ID = FIRST_MEDICATION_ID + (1 << MEDICATION_OCTAVES);
-  private static final long[] FEATURE_HASHES = computeFeatureHashes();
+  private static final CodeSet DIAGNOSES =
+      new CodeSet(
+          combine(0, "diagnosis"), DIAGNOSIS_OCTAVES, LEVEL_COUNTS.length * MAX_LEVEL_COUNT);
+  private static final CodeSet MEDICATIONS =
+      new CodeSet(combine(0, "medication"), MEDICATION_OCTAVES, DIAGNOSES.getEndId());
+
+  /** A code's feature id is {@code firstId} plus its rank. */
+  private record CodeSet(long hash, int octaveCount, int firstId) {
+    int getEndId() {
+      return firstId + (1 << octaveCount);
+    }
+
+    /** Approximates Zipf's law: every octave of ranks, from [2, 4) up, is equally probable. */
+    int selectRank(long bits) {
+      int octave = 1 + (int) ((((bits >>> 32) & 0xffff) * (octaveCount - 1)) >>> 16);
+      int firstRank = 1 << octave;
+      return firstRank | ((int) bits & (firstRank - 1));
+    }
+  }
 
   private final long effectSeed;
   private final long recordSeed;
-  private final int firstSpecialtyId;
+  private final CodeSet[] diagnosisSets = new CodeSet[8];
   private final double baseLogit;
   private final double[][] levelEffects = new double[LEVEL_COUNTS.length][];
 
@@ -54,14 +68,15 @@ final class SyntheticHospital {
     long hospital = combine(combine(seed, "hospitals"), hospitalIndex);
     recordSeed = combine(hospital, "records");
     int specialty = (int) Long.remainderUnsigned(combine(hospital, "specialty"), SPECIALTY_COUNT);
-    firstSpecialtyId = FIRST_SPECIALTY_ID + (specialty << SPECIALTY_OCTAVES);
+    Arrays.fill(diagnosisSets, DIAGNOSES);
+    diagnosisSets[0] = createSpecialty(specialty);
     baseLogit = BASE_LOGIT + BASE_LOGIT_DEVIATION * convertToNormal(combine(hospital, "rate"));
     for (int attribute = 0; attribute < LEVEL_COUNTS.length; attribute++) {
       int levelCount = LEVEL_COUNTS[attribute];
       levelSkews[attribute] = convertToUniform(combine(hospital, attribute));
       levelEffects[attribute] = new double[levelCount];
       for (int level = 0; level < levelCount; level++) {
-        long hash = FEATURE_HASHES[attribute * MAX_LEVEL_COUNT + level];
+        long hash = combine(combine(ATTRIBUTES, attribute), level);
         levelEffects[attribute][level] =
             LEVEL_SPANS[attribute] * (level / (levelCount - 1.0) - 0.3)
                 + LOCAL_EFFECT_DEVIATION * convertToNormal(combine(hospital, hash));
@@ -75,8 +90,8 @@ final class SyntheticHospital {
     for (int attribute = 0; attribute < LEVEL_COUNTS.length; attribute++) {
       addVocabulary(hashes, combine(ATTRIBUTES, attribute), MAX_LEVEL_COUNT);
     }
-    addVocabulary(hashes, DIAGNOSES, 1 << DIAGNOSIS_OCTAVES);
-    addVocabulary(hashes, MEDICATIONS, 1 << MEDICATION_OCTAVES);
+    addVocabulary(hashes, DIAGNOSES.hash, 1 << DIAGNOSIS_OCTAVES);
+    addVocabulary(hashes, MEDICATIONS.hash, 1 << MEDICATION_OCTAVES);
     for (int specialty = 0; specialty < SPECIALTY_COUNT; specialty++) {
       addVocabulary(hashes, combine(SPECIALTIES, specialty), 1 << SPECIALTY_OCTAVES);
     }
@@ -102,31 +117,29 @@ final class SyntheticHospital {
     long countBits = combine(seed, drawCount++);
     for (long remaining = 2 + (countBits & 7); remaining > 0; remaining--) {
       long bits = combine(seed, drawCount++);
-      int code =
-          (bits >>> 61) == 0
-              ? selectCode(firstSpecialtyId, SPECIALTY_OCTAVES, bits)
-              : selectCode(FIRST_DIAGNOSIS_ID, DIAGNOSIS_OCTAVES, bits);
-      logit += DIAGNOSIS_EFFECT_DEVIATION * addCode(code, indicesById, record);
+      CodeSet codes = diagnosisSets[(int) (bits >>> 61)];
+      logit += DIAGNOSIS_EFFECT_DEVIATION * addCode(codes, bits, indicesById, record);
     }
     for (long remaining = 1 + ((countBits >>> 3) & 7); remaining > 0; remaining--) {
-      int code = selectCode(FIRST_MEDICATION_ID, MEDICATION_OCTAVES, combine(seed, drawCount++));
-      logit += MEDICATION_EFFECT_DEVIATION * addCode(code, indicesById, record);
+      long bits = combine(seed, drawCount++);
+      logit += MEDICATION_EFFECT_DEVIATION * addCode(MEDICATIONS, bits, indicesById, record);
     }
     record.setPositive(
         convertToUniform(combine(seed, drawCount)) < EncodedRecord.computeProbability(logit));
   }
 
   /** Adds a code and returns its effect, which has mean 0 and variance 1 over all codes. */
-  private double addCode(int code, int[] indicesById, EncodedRecord record) {
-    record.addIndexedFeature(indicesById[code], 1);
-    return convertToNormal(combine(effectSeed, FEATURE_HASHES[code]));
+  private double addCode(CodeSet codes, long bits, int[] indicesById, EncodedRecord record) {
+    int rank = codes.selectRank(bits);
+    record.addIndexedFeature(indicesById[codes.firstId + rank], 1);
+    return convertToNormal(combine(effectSeed, combine(codes.hash, rank)));
   }
 
-  /** Approximates Zipf's law: every octave of ranks, from [2, 4) up, is equally probable. */
-  private static int selectCode(int firstId, int octaveCount, long bits) {
-    int octave = 1 + (int) ((((bits >>> 32) & 0xffff) * (octaveCount - 1)) >>> 16);
-    int firstRank = 1 << octave;
-    return firstId + (firstRank | ((int) bits & (firstRank - 1)));
+  private static CodeSet createSpecialty(int index) {
+    return new CodeSet(
+        combine(SPECIALTIES, index),
+        SPECIALTY_OCTAVES,
+        MEDICATIONS.getEndId() + (index << SPECIALTY_OCTAVES));
   }
 
   private static double convertToUniform(long bits) {

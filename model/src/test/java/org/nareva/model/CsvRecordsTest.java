@@ -161,7 +161,7 @@ class CsvRecordsTest {
     assertThat(describeRecords(records)).isEqualTo(expected);
     assertThat(skippedLines).containsExactly(10L, 16L);
     assertThat(recordLines).containsExactly(2L, 3L, 4L, 5L, 6L, 12L, 13L, 14L, 15L);
-    assertThat(summary.isLastRowInvalid()).isTrue();
+    assertThat(summary.getInvalidRowCount()).isEqualTo(2);
   }
 
   @ParameterizedTest

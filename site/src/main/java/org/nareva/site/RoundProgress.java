@@ -14,6 +14,7 @@ import org.nareva.protocol.v1.CheckInReply;
  */
 public record RoundProgress(
     long round,
+    RecordsState records,
     boolean mayTrain,
     boolean checksModelFirst,
     @Nullable CheckInReply checkInReply,
@@ -23,14 +24,19 @@ public record RoundProgress(
   }
 
   static RoundProgress start(long round, boolean mayTrain, boolean checksModelFirst) {
-    return new RoundProgress(round, mayTrain, checksModelFirst, null, null);
+    return new RoundProgress(round, RecordsState.CURRENT, mayTrain, checksModelFirst, null, null);
+  }
+
+  RoundProgress withRecords(RecordsState state) {
+    return new RoundProgress(round, state, mayTrain, checksModelFirst, checkInReply, model);
   }
 
   public RoundProgress withCheckIn(CheckInReply reply) {
-    return new RoundProgress(round, mayTrain, checksModelFirst, reply, model);
+    return new RoundProgress(round, records, mayTrain, checksModelFirst, reply, model);
   }
 
   public RoundProgress withModel(BlobRef downloadedModel) {
-    return new RoundProgress(round, mayTrain, checksModelFirst, checkInReply, downloadedModel);
+    return new RoundProgress(
+        round, records, mayTrain, checksModelFirst, checkInReply, downloadedModel);
   }
 }

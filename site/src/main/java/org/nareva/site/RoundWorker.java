@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import java.io.IOException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
@@ -28,6 +29,7 @@ final class RoundWorker implements Runnable {
   private final long round;
   private final long startNanos = System.nanoTime();
   private RoundProgress progress;
+  private LedgerNote.@Nullable Kind note;
   private boolean payloadVerified;
   private boolean outcomeReported;
   private volatile boolean delivering;
@@ -66,6 +68,7 @@ final class RoundWorker implements Runnable {
     } catch (InterruptedException _) {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
+    recordNote();
     RoundView view = site.heartbeat().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
@@ -82,6 +85,7 @@ final class RoundWorker implements Runnable {
     while (true) {
       checkInterrupt();
       RoundView view = site.heartbeat().getView();
+      progress = progress.withRecords(site.getRecordsState());
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
         case SiteAction.CheckIn _ -> checkIn();
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
@@ -155,6 +159,9 @@ final class RoundWorker implements Runnable {
     PlatformTask.run(() -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome));
     site.unpaidTrainingLimit().recordPayment();
     payloadVerified = true;
+    if (progress.records() == RecordsState.STALE) {
+      note = LedgerNote.Kind.RECORDS_STALE;
+    }
     emitEvent(new SiteEvent.Recorded(round, header));
   }
 
@@ -204,12 +211,27 @@ final class RoundWorker implements Runnable {
       return;
     }
     outcomeReported = true;
+    if (refusal.getReason() == Reason.RECORDS_UNAVAILABLE) {
+      note = LedgerNote.Kind.RECORDS_INVALID;
+    }
     emitEvent(new SiteEvent.Declined(round, refusal));
     try {
       site.upstream()
           .checkIn(CheckInRequest.newBuilder().setRound(round).setRefusal(refusal).build());
     } catch (RefusedException failure) {
       LOGGER.debug("{} could not decline round {}: {}", getSiteId(), round, failure.getMessage());
+    }
+  }
+
+  /** Follows the round's last message, whose time must not depend on the note's fsync. */
+  private void recordNote() {
+    LedgerNote.Kind kind = note;
+    try {
+      if (kind != null) {
+        PlatformTask.run(() -> site.ledger().recordNote(round, kind));
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("{} cannot record {} for round {}", getSiteId(), kind, round, failure);
     }
   }
 

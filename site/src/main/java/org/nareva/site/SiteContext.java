@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.client.Upstream;
 import org.nareva.model.FloatTensors;
@@ -14,10 +15,15 @@ record SiteContext(
     Outbox outbox,
     ModelCache models,
     Training training,
+    Optional<RecordsMonitor> recordsMonitor,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,
     Heartbeat heartbeat,
     Consumer<SiteEvent> listener) {
+  RecordsState getRecordsState() {
+    return recordsMonitor.map(RecordsMonitor::getState).orElse(RecordsState.CURRENT);
+  }
+
   /** Reads and checks the downloaded {@code model}. */
   FloatTensors readModel(BlobRef model, Workspace workspace) throws IOException {
     return PlatformTask.call(

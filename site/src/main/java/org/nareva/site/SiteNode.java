@@ -5,10 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.client.Upstream;
-import org.nareva.model.CsvRecords;
 import org.nareva.model.ModelFile;
 import org.nareva.model.ReadmissionTrainer;
 import org.nareva.model.RecordSource;
@@ -25,7 +24,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A running site. It has three virtual threads: the heartbeat, a worker for the open round, and a
- * supervisor that ends each worker before it deletes that round's payload and starts the next.
+ * supervisor that ends each worker before it deletes that round's payload and starts the next. A
+ * platform thread monitors its records file, if it has one.
  */
 public final class SiteNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
@@ -42,6 +42,7 @@ public final class SiteNode implements AutoCloseable {
   private final DirectoryLock lock;
   private final Thread heartbeatThread;
   private final Thread supervisorThread;
+  private final Optional<Thread> monitorThread;
 
   private SiteNode(SiteContext site, DirectoryLock lock) {
     this.site = site;
@@ -49,6 +50,9 @@ public final class SiteNode implements AutoCloseable {
     this.lock = lock;
     heartbeatThread = Thread.ofVirtual().name(siteId + "-heartbeat").unstarted(site.heartbeat());
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
+    monitorThread =
+        site.recordsMonitor()
+            .map(Thread.ofPlatform().daemon().name(siteId + "-records")::unstarted);
   }
 
   /**
@@ -65,13 +69,16 @@ public final class SiteNode implements AutoCloseable {
     try {
       var outbox = new Outbox(directory);
       var models = new ModelCache(directory);
+      var training = new Training(config, plan);
+      Optional<RecordsMonitor> recordsMonitor = RecordsMonitor.create(config, training);
       var site =
           new SiteContext(
               config,
               Ledger.open(directory, siteId),
               outbox,
               models,
-              new Training(config, plan),
+              training,
+              recordsMonitor,
               new UnpaidTrainingLimit(
                   config.getRoster().getSettings().schedule().period(), System.nanoTime()),
               upstream,
@@ -80,6 +87,7 @@ public final class SiteNode implements AutoCloseable {
       var node = new SiteNode(site, lock);
       node.heartbeatThread.start();
       node.supervisorThread.start();
+      node.monitorThread.ifPresent(Thread::start);
       return node;
     } catch (IOException | RuntimeException failure) {
       lock.close();
@@ -101,20 +109,28 @@ public final class SiteNode implements AutoCloseable {
       throw new ConfigException(
           "the federation has its own model, so " + config.getFile() + " needs a [trainer] table");
     }
+    int dimension = config.getRoster().getSettings().dimension();
+    return switch (config.getRecords()) {
+      case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
+          createBuiltInTrainer(
+              config, new SyntheticRecords(seed, hospitalIndex, recordCount, dimension));
+      case RecordsConfig.Csv(Path path) -> CsvTrainer.loadStableFile(config, path);
+    };
+  }
+
+  static Trainer createBuiltInTrainer(NodeConfig config, RecordSource records) {
     Settings settings = config.getRoster().getSettings();
-    RecordSource records =
-        switch (config.getRecords()) {
-          case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
-              new SyntheticRecords(seed, hospitalIndex, recordCount, settings.dimension());
-          case RecordsConfig.Csv(Path path) -> {
-            var csv =
-                new CsvRecords(
-                    path, Objects.requireNonNull(settings.records()), settings.dimension());
-            LOGGER.info("{} has {} records", config.getSelf().id(), csv.countRecords());
-            yield csv;
-          }
-        };
     return new ReadmissionTrainer(records, settings.training());
+  }
+
+  public RecordsState getRecordsState() {
+    return site.getRecordsState();
+  }
+
+  /** Returns whether the records in use come from a CSV file with an invalid row. */
+  public boolean hasInvalidRows() {
+    return site.training().getTrainer() instanceof CsvTrainer trainer
+        && trainer.getSummary().getInvalidRowCount() > 0;
   }
 
   /** Returns whether the region's leader has answered a heartbeat in the last 15 s. */
@@ -127,6 +143,7 @@ public final class SiteNode implements AutoCloseable {
   public void close() {
     stopThread(supervisorThread);
     stopThread(heartbeatThread);
+    monitorThread.ifPresent(SiteNode::stopThread);
     site.training().close();
     try (lock) {
       site.ledger().close();

@@ -10,6 +10,7 @@ import org.nareva.masking.Keystream;
 import org.nareva.masking.Vectors;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.Trainer;
 import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.RefusedException;
@@ -44,9 +45,18 @@ final class Training implements AutoCloseable {
     return plan.duration();
   }
 
-  /** Chooses the duration again, after the records have changed. May run during a round. */
-  void repeatTrial() throws IOException {
-    plan = TrainerTrial.run(config, plan.trainer(), plan.sharesCores());
+  Trainer getTrainer() {
+    return plan.trainer();
+  }
+
+  /**
+   * Switches to {@code trainer} and its duration, if it passes its trial. May run during a round,
+   * and returns once the previous trainer is idle.
+   */
+  void replaceTrainer(Trainer trainer) throws IOException, InterruptedException {
+    plan = TrainerTrial.run(config, trainer, plan.sharesCores());
+    trainerLock.acquire();
+    trainerLock.release();
   }
 
   boolean isLastModelRefused() {

@@ -1,0 +1,172 @@
+package org.nareva.site;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.nareva.model.CsvSummary;
+import org.nareva.model.InvalidRecordsException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.RecordsConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Validates a site's records file whenever it changes. It polls on its own timer, so that no round
+ * waits for it and no aggregator can trigger it.
+ *
+ * <p>If the file is rejected, the built-in trainer keeps its last valid records. An own trainer
+ * reads the file itself, so its site declines until the file has passed a trial. Both decline if
+ * the file is deleted, which withdraws the records.
+ */
+final class RecordsMonitor implements Runnable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecordsMonitor.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** The heap of a process has room for one reload of the built-in trainer. */
+  private static final Semaphore RELOAD_PERMIT = new Semaphore(1, /* fair= */ true);
+
+  private final NodeConfig config;
+  private final String siteId;
+  private final Path file;
+  private final Training training;
+  private final ReloadPolicy policy;
+  private LineStatistics acceptedLines;
+  private volatile FileStamp acceptedStamp;
+  private volatile RecordsState state = RecordsState.CURRENT;
+
+  private RecordsMonitor(
+      NodeConfig config, Path file, Training training, FileStamp stamp, LineStatistics lines) {
+    this.config = config;
+    this.file = file;
+    this.training = training;
+    siteId = config.getSelf().id();
+    policy = new ReloadPolicy(stamp);
+    acceptedStamp = stamp;
+    acceptedLines = lines;
+  }
+
+  /** Returns nothing for synthetic records, or an own trainer without a regular records file. */
+  static Optional<RecordsMonitor> create(NodeConfig config, Training training) throws IOException {
+    if (!(config.getRecords() instanceof RecordsConfig.Csv(Path file))) {
+      return Optional.empty();
+    }
+    if (training.getTrainer() instanceof CsvTrainer trainer) {
+      logSummary(config.getSelf().id(), trainer.getSummary());
+      return Optional.of(
+          new RecordsMonitor(config, file, training, trainer.getStamp(), trainer.getLines()));
+    }
+    return Files.isRegularFile(file)
+        ? Optional.of(
+            new RecordsMonitor(
+                config, file, training, FileStamp.read(file), LineStatistics.read(file)))
+        : Optional.empty();
+  }
+
+  RecordsState getState() {
+    return hasSnapshot() || acceptedStamp.equals(FileStamp.read(file))
+        ? state
+        : RecordsState.UNAVAILABLE;
+  }
+
+  @Override
+  public void run() {
+    try {
+      while (true) {
+        Thread.sleep(POLL_INTERVAL);
+        pollFile(System.nanoTime());
+      }
+    } catch (InterruptedException _) {
+      LOGGER.debug("{} stopped monitoring its records", siteId);
+    }
+  }
+
+  void pollFile(long nowNanos) throws InterruptedException {
+    FileStamp stamp = FileStamp.read(file);
+    switch (policy.decideAction(stamp, nowNanos)) {
+      case WAIT -> {}
+      case REPORT_UNSTABLE -> rejectFile(CsvTrainer.createUnstableError(file));
+      case RELOAD -> reloadFile(stamp, nowNanos);
+    }
+  }
+
+  /** Discards the result if the file changes meanwhile, which the next poll then detects. */
+  private void reloadFile(FileStamp stamp, long nowNanos) throws InterruptedException {
+    try {
+      LineStatistics lines = LineStatistics.read(file);
+      Optional<String> truncation = lines.findTruncation(acceptedLines);
+      if (truncation.isPresent()) {
+        throw new InvalidRecordsException(
+            file,
+            "the file appears truncated: %s; if it is complete, restart the site"
+                .formatted(truncation.get()));
+      }
+      if (training.getTrainer() instanceof CsvTrainer previous) {
+        replaceSnapshot(previous, stamp, lines);
+      } else {
+        training.replaceTrainer(training.getTrainer());
+        requireStamp(stamp);
+        LOGGER.info("{}: the trainer passed its trial on the changed records", siteId);
+      }
+      acceptedLines = lines;
+      acceptedStamp = stamp;
+      state = RecordsState.CURRENT;
+      policy.recordReload(/* needsRetry= */ false, nowNanos);
+    } catch (IOException | RuntimeException failure) {
+      if (!Thread.currentThread().isInterrupted() && stamp.equals(FileStamp.read(file))) {
+        rejectFile(failure);
+        policy.recordReload(!(failure instanceof InvalidRecordsException), nowNanos);
+      }
+    }
+  }
+
+  private void replaceSnapshot(CsvTrainer previous, FileStamp stamp, LineStatistics lines)
+      throws IOException, InterruptedException {
+    RELOAD_PERMIT.acquire();
+    try {
+      CsvTrainer next = CsvTrainer.loadFile(config, file, stamp, lines);
+      try {
+        requireStamp(stamp);
+        training.replaceTrainer(next);
+      } catch (IOException | RuntimeException failure) {
+        next.close();
+        throw failure;
+      }
+      previous.close();
+      logSummary(siteId, next.getSummary());
+    } finally {
+      RELOAD_PERMIT.release();
+    }
+  }
+
+  private void requireStamp(FileStamp stamp) throws InvalidRecordsException {
+    if (!stamp.equals(FileStamp.read(file))) {
+      throw CsvTrainer.createUnstableError(file);
+    }
+  }
+
+  private void rejectFile(Exception failure) {
+    boolean keepsRecords =
+        hasSnapshot()
+            && state != RecordsState.UNAVAILABLE
+            && !(failure instanceof NoSuchFileException);
+    state = keepsRecords ? RecordsState.STALE : RecordsState.UNAVAILABLE;
+    LOGGER.error(
+        "{} rejected its records file, and {}: {}",
+        siteId,
+        keepsRecords ? "keeps its last valid records" : "declines rounds at no cost",
+        failure instanceof InvalidRecordsException ? failure.getMessage() : failure.toString());
+  }
+
+  private boolean hasSnapshot() {
+    return training.getTrainer() instanceof CsvTrainer;
+  }
+
+  private static void logSummary(String siteId, CsvSummary summary) {
+    LOGGER.info("{} has {} records", siteId, summary.getRecordCount());
+    summary.describeSkippedRows().forEach(message -> LOGGER.warn("{} {}", siteId, message));
+  }
+}

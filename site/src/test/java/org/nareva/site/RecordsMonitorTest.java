@@ -1,0 +1,187 @@
+package org.nareva.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.nareva.model.ModelFile;
+import org.nareva.model.Trainer;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Provisioner;
+
+/** Polls a real file with a simulated clock. */
+class RecordsMonitorTest {
+  private static final int DIMENSION = 1000;
+  private static final String HEADER = "readmitted,ward,stay\n";
+  private static final String ORIGINAL = HEADER + "1,A,12\n0,B,34\n".repeat(50);
+  private static final String REPLACEMENT = HEADER + "1,C,12\n0,D,34\n".repeat(60);
+
+  @TempDir static Path directory;
+  private static NodeConfig config;
+  private static Path file;
+
+  private Training training;
+  private RecordsMonitor monitor;
+  private long nowNanos;
+
+  @BeforeAll
+  static void createFederation() throws IOException {
+    String text =
+        """
+        name = "test"
+        model.dimension = 1000
+        records = { label = "readmitted", categorical = ["ward"], numeric = ["stay"] }
+        regions = [{ id = "north", sites = [{ csv = "records.csv" }, {}, {}, {}, {}, {}, {}, {}] }]
+        """;
+    var federation = FederationFile.load(Files.writeString(directory.resolve("f.toml"), text));
+    config = Provisioner.create(federation, directory.resolve("nodes")).loadNode("north-site-0");
+    file = directory.resolve("records.csv");
+  }
+
+  static Stream<String> createRejectedFiles() {
+    return Stream.of(
+        "",
+        HEADER,
+        REPLACEMENT.replace("readmitted", "outcome"),
+        REPLACEMENT.replace("1,C", "readmitted,C"),
+        HEADER + "1,C,12\n0,D,34\n".repeat(30),
+        REPLACEMENT.substring(0, REPLACEMENT.length() - 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createRejectedFiles")
+  void keepsTheLastValidRecordsUntilTheFileIsValid(String text) throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+    float[] expectedUpdate = computeUpdate();
+
+    writeAndPoll(text);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.STALE);
+    assertThat(computeUpdate()).isEqualTo(expectedUpdate);
+
+    writeAndPoll(REPLACEMENT);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+    assertThat(computeUpdate()).isNotEqualTo(expectedUpdate);
+  }
+
+  @Test
+  void oneCellCostsAtMostItsRow() throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+
+    writeAndPoll(REPLACEMENT + "1,C,<1\n1,C,pending\n");
+
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+    assertThat(countRecords()).isEqualTo(121);
+  }
+
+  @Test
+  void detectsReplacementWithTheSameSizeAndModificationTime() throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+    Trainer previous = training.getTrainer();
+    float[] previousUpdate = computeUpdate();
+    Path export = Files.writeString(directory.resolve("export"), ORIGINAL.replace('A', 'C'));
+    Files.setLastModifiedTime(export, Files.getLastModifiedTime(file));
+    Files.move(export, file, StandardCopyOption.ATOMIC_MOVE);
+
+    pollAfter(Duration.ZERO);
+    pollAfter(ReloadPolicy.DEBOUNCE_DELAY);
+
+    assertThat(computeUpdate()).isNotEqualTo(previousUpdate);
+    assertThatThrownBy(() -> previous.computeUpdate(new float[DIMENSION], 1))
+        .as("the previous scratch file is closed")
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void neverReadsAGrowingFileAndReportsIt() throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+
+    for (int minute = 0; minute <= ReloadPolicy.UNSTABLE_TIMEOUT.toMinutes(); minute++) {
+      assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+      Files.writeString(file, REPLACEMENT + "0,D,1\n".repeat(minute));
+      pollAfter(Duration.ofSeconds(58));
+      pollAfter(Duration.ofSeconds(2));
+    }
+
+    assertThat(monitor.getState()).isEqualTo(RecordsState.STALE);
+    assertThat(countRecords()).isEqualTo(100);
+  }
+
+  @Test
+  void deletingTheFileWithdrawsItsRecords() throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+
+    Files.delete(file);
+    pollAfter(Duration.ZERO);
+    pollAfter(ReloadPolicy.DEBOUNCE_DELAY);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
+    writeAndPoll(HEADER);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
+    writeAndPoll(REPLACEMENT);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+  }
+
+  @Test
+  void rejectsTruncatedFirstFile() throws IOException {
+    assertThatThrownBy(() -> loadTrainer(ORIGINAL + "1,A")).hasMessageContaining("truncated");
+    try (CsvTrainer trainer = loadTrainer(ORIGINAL + "1,A,pending")) {
+      assertThat(trainer.getSummary().getRecordCount()).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void ownTrainerIsUnavailableUntilTheChangedFilePassesATrial() throws Exception {
+    Files.writeString(file, ORIGINAL);
+    boolean[] fails = {false};
+    startMonitor((model, _) -> fails[0] ? new float[0] : new float[model.length]);
+
+    fails[0] = true;
+    Files.writeString(file, REPLACEMENT);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
+    writeAndPoll(REPLACEMENT);
+    fails[0] = false;
+    pollAfter(ReloadPolicy.DEBOUNCE_DELAY);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
+    pollAfter(ReloadPolicy.RETRY_DELAY);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+  }
+
+  private static CsvTrainer loadTrainer(String text) throws IOException {
+    Files.writeString(file, text);
+    return CsvTrainer.loadFile(config, file, FileStamp.read(file), LineStatistics.read(file));
+  }
+
+  private void startMonitor(Trainer trainer) throws IOException {
+    training = new Training(config, TrainerTrial.run(config, trainer, /* sharesCores= */ true));
+    monitor = RecordsMonitor.create(config, training).orElseThrow();
+  }
+
+  private void writeAndPoll(String text) throws Exception {
+    Files.writeString(file, text);
+    pollAfter(Duration.ZERO);
+    pollAfter(ReloadPolicy.DEBOUNCE_DELAY);
+  }
+
+  private void pollAfter(Duration delay) throws InterruptedException {
+    nowNanos += delay.toNanos();
+    monitor.pollFile(nowNanos);
+  }
+
+  private long countRecords() {
+    return ((CsvTrainer) training.getTrainer()).getSummary().getRecordCount();
+  }
+
+  private float[] computeUpdate() throws Exception {
+    return training.getTrainer().computeUpdate(ModelFile.createTensors(new float[DIMENSION]), 1);
+  }
+}
