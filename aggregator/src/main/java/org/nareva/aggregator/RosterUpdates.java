@@ -72,9 +72,6 @@ final class RosterUpdates implements AutoCloseable {
         return;
       }
       RosterRules.requireSuccessor(last, next);
-      for (CommittedRoster earlier : state.getRostersList()) {
-        RosterRules.requireSameGroups(readRoster(replica, earlier), next);
-      }
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }

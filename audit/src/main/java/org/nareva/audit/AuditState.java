@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -104,17 +103,16 @@ public final class AuditState {
   /**
    * Adds the next version, or throws {@link ViolationException} and changes nothing.
    *
-   * @param capOverride replaces the cap of the version's roster, in units of 1e-12 rho
+   * @param cap on each site's total, in units of 1e-12 rho
    */
-  void appendVersion(VerifiedVersion next, OptionalLong capOverride) {
+  void appendVersion(VerifiedVersion next, long cap) {
     int number = versions.size();
     long round = number == 0 ? 0 : versions.getLast().round();
     long rosterVersion = number == 0 ? 0 : versions.getLast().rosterVersion();
     Version record = next.record();
     if (next.kind() == Kind.TRAINED) {
       verifyRoundOrder(next, round);
-      verifySpend(
-          next.headers(), capOverride.orElseGet(next.roster().getSettings().budget()::getCap));
+      verifySpend(next.headers(), cap);
       round = record.getRound();
     }
     if (next.kind() == Kind.TRAINED || next.hasOperatorSignature()) {

@@ -53,6 +53,7 @@ public final class Auditor {
   private final Options options;
   private final PublishedHistory history;
   private final TrustedRosters rosters;
+  private final SpendCap spendCap;
   private final StateFile stateFile;
   private final AuditState state;
 
@@ -63,6 +64,7 @@ public final class Auditor {
         new PublishedHistory(
             reader, options.temporaryDirectory(), roster.getSettings().dimension());
     rosters = new TrustedRosters(options.rootPublicKey(), roster, history);
+    spendCap = new SpendCap(roster, rosters);
     stateFile =
         new StateFile(
             options.stateFile(), roster.getFederation(), Hashes.toHex(options.rootPublicKey()));
@@ -152,7 +154,12 @@ public final class Auditor {
   private void applyResult(Future<VerifiedVersion> pending)
       throws IOException, InterruptedException {
     VerifiedVersion verified = awaitResult(pending);
-    state.appendVersion(verified, options.capOverride());
+    OptionalLong capOverride = options.capOverride();
+    state.appendVersion(
+        verified,
+        capOverride.isPresent()
+            ? capOverride.getAsLong()
+            : spendCap.getCap(state.getVersions(), verified));
     history.deleteFiles(verified.record().getNumber() - 1);
     if (state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
       stateFile.write(state);

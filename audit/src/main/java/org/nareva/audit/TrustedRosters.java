@@ -56,6 +56,19 @@ final class TrustedRosters {
     return roster;
   }
 
+  /** Returns the roster of version {@code number}, which an audit has already verified. */
+  Roster getVerifiedRoster(long number, long rosterVersion) throws InterruptedException {
+    Roster roster = verifyFile(number, history.getRosterFile(number));
+    require(
+        roster.getVersion() == rosterVersion
+            && roster.getFederation().equals(suppliedRoster.getFederation()),
+        number,
+        Rule.ROSTER,
+        "the served roster is not version %d of this federation",
+        rosterVersion);
+    return roster;
+  }
+
   private Roster verifyFile(long number, ByteString content) {
     try {
       return Roster.verify(content, rootPublicKey);

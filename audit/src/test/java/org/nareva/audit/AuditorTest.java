@@ -64,6 +64,30 @@ class AuditorTest extends AuditFixture {
   }
 
   @Test
+  void loweredEpsilonKeepsTheHighestEarlierCapAcrossAudits() throws Exception {
+    Roster first = federation.getRoster();
+    double epsilon = first.getSettings().budget().epsilon();
+    Roster raised = RosterSigner.signWithEpsilon(federationDirectory, first, 2, 2 * epsilon);
+    Roster lowered = RosterSigner.signWithEpsilon(federationDirectory, first, 3, epsilon / 2);
+    history.publishRound(round -> round.roster = raised);
+    runAudit();
+
+    publishRound(lowered, raised.getHighestCap());
+    assertThat(runAudit().newVersionCount()).isEqualTo(1);
+
+    publishRound(lowered, raised.getHighestCap() + lowered.getHighestCap());
+    assertViolation(4, Rule.SPEND, "exceeds the cap " + raised.getHighestCap());
+  }
+
+  private void publishRound(Roster roster, long totalSpent) throws IOException {
+    history.publishRound(
+        round -> {
+          round.roster = roster;
+          round.editEachHeader = header -> header.setTotalSpent(totalSpent);
+        });
+  }
+
+  @Test
   void unavailableServerIsNoViolationAndKeepsProgress() throws Exception {
     history.publishRound(_ -> {});
     api.unavailableFiles.add("2.aggregate");

@@ -51,6 +51,7 @@ final class TestHistory {
     long number;
     ByteString modelHash;
     Predicate<Member> isListed = _ -> true;
+    Consumer<Header.Builder> editEachHeader = _ -> {};
     Consumer<Header.Builder> editFirstHeader = _ -> {};
     Consumer<Manifest.Builder> editManifest = _ -> {};
     Consumer<Approvals.Builder> editApprovals = _ -> {};
@@ -183,6 +184,7 @@ final class TestHistory {
       }
       headers.add(header);
     }
+    headers.forEach(round.editEachHeader);
     round.editFirstHeader.accept(headers.getFirst());
     return IntStream.range(0, headers.size())
         .parallel()

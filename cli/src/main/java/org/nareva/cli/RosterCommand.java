@@ -6,7 +6,9 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -109,6 +111,13 @@ final class RosterCommand {
     List<Path> replacements = new ArrayList<>();
 
     @Option(
+        names = "--move",
+        arity = "1..*",
+        paramLabel = "ID=REGION",
+        description = "Sites that change their region, and keep their keys and spend.")
+    Map<String, String> regionsBySite = new LinkedHashMap<>();
+
+    @Option(
         names = "--revoke",
         arity = "1..*",
         paramLabel = "ID",
@@ -141,6 +150,8 @@ final class RosterCommand {
       RosterDraft draft = new RosterDraft(RootKey.load(rootKeyFile), previousFile);
       List<EnrolmentRequest> added = readRequests(additions);
       List<EnrolmentRequest> replaced = readRequests(replacements);
+      // First, so that a site can leave a region that the same roster removes.
+      regionsBySite.forEach(draft::moveSite);
       removedIds.forEach(draft::removeMember);
       removedRegionIds.forEach(draft::removeRegion);
       added.forEach(draft::addMember);

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.nareva.client.GroupClient;
+import org.nareva.client.RegionClient;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.SiteNode;
 import org.nareva.site.TrainerTrial;
@@ -31,7 +31,7 @@ final class SiteCommand extends NodeCommand {
       NodeConfig config = configs.get(index);
       String id = config.getSelf().id();
       TrainingPlan plan = plans.get(index);
-      GroupClient upstream = registerResource(ClientOptions.openClient(config));
+      RegionClient upstream = registerResource(new RegionClient(config));
       var listener = EventLogs.createSiteListener(id).andThen(monitor.createSiteListener(config));
       monitor.addSite(config, registerResource(SiteNode.start(config, plan, upstream, listener)));
       EventLogs.getLogger(id)

@@ -1,6 +1,7 @@
 package org.nareva.protocol.config;
 
 import com.google.protobuf.ByteString;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Uses a test federation's root key, which only this package can read. */
 public final class RosterSigner {
@@ -12,11 +13,25 @@ public final class RosterSigner {
 
   /** Signs the members and settings of {@code roster} as another version. */
   public static Roster signVersion(FederationDirectory directory, Roster roster, long version) {
+    return signVersion(directory, roster, version, roster.getSettings());
+  }
+
+  /** Signs a roster that, as in format 1, does not state the caps of its predecessors. */
+  public static Roster signWithEpsilon(
+      FederationDirectory directory, Roster roster, long version, double epsilon) {
+    ObjectNode settings = Mappers.JSON.valueToTree(roster.getSettings());
+    settings.withObjectProperty("budget").put("epsilon", epsilon);
+    return signVersion(
+        directory, roster, version, Mappers.JSON.treeToValue(settings, Settings.class));
+  }
+
+  private static Roster signVersion(
+      FederationDirectory directory, Roster roster, long version, Settings settings) {
     return Roster.sign(
         PemFiles.readSigningKey(directory.getRootKeyFile()),
         roster.getFederation(),
         version,
-        roster.getSettings(),
+        settings,
         roster.getMembers());
   }
 }

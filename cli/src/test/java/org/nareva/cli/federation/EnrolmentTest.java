@@ -109,15 +109,6 @@ class EnrolmentTest {
         site.destroyForcibly().waitFor();
       }
     }
-    // The site's earlier spend is in north, also after it has left.
-    DurableFiles.deleteRecursively(node);
-    Path moved =
-        consortium.signRoster(
-            "--add",
-            consortium.requestRegion("west", 1, 0),
-            consortium.requestSite("st-mary", "west"));
-    assertThat(runCommand("roster", "publish", consortium.getNode("operator"), moved).err())
-        .contains("st-mary cannot move from region north to west");
   }
 
   @Test

@@ -92,7 +92,7 @@ public final class NodeDirectory {
     if (Files.exists(rosterFile)) {
       Roster current = loadRoster();
       if (!current.getHash().equals(roster.getHash())) {
-        RosterRules.requireCompatible(current, roster);
+        RosterRules.requireInstallable(current, roster);
       }
     }
     Member self =

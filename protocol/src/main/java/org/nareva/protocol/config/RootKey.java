@@ -47,6 +47,11 @@ public final class RootKey {
     PemFiles.writeSigningKey(file, key);
   }
 
+  Roster signNextRoster(
+      Roster previous, String federation, Settings settings, List<Member> members) {
+    return previous.signNext(key, federation, settings, members);
+  }
+
   Roster signRoster(String federation, long version, Settings settings, List<Member> members) {
     return Roster.sign(key, federation, version, settings, members);
   }

@@ -46,6 +46,7 @@ public final class Roster {
   private final String federation;
   private final long version;
   private final Settings settings;
+  private final long highestEarlierCap;
   private final List<Member> members;
   private final Map<String, Member> membersById = new HashMap<>();
   private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
@@ -65,6 +66,7 @@ public final class Roster {
     hash = Hashes.compute(signed.getBody());
     federation = document.getFederation();
     version = document.getVersion();
+    highestEarlierCap = document.getHighestEarlierCap();
     settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
     members = document.getMembersList().stream().map(Member::fromMessage).toList();
     Set<ByteString> signingKeys = new HashSet<>();
@@ -117,11 +119,35 @@ public final class Roster {
       long version,
       Settings settings,
       List<Member> members) {
-    RosterDocument document =
+    return sign(
+        rootKey,
+        RosterDocument.newBuilder().setFederation(federation).setVersion(version),
+        settings,
+        members);
+  }
+
+  /** Signs the roster that follows this one. */
+  Roster signNext(
+      Ed25519PrivateKeyParameters rootKey,
+      String name,
+      Settings nextSettings,
+      List<Member> nextMembers) {
+    RosterDocument.Builder document =
         RosterDocument.newBuilder()
+            .setFederation(name)
+            .setVersion(version + 1)
+            .setHighestEarlierCap(getHighestCap());
+    return sign(rootKey, document, nextSettings, nextMembers);
+  }
+
+  private static Roster sign(
+      Ed25519PrivateKeyParameters rootKey,
+      RosterDocument.Builder builder,
+      Settings settings,
+      List<Member> members) {
+    RosterDocument document =
+        builder
             .setFormatVersion(FORMAT_VERSION)
-            .setFederation(federation)
-            .setVersion(version)
             .setSettingsJson(Mappers.JSON.writeValueAsString(settings))
             .addAllMembers(members.stream().map(Member::toMessage).toList())
             .build();
@@ -166,6 +192,11 @@ public final class Roster {
 
   public Settings getSettings() {
     return settings;
+  }
+
+  /** Returns the highest cap of this roster and its predecessors, in units of 1e-12 rho. */
+  public long getHighestCap() {
+    return Math.max(highestEarlierCap, settings.budget().getCap());
   }
 
   public List<Member> getMembers() {

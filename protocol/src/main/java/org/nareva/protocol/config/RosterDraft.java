@@ -53,6 +53,13 @@ public final class RosterDraft {
         getMember(id).withKeysOf(Identity.generate(id)).withKeyMetadata(KeyMetadata.REVOKED));
   }
 
+  /** Assigns a site to another region. It keeps its keys, weight and spend. */
+  public void moveSite(String id, String regionId) {
+    Member site = getMember(id);
+    ConfigException.require(site.role() == Role.SITE, "%s cannot move: it is not a site", id);
+    members.put(id, Member.fromMessage(site.toMessage().toBuilder().setGroup(regionId).build()));
+  }
+
   public void removeMember(String id) {
     members.remove(getMember(id).id());
   }
@@ -80,9 +87,11 @@ public final class RosterDraft {
   public Roster signRoster(Path output) throws IOException {
     ConfigException.require(!Files.exists(output), "%s exists; name a new file", output);
     FederationTerms terms = readTerms();
-    long version = previous == null ? 1 : previous.getVersion() + 1;
+    List<Member> listed = List.copyOf(members.values());
     Roster roster =
-        root.signRoster(terms.name(), version, terms.settings(), List.copyOf(members.values()));
+        previous == null
+            ? root.signRoster(terms.name(), 1, terms.settings(), listed)
+            : root.signNextRoster(previous, terms.name(), terms.settings(), listed);
     RosterRules.requirePublishable(roster);
     if (previous != null) {
       RosterRules.requireSuccessor(previous, roster);

@@ -35,7 +35,7 @@ public final class RosterRules {
   public static void requireSuccessor(Roster previous, Roster next) {
     requireCompatible(previous, next);
     requirePublishable(next);
-    requireSameGroups(previous, next);
+    requireSameRoles(previous, next);
     requireMajorityKept(previous, next, Roster.NATIONAL_GROUP);
     next.getRegionIds().forEach(regionId -> requireMajorityKept(previous, next, regionId));
     ConfigException.require(
@@ -46,10 +46,23 @@ public final class RosterRules {
         next.getSettings().minSites());
   }
 
-  /** Requires that no id has another role or region than in {@code earlier}. */
-  public static void requireSameGroups(Roster earlier, Roster next) {
+  /** Applies the rules of signing, as far as a node can that may have missed versions. */
+  static void requireInstallable(Roster current, Roster next) {
+    if (next.getVersion() == current.getVersion() + 1) {
+      requireSuccessor(current, next);
+    } else {
+      requireCompatible(current, next);
+      requirePublishable(next);
+    }
+  }
+
+  /** Requires that no id changes its role, and that only sites change their group. */
+  private static void requireSameRoles(Roster previous, Roster next) {
     for (Member member : next.getMembers()) {
-      earlier.findMember(member.id()).ifPresent(before -> requireSameGroup(before, member));
+      previous
+          .findMember(member.id())
+          .filter(before -> before.role() != Role.SITE || member.role() != Role.SITE)
+          .ifPresent(before -> requireSameGroup(before, member));
     }
   }
 
@@ -67,7 +80,7 @@ public final class RosterRules {
         after.role());
     ConfigException.require(
         before.group().equals(after.group()),
-        "%s cannot move from region %s to %s: only its region stores its signed spend",
+        "%s cannot move from region %s to %s; only a site can, with --move ID=REGION",
         before.id(),
         before.group(),
         after.group());

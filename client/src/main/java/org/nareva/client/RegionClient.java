@@ -1,0 +1,73 @@
+package org.nareva.client;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckInReply;
+import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SpendRecord;
+
+/**
+ * A site's client of the region that its current roster names. When a roster moves the site, calls
+ * to the previous region fail with {@link UnavailableException} at their next retry.
+ */
+public final class RegionClient implements Upstream {
+  private final NodeConfig config;
+  private String regionId;
+  private GroupClient client;
+  private boolean closed;
+
+  public RegionClient(NodeConfig config) {
+    this.config = config;
+    regionId = config.getSelf().group();
+    client = new GroupClient(config, regionId, List.of());
+  }
+
+  @Override
+  public RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException {
+    return getClient().poll(knownRound, knownPhase);
+  }
+
+  @Override
+  public SpendRecord getSpend() throws InterruptedException {
+    return getClient().getSpend();
+  }
+
+  @Override
+  public CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
+    return getClient().checkIn(request);
+  }
+
+  @Override
+  public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
+    return getClient().deliver(offer, payload);
+  }
+
+  @Override
+  public void download(BlobRef blob, long offset, Sink sink)
+      throws IOException, InterruptedException {
+    getClient().download(blob, offset, sink);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    client.close();
+  }
+
+  private synchronized GroupClient getClient() {
+    String currentId = config.getSelf().group();
+    if (!closed && !currentId.equals(regionId)) {
+      client.close();
+      client = new GroupClient(config, currentId, List.of());
+      regionId = currentId;
+    }
+    return client;
+  }
+}
