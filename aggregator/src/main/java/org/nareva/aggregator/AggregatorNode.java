@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.nareva.aggregator.http.BatchedVersions;
 import org.nareva.aggregator.http.Dashboard;
 import org.nareva.aggregator.http.ReadApi;
+import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -23,6 +26,7 @@ public final class AggregatorNode implements AutoCloseable {
 
   private final Replica replica;
   private Supplier<ReplicaStatus> status = ReplicaStatus::getDefaultInstance;
+  private BooleanSupplier reachesUpstream = () -> false;
 
   private AggregatorNode(Replica replica) {
     this.replica = replica;
@@ -59,6 +63,11 @@ public final class AggregatorNode implements AutoCloseable {
     return status.get();
   }
 
+  /** Returns whether this replica leads, and reaches the national leader or else 5 key holders. */
+  public boolean reachesUpstream() {
+    return reachesUpstream.getAsBoolean();
+  }
+
   @Override
   public synchronized void close() {
     while (!closers.isEmpty()) {
@@ -81,20 +90,35 @@ public final class AggregatorNode implements AutoCloseable {
     closers.push(rosters::close);
     Handover handover = new Handover(replica, duties, presence);
     closers.push(handover::close);
+    FileSource files = duties.openFileSource();
+    closers.push(files::close);
+    // Members have their own queues, apart from those of the read API.
+    BatchedVersions versions = new BatchedVersions(duties);
+    closers.push(versions::close);
     AggregatorService service =
         new AggregatorService(
-            replica, duties, presence, intake, uploads, rosters, publisher, handover);
+            replica,
+            duties,
+            presence,
+            intake,
+            uploads,
+            new Downloads(replica, files),
+            versions,
+            rosters,
+            publisher,
+            handover);
     var marshaller = new UploadChunkMarshaller();
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
     closers.push(
         RpcServer.start(replica.config, List.of(marshaller.install(service)), interceptors)::close);
     status = service::createStatus;
+    reachesUpstream = handover::probeUpstream;
     Dashboard dashboard =
         replica.tier == Tier.NATIONAL
             ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
             : null;
-    closers.push(ReadApi.start(replica.config, duties, dashboard)::close);
+    closers.push(ReadApi.start(replica.config, duties, files, dashboard)::close);
     closers.push(new LeaderLoop(replica, duties, sum, uploads, handover)::close);
   }
 }

@@ -5,6 +5,7 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalLong;
+import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
@@ -73,6 +74,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private final Intake intake;
   private final Uploads uploads;
   private final Downloads downloads;
+  private final VersionSource versions;
   private final RosterUpdates rosters;
   private final ModelPublisher publisher;
   private final Handover handover;
@@ -84,6 +86,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       Presence presence,
       Intake intake,
       Uploads uploads,
+      Downloads downloads,
+      VersionSource versions,
       RosterUpdates rosters,
       ModelPublisher publisher,
       Handover handover) {
@@ -96,7 +100,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     this.uploads = uploads;
     this.rosters = rosters;
     spends = new SpendRegistry(replica);
-    downloads = new Downloads(replica);
+    this.downloads = downloads;
+    this.versions = versions;
   }
 
   @Override
@@ -198,15 +203,12 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   @Override
   public void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
     Member caller = requireReader();
-    if (duties.relayDownload(request, (ServerCallStreamObserver<DownloadChunk>) response)) {
-      return;
-    }
     Runnable onProgress =
         caller.role() == Role.SITE ? () -> presence.recordActivity(caller.id()) : () -> {};
     try {
       downloads.start(
           caller.id(), request, (ServerCallStreamObserver<DownloadChunk>) response, onProgress);
-    } catch (IOException e) {
+    } catch (IOException | InterruptedException e) {
       throw Replica.convertToRefusal(e);
     }
   }
@@ -216,13 +218,13 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     requireReader();
     OptionalLong number =
         request.hasNumber() ? OptionalLong.of(request.getNumber()) : OptionalLong.empty();
-    sendVersion(response, () -> duties.getVersion(number));
+    sendVersion(response, () -> versions.getVersion(number));
   }
 
   @Override
   public void getVersionChain(ChainRequest request, StreamObserver<VersionChain> response) {
     requireReader();
-    sendReply(response, () -> duties.getChain(request));
+    sendReply(response, () -> versions.getChain(request));
   }
 
   @Override

@@ -1,16 +1,21 @@
 package org.nareva.aggregator;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Context;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.serving.FileSource;
+import org.nareva.aggregator.serving.StreamQuota;
 import org.nareva.client.Blobs;
-import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Reason;
@@ -18,20 +23,32 @@ import org.nareva.replication.Payloads;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Refusals;
 
-/** Streams models and version artifacts, as fast as each client's flow control allows. */
+/**
+ * Streams models and version artifacts, as fast as each client's flow control allows. Rounds and
+ * readers have separate quotas.
+ */
 final class Downloads {
-  private static final int MAX_STREAMS = 192;
+  private static final int MAX_ROUND_STREAMS = 192;
+  private static final int MAX_ROUND_STREAMS_PER_MEMBER = 2;
+  private static final int MAX_READER_STREAMS = 128;
+  private static final int MAX_READER_STREAMS_PER_MEMBER = 8;
   private static final int CHUNK_SIZE = 128 * 1024;
 
   private final Replica replica;
+  private final FileSource readerFiles;
   private final ArrayPool arrays = new ArrayPool(CHUNK_SIZE);
-  private final Semaphore streamPermits = new Semaphore(MAX_STREAMS);
+  private final StreamQuota<Stream> roundQuota =
+      new StreamQuota<>(MAX_ROUND_STREAMS_PER_MEMBER, MAX_ROUND_STREAMS, Stream::getIdleTime);
+  private final StreamQuota<Stream> readerQuota =
+      new StreamQuota<>(MAX_READER_STREAMS_PER_MEMBER, MAX_READER_STREAMS, Stream::getIdleTime);
+  private final Map<String, Semaphore> readerPermits = new ConcurrentHashMap<>();
 
-  /** The file that each member requested last. */
+  /** The file that each member requested last for a round. */
   private final Map<String, BlobId> lastRequests = new ConcurrentHashMap<>();
 
-  Downloads(Replica replica) {
+  Downloads(Replica replica, FileSource readerFiles) {
     this.replica = replica;
+    this.readerFiles = readerFiles;
   }
 
   /** Starts a download. {@code onProgress} runs after each chunk. */
@@ -40,66 +57,104 @@ final class Downloads {
       DownloadRequest request,
       ServerCallStreamObserver<DownloadChunk> response,
       Runnable onProgress)
-      throws IOException {
+      throws IOException, InterruptedException {
     replica.requireReady();
     BlobId id = Blobs.toId(request.getBlob());
-    if (!replica.applied.isPublished(id)) {
+    if (request.getOffset() < 0 || request.getOffset() > id.size()) {
       throw new RefusedException(
-          Reason.NOT_FOUND,
-          "no published file has hash " + Hashes.toHex(request.getBlob().getHash()));
+          Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + id.size() + "]");
     }
-    requireValidOffset(request);
-    if (!streamPermits.tryAcquire()) {
-      throw new RefusedException(Reason.BUSY, MAX_STREAMS + " downloads are in progress");
-    }
-    FileChannel file;
+    FileLease lease =
+        request.getForRound()
+            ? leaseRoundFile(callerId, id, request.getOffset())
+            : leaseReaderFile(callerId, request.getBlob());
+    Stream stream;
     try {
-      // Every client checks the hash, and after a mismatch it requests the whole file again.
-      boolean isRepeated = id.equals(lastRequests.put(callerId, id)) && request.getOffset() == 0;
-      Payloads payloads = replica.getPayloads();
-      file = FileChannel.open(isRepeated ? payloads.getVerified(id) : payloads.getFile(id));
-    } catch (IOException | RuntimeException e) {
-      streamPermits.release();
+      stream = new Stream(lease, request, response, onProgress);
+    } catch (IOException e) {
+      lease.close();
       throw e;
     }
-    Stream stream = new Stream(file, request.getOffset(), id.size(), response, onProgress);
     response.setOnReadyThreshold(CHUNK_SIZE);
     response.setOnCancelHandler(stream::release);
     response.setOnReadyHandler(stream::sendAvailable);
+    try {
+      stream
+          .quota
+          .admitStream(callerId, stream)
+          .ifPresent(
+              replaced ->
+                  replaced.abort(
+                      new RefusedException(Reason.BUSY, "replaced by a newer download")));
+    } catch (RefusedException e) {
+      stream.abort(e);
+    }
     stream.sendAvailable();
   }
 
-  static void requireValidOffset(DownloadRequest request) {
-    long size = Blobs.toId(request.getBlob()).size();
-    if (request.getOffset() < 0 || request.getOffset() > size) {
-      throw new RefusedException(
-          Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + size + "]");
+  static void requirePublished(Replica replica, BlobId id) {
+    if (!replica.applied.isPublished(id)) {
+      throw new RefusedException(Reason.NOT_FOUND, "no published file has hash " + id.hash());
     }
   }
 
-  /** gRPC serializes a call's handlers, so a stream needs no lock. */
+  private FileLease leaseRoundFile(String callerId, BlobId id, long offset) throws IOException {
+    requirePublished(replica, id);
+    // Every client checks the hash, and after a mismatch it requests the whole file again.
+    boolean isRepeated = id.equals(lastRequests.put(callerId, id)) && offset == 0;
+    Payloads payloads = replica.getPayloads();
+    return new FileLease(isRepeated ? payloads.getVerified(id) : payloads.getFile(id));
+  }
+
+  /**
+   * A call counts until gRPC closes it, which for an aborted stream needs the client to read. So a
+   * site's own readers leave most of its calls to its rounds.
+   */
+  private FileLease leaseReaderFile(String callerId, BlobRef file)
+      throws IOException, InterruptedException {
+    Semaphore permits =
+        readerPermits.computeIfAbsent(callerId, _ -> new Semaphore(MAX_READER_STREAMS_PER_MEMBER));
+    if (!permits.tryAcquire()) {
+      throw new RefusedException(
+          Reason.BUSY,
+          callerId + " has " + MAX_READER_STREAMS_PER_MEMBER + " downloads in progress");
+    }
+    Context.current().addListener(_ -> permits.release(), Runnable::run);
+    return readerFiles.leaseFile(file);
+  }
+
+  /** Synchronized, because another call's handler may abort it. */
   private final class Stream {
+    private final FileLease lease;
     private final FileChannel file;
     private final long size;
+    private final StreamQuota<Stream> quota;
     private final ServerCallStreamObserver<DownloadChunk> response;
     private final Runnable onProgress;
+    private volatile long lastActiveNanos = System.nanoTime();
     private long offset;
     private boolean ended;
 
     Stream(
-        FileChannel file,
-        long offset,
-        long size,
+        FileLease lease,
+        DownloadRequest request,
         ServerCallStreamObserver<DownloadChunk> response,
-        Runnable onProgress) {
-      this.file = file;
-      this.offset = offset;
-      this.size = size;
+        Runnable onProgress)
+        throws IOException {
+      this.lease = lease;
       this.response = response;
       this.onProgress = onProgress;
+      file = FileChannel.open(lease.path());
+      offset = request.getOffset();
+      size = request.getBlob().getSize();
+      quota = request.getForRound() ? roundQuota : readerQuota;
     }
 
-    void sendAvailable() {
+    Duration getIdleTime() {
+      return Duration.ofNanos(System.nanoTime() - lastActiveNanos);
+    }
+
+    synchronized void sendAvailable() {
       if (ended) {
         return;
       }
@@ -116,6 +171,7 @@ final class Downloads {
                   .setData(UnsafeByteOperations.unsafeWrap(buffer.array(), 0, length))
                   .build());
           offset += length;
+          lastActiveNanos = System.nanoTime();
           onProgress.run();
         }
         if (offset >= size) {
@@ -123,19 +179,26 @@ final class Downloads {
           response.onCompleted();
         }
       } catch (IOException e) {
-        release();
-        response.onError(Refusals.toStatusException(Replica.convertToRefusal(e)));
+        abort(Replica.convertToRefusal(e));
       } finally {
         arrays.release(buffer.array());
       }
     }
 
-    void release() {
+    synchronized void abort(RefusedException refusal) {
+      if (!ended) {
+        release();
+        response.onError(Refusals.toStatusException(refusal));
+      }
+    }
+
+    synchronized void release() {
       if (ended) {
         return;
       }
       ended = true;
-      streamPermits.release();
+      quota.removeStream(this);
+      lease.close();
       try {
         file.close();
       } catch (IOException e) {

@@ -54,6 +54,16 @@ final class Handover implements AutoCloseable {
     return createReachability(duties.reachesUpstream(UPSTREAM_TIMEOUT));
   }
 
+  /** Returns whether this replica leads and reaches its upstream. It blocks for at most 2 s. */
+  boolean probeUpstream() {
+    try {
+      return replica.group.isLeader() && reachesUpstream();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
   /** Returns whether most children are disconnected, and may be connected to a peer instead. */
   boolean mayBePartitionedFromChildren() {
     return !peers.isEmpty() && !foundNoBetterPeer && lacksChildren();

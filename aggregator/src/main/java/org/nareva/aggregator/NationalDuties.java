@@ -2,14 +2,13 @@ package org.nareva.aggregator;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.NationalPolicy;
@@ -18,7 +17,6 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ShareVerdict;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.client.Blobs;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
@@ -26,7 +24,6 @@ import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
@@ -236,8 +233,8 @@ final class NationalDuties implements TierDuties {
   }
 
   @Override
-  public void copyArtifact(BlobRef artifact, OutputStream output) throws IOException {
-    Files.copy(replica.getPayloads().getVerified(Blobs.toId(artifact)), output);
+  public FileSource openFileSource() {
+    return new StoredFiles(replica);
   }
 
   @Override

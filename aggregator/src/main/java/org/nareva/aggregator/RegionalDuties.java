@@ -1,9 +1,10 @@
 package org.nareva.aggregator;
 
-import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.serving.CachedFiles;
+import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.RegionalPolicy;
@@ -36,8 +39,6 @@ import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.CheckInRequest;
-import org.nareva.protocol.v1.DownloadChunk;
-import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
@@ -62,7 +63,7 @@ final class RegionalDuties implements TierDuties {
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration RELAY_STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration FETCH_STALL_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final Replica replica;
@@ -71,7 +72,6 @@ final class RegionalDuties implements TierDuties {
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
-  private final Relays relays;
   private volatile RoundView nationalView = RoundView.getDefaultInstance();
   private volatile long pollValidUntilNanos = System.nanoTime();
   private @Nullable Thread pollThread;
@@ -83,7 +83,6 @@ final class RegionalDuties implements TierDuties {
     regionId = replica.config.getSelf().group();
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
-    relays = new Relays(national);
   }
 
   @Override
@@ -195,11 +194,27 @@ final class RegionalDuties implements TierDuties {
   }
 
   @Override
-  public void copyArtifact(BlobRef artifact, OutputStream output)
+  public FileSource openFileSource() throws IOException {
+    return new CachedFiles(
+        replica.config.getDataDirectory().resolve("cache/files"),
+        CachedFiles.DEFAULT_CAPACITY,
+        this::copyPublishedFile);
+  }
+
+  /** Readers get a copy even of a file in the payload store, which a later round deletes. */
+  private void copyPublishedFile(BlobRef file, OutputStream output)
       throws IOException, InterruptedException {
+    BlobId id = Blobs.toId(file);
+    if (replica.applied.isPublished(id)) {
+      try {
+        Files.copy(replica.getPayloads().getVerified(id), output);
+        return;
+      } catch (NoSuchFileException _) {
+        // The national tier still has it.
+      }
+    }
     try {
-      var sink = new VerifyingSink(Blobs.toId(artifact), Channels.newChannel(output)::write);
-      national.download(artifact, 0, sink, RELAY_STALL_TIMEOUT);
+      national.download(file, 0, Channels.newChannel(output)::write, FETCH_STALL_TIMEOUT);
     } catch (UnavailableException e) {
       throw new RefusedException(Reason.BUSY, "the national tier did not send the file");
     }
@@ -216,17 +231,6 @@ final class RegionalDuties implements TierDuties {
   @Override
   public void exchangeRosters(Duration timeout) throws InterruptedException {
     national.refreshRoster(timeout);
-  }
-
-  @Override
-  public boolean relayDownload(
-      DownloadRequest request, ServerCallStreamObserver<DownloadChunk> response) {
-    // A follower that lags must not fetch the round's model once for each of its sites.
-    if (!replica.group.isLeader() || replica.applied.isPublished(Blobs.toId(request.getBlob()))) {
-      return false;
-    }
-    relays.startRelay(request, response);
-    return true;
   }
 
   @Override

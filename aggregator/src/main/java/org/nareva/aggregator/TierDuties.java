@@ -1,17 +1,15 @@
 package org.nareva.aggregator;
 
-import io.grpc.stub.ServerCallStreamObserver;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Action;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Member;
-import org.nareva.protocol.v1.DownloadChunk;
-import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ShareBundle;
@@ -60,11 +58,8 @@ interface TierDuties extends VersionSource, AutoCloseable {
   /** Fetches the national tier's roster, or updates the key holders. Runs on followers too. */
   void exchangeRosters(Duration timeout) throws InterruptedException;
 
-  /** Starts a relay and returns true, if this tier gets the requested file from the tier above. */
-  default boolean relayDownload(
-      DownloadRequest request, ServerCallStreamObserver<DownloadChunk> response) {
-    return false;
-  }
+  /** Opens the source of the files that readers download. The caller closes it. */
+  FileSource openFileSource() throws IOException;
 
   @Override
   void close();

@@ -17,13 +17,16 @@ import org.nareva.transport.Tls;
 
 /** Creates the read API's listening socket, with TLS if the configuration has a certificate. */
 final class Connectors {
+  /** By default a slow reader takes 4 MiB of the kernel's TCP memory, which rounds also need. */
+  private static final int SEND_BUFFER_SIZE = 256 << 10;
+
   private Connectors() {}
 
   static ServerConnector create(
-      Server server,
-      HttpConfiguration http,
-      HttpConfig config,
-      @Nullable HttpsCredentials credentials) {
+      Server server, HttpConfig config, @Nullable HttpsCredentials credentials) {
+    HttpConfiguration http = new HttpConfiguration();
+    http.setSendServerVersion(false);
+    http.setHeaderCacheSize(0); // Each connection would have its own cache in the heap.
     SslContextFactory.Server tls = null;
     if (credentials != null) {
       tls = new SslContextFactory.Server();
@@ -38,6 +41,8 @@ final class Connectors {
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
     connector.setHost(config.listen().host());
     connector.setPort(config.listen().port());
+    connector.setAcceptQueueSize(ReadApi.MAX_CONNECTIONS);
+    connector.setAcceptedSendBufferSize(SEND_BUFFER_SIZE);
     return connector;
   }
 

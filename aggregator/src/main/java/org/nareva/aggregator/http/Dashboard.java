@@ -1,13 +1,12 @@
 package org.nareva.aggregator.http;
 
-import io.javalin.config.JavalinConfig;
-import io.javalin.http.ContentType;
-import io.javalin.http.Context;
-import io.javalin.http.Header;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.NodeProber;
 import org.nareva.client.NodeStatuses;
@@ -26,9 +25,6 @@ public final class Dashboard implements AutoCloseable {
   /** The replies of all replicas are in this replica's heap at once. */
   private static final int MAX_REPLY_SIZE = 1 << 20;
 
-  /** Waiting browsers must leave most of the server's threads to the read API. */
-  private static final int MAX_CONCURRENT_REQUESTS = 16;
-
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
           + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
@@ -38,9 +34,8 @@ public final class Dashboard implements AutoCloseable {
   private final DashboardSource source;
   private final NodeProber prober;
   private final ValidationScores scores;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
   private final ReentrantLock lock = new ReentrantLock();
-  private String cachedJson = "";
+  private byte[] cachedJson = {};
   private long cachedAtNanos;
 
   public Dashboard(NodeConfig config, DashboardSource source) {
@@ -50,13 +45,20 @@ public final class Dashboard implements AutoCloseable {
     scores = new ValidationScores(config, source);
   }
 
-  void addRoutes(JavalinConfig javalin) {
-    addAsset(javalin, "/", "index.html", "text/html");
-    addAsset(javalin, "/dashboard/style.css", "style.css", "text/css");
-    addAsset(javalin, "/dashboard/icon.svg", "icon.svg", "image/svg+xml");
-    addAsset(javalin, "/dashboard/page.js", "page.js", "text/javascript");
-    addAsset(javalin, "/dashboard/plot.js", "plot.js", "text/javascript");
-    javalin.routes.get("/dashboard/state.json", this::sendState);
+  Reply getReply(String path, HttpFields.Mutable headers) throws IOException, InterruptedException {
+    headers
+        .put("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+        .put("X-Content-Type-Options", "nosniff")
+        .put(HttpHeader.CACHE_CONTROL, "no-store");
+    return switch (path) {
+      case "/" -> readAsset("index.html", "text/html");
+      case "/dashboard/style.css" -> readAsset("style.css", "text/css");
+      case "/dashboard/icon.svg" -> readAsset("icon.svg", "image/svg+xml");
+      case "/dashboard/page.js" -> readAsset("page.js", "text/javascript");
+      case "/dashboard/plot.js" -> readAsset("plot.js", "text/javascript");
+      case "/dashboard/state.json" -> Reply.ofBytes(Reply.JSON, getJson());
+      default -> throw new RefusedException(Reason.NOT_FOUND, "the dashboard is at /");
+    };
   }
 
   @Override
@@ -65,38 +67,16 @@ public final class Dashboard implements AutoCloseable {
     prober.close();
   }
 
-  private static void addAsset(JavalinConfig javalin, String path, String name, String type) {
-    javalin.routes.get(
-        path,
-        context ->
-            addHeaders(context)
-                .contentType(type + "; charset=utf-8")
-                .result(Objects.requireNonNull(Dashboard.class.getResourceAsStream(name), name)));
+  private static Reply readAsset(String name, String type) throws IOException {
+    return Reply.ofBytes(
+        type + "; charset=utf-8",
+        Resources.toByteArray(Resources.getResource(Dashboard.class, name)));
   }
 
-  private static Context addHeaders(Context context) {
-    return context
-        .header(Header.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
-        .header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff")
-        .header(Header.CACHE_CONTROL, "no-store");
-  }
-
-  private void sendState(Context context) throws InterruptedException {
-    if (!permits.tryAcquire()) {
-      throw new RefusedException(
-          Reason.BUSY, MAX_CONCURRENT_REQUESTS + " dashboard requests are in progress");
-    }
-    try {
-      addHeaders(context).contentType(ContentType.APPLICATION_JSON).result(getJson());
-    } finally {
-      permits.release();
-    }
-  }
-
-  private String getJson() throws InterruptedException {
+  private byte[] getJson() throws InterruptedException {
     lock.lockInterruptibly();
     try {
-      if (cachedJson.isEmpty() || System.nanoTime() - cachedAtNanos > MAX_AGE_NANOS) {
+      if (cachedJson.length == 0 || System.nanoTime() - cachedAtNanos > MAX_AGE_NANOS) {
         NodeStatuses replies = prober.probeNodes(TIMEOUT);
         boolean isCurrent = source.awaitCurrent(TIMEOUT);
         GroupState state = source.getState();
@@ -105,7 +85,8 @@ public final class Dashboard implements AutoCloseable {
                 .createTree(System.currentTimeMillis())
                 .put("served_by", config.getSelf().id())
                 .put("current", isCurrent)
-                .toString();
+                .toString()
+                .getBytes(StandardCharsets.UTF_8);
         cachedAtNanos = System.nanoTime();
       }
       return cachedJson;

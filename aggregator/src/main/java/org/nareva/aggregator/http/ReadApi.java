@@ -2,118 +2,152 @@ package org.nareva.aggregator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
-import io.javalin.Javalin;
-import io.javalin.compression.CompressionStrategy;
-import io.javalin.config.JavalinConfig;
-import io.javalin.http.ContentType;
-import io.javalin.http.Context;
-import io.javalin.http.Header;
-import io.javalin.http.HttpStatus;
-import io.javalin.util.JavalinException;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.Base64;
-import java.util.Objects;
-import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpMethod;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
-import org.nareva.protocol.Artifact;
+import org.nareva.aggregator.serving.FileSource;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
-import org.nareva.protocol.config.HttpsCredentials;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.SignedVersion;
-import org.nareva.protocol.v1.Version;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Serves saved versions over HTTP. {@code latest} is never cached; a numbered version may be. */
+/**
+ * Serves saved versions and the dashboard over HTTP.
+ *
+ * <p>A request waits for its content on a virtual thread. A few platform threads then send it
+ * without blocking, so a slow reader holds no thread, and many fast ones take only those threads.
+ */
 public final class ReadApi implements AutoCloseable {
-  private static final int MAX_THREADS = 64;
+  static final int MAX_CONNECTIONS = 2048;
+
+  /** A request can outlive its connection. */
+  private static final int MAX_WAITING_REQUESTS = 2 * MAX_CONNECTIONS;
+
+  private static final int MAX_THREADS = 6;
   private static final int MIN_THREADS = 2;
-  private static final String LATEST = "latest";
 
-  private final NodeConfig node;
   private final HttpConfig config;
-  private final @Nullable HttpsCredentials credentials;
-  private final VersionSource source;
-  private final VersionJson json;
+  private final VersionRoutes versions;
   private final @Nullable Dashboard dashboard;
-  private final Javalin server;
+  private final Semaphore requestPermits = new Semaphore(MAX_WAITING_REQUESTS);
+  private final Server server;
 
-  private ReadApi(NodeConfig node, VersionSource source, @Nullable Dashboard dashboard) {
+  private ReadApi(NodeConfig node, VersionRoutes versions, @Nullable Dashboard dashboard) {
+    this.versions = versions;
     this.dashboard = dashboard;
-    this.node = node;
     config = node.getHttp();
-    credentials = node.findHttpsCredentials().orElse(null);
-    this.source = source;
-    json = new VersionJson(source);
-    server = Javalin.create(this::configureServer);
+    QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
+    threads.setReservedThreads(0);
+    server = new Server(threads);
+    ServerConnector connector =
+        Connectors.create(server, config, node.findHttpsCredentials().orElse(null));
+    connector.addEventListener(new ConnectionLimiter(MAX_CONNECTIONS));
+    server.addConnector(connector);
+    server.setErrorHandler(ReadApi::sendServerError);
+    server.setHandler(
+        new Handler.Abstract() {
+          @Override
+          public boolean handle(Request request, Response response, Callback callback) {
+            // The wait for the content has its own timeouts.
+            request.addIdleTimeoutListener(_ -> false);
+            Thread.startVirtualThread(() -> serveRequest(request, response, callback));
+            return true;
+          }
+        });
   }
 
   /** Starts the server, which also serves and closes {@code dashboard}. */
   public static ReadApi start(
-      NodeConfig config, VersionSource source, @Nullable Dashboard dashboard) throws IOException {
-    ReadApi api = new ReadApi(config, source, dashboard);
+      NodeConfig config, VersionSource source, FileSource files, @Nullable Dashboard dashboard)
+      throws IOException {
+    ReadApi api = new ReadApi(config, new VersionRoutes(config, source, files), dashboard);
     try {
       api.server.start();
-    } catch (JavalinException e) {
+    } catch (Exception e) {
+      api.close();
       throw new IOException(
-          "cannot serve HTTP at " + config.getHttp().listen() + ": " + e.getMessage(), e);
+          "cannot serve HTTP at "
+              + config.getHttp().listen()
+              + ": "
+              + Throwables.getRootCause(e).getMessage(),
+          e);
     }
     return api;
   }
 
   @Override
   public void close() {
-    server.stop();
+    LifeCycle.stop(server);
+    versions.close();
     if (dashboard != null) {
       dashboard.close();
     }
   }
 
-  private void configureServer(JavalinConfig javalin) {
-    javalin.startup.showJavalinBanner = false;
-    javalin.startup.showOldJavalinVersionWarning = false;
-    javalin.startup.startupWatcherEnabled = false;
-    javalin.http.compressionStrategy = CompressionStrategy.NONE;
-    javalin.jetty.threadPool = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
-    javalin.jetty.addConnector(
-        (jetty, http) -> Connectors.create(jetty, http, config, credentials));
-    javalin.routes.before(this::requireCredential);
-    javalin.routes.get("/v1/roster", this::sendRoster);
-    javalin.routes.get("/v1/models/{version}", this::sendDescription);
-    javalin.routes.get("/v1/models/{version}/{artifact}", this::sendArtifact);
-    if (dashboard != null) {
-      dashboard.addRoutes(javalin);
+  private void serveRequest(Request request, Response response, Callback callback) {
+    try {
+      Reply reply = prepareReply(request, response);
+      server.getThreadPool().execute(() -> reply.send(request, response, callback));
+    } catch (InterruptedException | RuntimeException e) {
+      callback.failed(e);
     }
-    javalin.routes.exception(RefusedException.class, ReadApi::sendRefusal);
-    javalin.routes.exception(
-        IOException.class,
-        (e, context) ->
-            sendRefusal(
-                new RefusedException(Reason.STORAGE_FAILURE, "" + e.getMessage()), context));
   }
 
-  private void requireCredential(Context context) {
-    String token = config.token();
-    if (token == null) {
-      return;
+  private Reply prepareReply(Request request, Response response) throws InterruptedException {
+    if (!requestPermits.tryAcquire()) {
+      return createRefusalReply(
+          Reason.BUSY, MAX_WAITING_REQUESTS + " requests are waiting", response);
     }
-    if (!MessageDigest.isEqual(readToken(context).getBytes(UTF_8), token.getBytes(UTF_8))) {
-      boolean isApi = context.path().startsWith("/v1/");
-      context.header(
-          Header.WWW_AUTHENTICATE, isApi ? "Bearer" : "Basic realm=\"nareva\", charset=\"UTF-8\"");
+    try {
+      return routeRequest(request, response.getHeaders());
+    } catch (RefusedException e) {
+      return createRefusalReply(e.getReason(), e.getRefusal().getDetail(), response);
+    } catch (IOException e) {
+      return createRefusalReply(Reason.STORAGE_FAILURE, "" + e.getMessage(), response);
+    } finally {
+      requestPermits.release();
+    }
+  }
+
+  private Reply routeRequest(Request request, HttpFields.Mutable headers)
+      throws IOException, InterruptedException {
+    String path = Request.getPathInContext(request);
+    boolean isApi = path.startsWith("/v1/");
+    String token = config.token();
+    if (token != null
+        && !MessageDigest.isEqual(readToken(request).getBytes(UTF_8), token.getBytes(UTF_8))) {
+      headers.put(
+          HttpHeader.WWW_AUTHENTICATE,
+          isApi ? "Bearer" : "Basic realm=\"nareva\", charset=\"UTF-8\"");
       throw new RefusedException(Reason.UNAUTHORIZED, "send \"Authorization: Bearer TOKEN\"");
     }
+    if (!HttpMethod.GET.is(request.getMethod()) && !HttpMethod.HEAD.is(request.getMethod())) {
+      throw new RefusedException(Reason.NOT_FOUND, "the method must be GET or HEAD");
+    }
+    return isApi || dashboard == null
+        ? versions.getReply(request, headers)
+        : dashboard.getReply(path, headers);
   }
 
   /** Returns the bearer token, or the password that a browser sends with any user name. */
-  private static String readToken(Context context) {
-    String header = String.valueOf(context.header(Header.AUTHORIZATION));
+  private static String readToken(Request request) {
+    String header = String.valueOf(request.getHeaders().get(HttpHeader.AUTHORIZATION));
     if (header.startsWith("Basic ")) {
       try {
         String pair =
@@ -126,94 +160,38 @@ public final class ReadApi implements AutoCloseable {
     return header.startsWith("Bearer ") ? header.substring("Bearer ".length()) : "";
   }
 
-  private void sendDescription(Context context) throws IOException, InterruptedException {
-    context
-        .result(json.describeVersion(readVersion(context).getRecord()))
-        .contentType(ContentType.APPLICATION_JSON);
+  private static Reply createRefusalReply(Reason reason, String detail, Response response) {
+    response.setStatus(
+        switch (reason) {
+          case MALFORMED -> HttpStatus.BAD_REQUEST_400;
+          case UNAUTHORIZED -> HttpStatus.UNAUTHORIZED_401;
+          case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
+          default -> HttpStatus.SERVICE_UNAVAILABLE_503;
+        });
+    return createErrorReply(reason, detail, response);
   }
 
-  private void sendArtifact(Context context) throws IOException, InterruptedException {
-    SignedVersion signed = readVersion(context);
-    ByteString record = signed.getRecord();
-    String name = context.pathParam("artifact");
-    context.contentType(ContentType.APPLICATION_OCTET_STREAM);
-    if (name.equals("record")) {
-      context.result(record.toByteArray());
-      return;
+  /** Gives Jetty's own errors the API's format. An internal error is a file that cannot be read. */
+  private static boolean sendServerError(Request request, Response response, Callback callback) {
+    int status = response.getStatus();
+    if (HttpStatus.hasNoBody(status)) {
+      callback.succeeded();
+      return true;
     }
-    if (name.equals("signed_record")) {
-      // The signatures change with the national keys.
-      context.header(Header.CACHE_CONTROL, "no-store").result(signed.toByteArray());
-      return;
-    }
-    Version version = Version.parseFrom(record);
-    if (name.equals("chain")) {
-      long first = parseNumber(Objects.requireNonNullElse(context.queryParam("first"), "0"));
-      ChainRequest.Builder request =
-          ChainRequest.newBuilder().setFirst(first).setLast(version.getNumber());
-      context.result(source.getChain(request.build()).toByteArray());
-      return;
-    }
-    BlobRef file =
-        Artifact.findByPathName(name)
-            .flatMap(artifact -> artifact.findBlob(version))
-            .orElseThrow(
-                () ->
-                    new RefusedException(
-                        Reason.NOT_FOUND,
-                        "version " + version.getNumber() + " has no file \"" + name + "\""));
-    context.res().setContentLengthLong(file.getSize());
-    source.copyArtifact(file, context.res().getOutputStream());
+    Reply reply =
+        status == HttpStatus.INTERNAL_SERVER_ERROR_500
+            ? createRefusalReply(Reason.STORAGE_FAILURE, "the content could not be read", response)
+            : createErrorReply(Reason.MALFORMED, HttpStatus.getMessage(status), response);
+    reply.send(request, response, callback);
+    return true;
   }
 
-  private SignedVersion readVersion(Context context) throws InterruptedException {
-    String version = context.pathParam("version");
-    if (version.equals(LATEST)) {
-      context.header(Header.CACHE_CONTROL, "no-store");
-      return source.getVersion(OptionalLong.empty());
-    }
-    SignedVersion signed = source.getVersion(OptionalLong.of(parseNumber(version)));
-    context.header(Header.CACHE_CONTROL, "max-age=31536000, immutable");
-    return signed;
-  }
-
-  private static long parseNumber(String version) {
-    if (!version.matches("[0-9]{1,18}")) {
-      throw new RefusedException(Reason.MALFORMED, "version must be a number or \"latest\"");
-    }
-    return Long.parseLong(version);
-  }
-
-  private void sendRoster(Context context) {
-    context
-        .header(Header.CACHE_CONTROL, "no-store")
-        .contentType(ContentType.APPLICATION_OCTET_STREAM)
-        .result(node.getRoster().toBytes().toByteArray());
-  }
-
-  private static void sendRefusal(RefusedException refusal, Context context) {
-    if (context.res().isCommitted()) {
-      // Part of a file was sent. The client sees fewer bytes than Content-Length.
-      return;
-    }
-    HttpStatus status =
-        switch (refusal.getReason()) {
-          case MALFORMED -> HttpStatus.BAD_REQUEST;
-          case UNAUTHORIZED -> HttpStatus.UNAUTHORIZED;
-          case NOT_FOUND -> HttpStatus.NOT_FOUND;
-          default -> HttpStatus.SERVICE_UNAVAILABLE;
-        };
-    context.res().resetBuffer();
-    context.res().setContentLengthLong(-1);
-    context
-        .status(status)
-        .header(Header.CACHE_CONTROL, "no-store")
-        .contentType(ContentType.APPLICATION_JSON)
-        .result(
-            JsonMapper.shared()
-                .createObjectNode()
-                .put("reason", refusal.getReason().name())
-                .put("detail", refusal.getRefusal().getDetail())
-                .toString());
+  private static Reply createErrorReply(Reason reason, String detail, Response response) {
+    response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store");
+    JsonMapper mapper = JsonMapper.shared();
+    return Reply.ofBytes(
+        Reply.JSON,
+        mapper.writeValueAsBytes(
+            mapper.createObjectNode().put("reason", reason.name()).put("detail", detail)));
   }
 }

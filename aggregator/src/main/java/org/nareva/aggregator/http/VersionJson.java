@@ -2,15 +2,13 @@ package org.nareva.aggregator.http;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
@@ -18,31 +16,12 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Describes a version as JSON. The last description is cached, since readers poll the latest. */
+/** Describes a version as JSON. */
 final class VersionJson {
-  private final VersionSource source;
-  private final ReentrantLock lock = new ReentrantLock();
-  private ByteString cachedRecord = ByteString.EMPTY;
-  private byte[] cachedJson = {};
+  private VersionJson() {}
 
-  VersionJson(VersionSource source) {
-    this.source = source;
-  }
-
-  byte[] describeVersion(ByteString record) throws IOException, InterruptedException {
-    lock.lockInterruptibly();
-    try {
-      if (!record.equals(cachedRecord)) {
-        cachedJson = JsonMapper.shared().writeValueAsBytes(createTree(record));
-        cachedRecord = record;
-      }
-      return cachedJson;
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private ObjectNode createTree(ByteString record) throws IOException, InterruptedException {
+  /** {@code manifest} is null for a version that has none, or has lost it. */
+  static byte[] describeVersion(ByteString record, @Nullable Manifest manifest) throws IOException {
     Version version = Version.parseFrom(record);
     ObjectNode json =
         JsonMapper.shared()
@@ -64,19 +43,12 @@ final class VersionJson {
                       .put("sha256", Hashes.toHex(file.getHash()))
                       .put("size", file.getSize()));
     }
-    try {
-      if (version.hasManifest()) {
-        addManifest(json, readManifest(version));
-      } else {
-        json.putArray("contributions");
-      }
-    } catch (RefusedException e) {
-      // A version whose files were lost in a restore is described by its record alone.
-      if (e.getReason() != Reason.NOT_FOUND) {
-        throw e;
-      }
+    if (manifest != null) {
+      addManifest(json, manifest);
+    } else if (!version.hasManifest()) {
+      json.putArray("contributions");
     }
-    return json;
+    return JsonMapper.shared().writeValueAsBytes(json);
   }
 
   private static void addManifest(ObjectNode json, Manifest manifest) throws IOException {
@@ -106,16 +78,6 @@ final class VersionJson {
       }
       case UNRECOGNIZED -> json.put("origin", "unknown");
     }
-  }
-
-  private Manifest readManifest(Version version) throws IOException, InterruptedException {
-    ByteString.Output output = ByteString.newOutput();
-    source.copyArtifact(version.getManifest(), output);
-    ByteString manifest = output.toByteString();
-    if (!Hashes.compute(manifest).equals(version.getManifest().getHash())) {
-      throw new IOException("the manifest of version " + version.getNumber() + " is corrupt");
-    }
-    return Manifest.parseFrom(manifest);
   }
 
   private static void addContributions(ArrayNode contributions, ManifestRegion region) {

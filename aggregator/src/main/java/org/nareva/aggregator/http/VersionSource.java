@@ -1,9 +1,6 @@
 package org.nareva.aggregator.http;
 
-import java.io.IOException;
-import java.io.OutputStream;
 import java.util.OptionalLong;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.VersionChain;
@@ -18,7 +15,4 @@ public interface VersionSource {
 
   /** Returns records from {@code last} down to {@code first}, or as many as fit one reply. */
   VersionChain getChain(ChainRequest request) throws InterruptedException;
-
-  /** Copies one file of a saved version to {@code output}. */
-  void copyArtifact(BlobRef artifact, OutputStream output) throws IOException, InterruptedException;
 }

@@ -1,0 +1,34 @@
+package org.nareva.aggregator;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.nareva.aggregator.serving.CallBatcher;
+import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.serving.FileSource;
+import org.nareva.client.Blobs;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.storage.BlobId;
+
+/** The published files of a national replica. Concurrent readers share one hash check. */
+final class StoredFiles implements FileSource {
+  private final Replica replica;
+  private final CallBatcher<BlobId, Path> checks =
+      new CallBatcher<>("hash check", 4, Duration.ofMinutes(1));
+
+  StoredFiles(Replica replica) {
+    this.replica = replica;
+  }
+
+  @Override
+  public FileLease leaseFile(BlobRef file) throws IOException, InterruptedException {
+    BlobId id = Blobs.toId(file);
+    Downloads.requirePublished(replica, id);
+    return new FileLease(checks.call(id, () -> replica.getPayloads().getVerified(id)));
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+  }
+}

@@ -1,0 +1,13 @@
+package org.nareva.aggregator.serving;
+
+import java.io.IOException;
+import org.nareva.protocol.v1.BlobRef;
+
+/** Where a replica reads the files of saved versions. */
+public interface FileSource extends AutoCloseable {
+  /** Returns a local copy of {@code file}, whose hash was checked during this call. */
+  FileLease leaseFile(BlobRef file) throws IOException, InterruptedException;
+
+  @Override
+  void close();
+}
