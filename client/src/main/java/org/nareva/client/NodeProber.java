@@ -77,7 +77,10 @@ public final class NodeProber implements AutoCloseable {
       }
     }
     return new NodeStatuses(
-        replicaReplies, holderReplies, failures, config.getPeers().listExpiring(members, now));
+        replicaReplies,
+        holderReplies,
+        failures,
+        new ExpiringCertificates(config, now).mergeReports(replicaReplies));
   }
 
   @Override

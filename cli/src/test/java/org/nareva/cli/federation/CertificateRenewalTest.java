@@ -150,7 +150,10 @@ class CertificateRenewalTest {
   /** A round without its region would last until its deadline, and so delay the next roster. */
   private static void pauseTraining() throws InterruptedException {
     runSuccessfully("pause", operator, "--timeout=120");
-    awaitStatus(status -> status.get("paused").asBoolean() && status.at("/groups/0/phase").asString().equals("ended"));
+    awaitStatus(
+        status ->
+            status.get("paused").asBoolean()
+                && status.at("/groups/0/phase").asString().equals("ended"));
   }
 
   private static void startNode(String id) throws IOException {

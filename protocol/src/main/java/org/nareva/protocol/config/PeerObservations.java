@@ -2,9 +2,6 @@ package org.nareva.protocol.config;
 
 import com.google.protobuf.ByteString;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -35,15 +32,6 @@ public final class PeerObservations {
   public Optional<CertificateExpiry> findExpiry(Member member) {
     return Optional.ofNullable(getKeyMetadata(member).expiry())
         .map(time -> new CertificateExpiry(member.id(), CertificateExpiry.Kind.ROSTER, time));
-  }
-
-  /** Returns the known certificates of {@code members} that need renewal, the earliest first. */
-  public List<CertificateExpiry> listExpiring(List<Member> members, Instant now) {
-    return members.stream()
-        .flatMap(member -> findExpiry(member).stream())
-        .filter(expiry -> expiry.needsRenewal(now))
-        .sorted(Comparator.comparing(CertificateExpiry::time))
-        .toList();
   }
 
   /** Records that this node and {@code serverId} did not both accept each other's certificate. */
