@@ -87,3 +87,110 @@ tests:
           - exp_labels: {severity: info, node: site-0}
             exp_annotations: {summary: "site-0 skips invalid rows of its records file. Run nareva doctor."}
       - {eval_time: 45m, alertname: NarevaSiteRecordsPartial}
+  - name: no node has ever answered
+    interval: 1m
+    input_series:
+      - {series: 'up{job="nareva"}', values: 0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: NarevaNoMetrics
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Every replica or every node that this Prometheus scrapes is down."}
+  - name: every replica stops while a key holder runs
+    interval: 1m
+    input_series:
+      - {series: 'nareva_leader{role="national", group="national"}', values: 1x9 stale}
+      - {series: 'up{job="nareva"}', values: 1x9 0x10}
+      - {series: 'nareva_ready{role="key_holder"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaNoMetrics, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NarevaNoMetrics
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Every replica or every node that this Prometheus scrapes is down."}
+  - name: the whole national tier stops, and stays down for two days
+    interval: 1m
+    input_series:
+      - {series: 'nareva_leader{role="national", group="national"}', values: 1x9 stale}
+      - {series: 'nareva_leader{role="region", group="north"}', values: 1x3000}
+      - {series: 'nareva_upstream_reachable{role="region", group="north"}', values: 1x9 0x3000}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaNoLeader, exp_alerts: []}
+      - {eval_time: 9m, alertname: NarevaNationalTierDown, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NarevaNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: national}
+            exp_annotations: {summary: "Group national has no leader."}
+      - eval_time: 48h
+        alertname: NarevaNationalTierDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No region reaches a national leader."}
+  - name: a region's own Prometheus is quiet while it reaches the national tier
+    interval: 1m
+    input_series:
+      - {series: 'nareva_leader{role="region", group="north"}', values: 1x10}
+      - {series: 'nareva_ready{role="region", group="north"}', values: 1x10}
+      - {series: 'nareva_upstream_reachable{role="region", group="north"}', values: 1x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaNoMetrics, exp_alerts: []}
+      - {eval_time: 9m, alertname: NarevaNationalTierDown, exp_alerts: []}
+      - {eval_time: 9m, alertname: NarevaTooFewKeyHolders, exp_alerts: []}
+  - name: a whole region stops, and alerts until it leaves the roster
+    interval: 1m
+    input_series:
+      - {series: 'nareva_leader{role="region", group="north"}', values: 1x9 stale}
+      - {series: 'nareva_leader{role="national", group="national"}', values: 1x30}
+      - {series: 'nareva_connected_children{role="national", group="national"}', values: 2x9 1x20}
+      - {series: 'nareva_roster_regions{role="national", group="national"}', values: 2x19 1x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaRegionDown, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NarevaNoLeader
+        exp_alerts:
+          - exp_labels: {severity: critical, group: north}
+            exp_annotations: {summary: "Group north has no leader."}
+      - eval_time: 13m
+        alertname: NarevaRegionDown
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The national leader does not hear 1 of the regions. The status command shows which."}
+      - {eval_time: 21m, alertname: NarevaNoLeader, exp_alerts: []}
+      - {eval_time: 21m, alertname: NarevaRegionDown, exp_alerts: []}
+  - name: all scraped key holders stop
+    interval: 1m
+    input_series:
+      - {series: 'nareva_ready{role="key_holder", node="a"}', values: 1x9 stale}
+      - {series: 'nareva_ready{role="key_holder", node="b"}', values: 1x9 stale}
+      - {series: 'nareva_ready{role="key_holder", node="c"}', values: 1x9 stale}
+      - {series: 'nareva_ready{role="key_holder", node="d"}', values: 1x9 stale}
+      - {series: 'nareva_ready{role="key_holder", node="e"}', values: 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaTooFewKeyHolders, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NarevaTooFewKeyHolders
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than 5 key holders are up, so no round can be saved."}
+  - name: the national leader loses the quorum of key holders that are not scraped
+    interval: 1m
+    input_series:
+      - {series: 'nareva_leader{role="national", group="national"}', values: 1x20}
+      - {series: 'nareva_upstream_reachable{role="national", group="national"}', values: 1x9 0x10}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaTooFewKeyHolders, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NarevaTooFewKeyHolders
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Fewer than 5 key holders are up, so no round can be saved."}
+  - name: a federation that exhausted its budget does not alert
+    interval: 1m
+    input_series:
+      - {series: 'nareva_latest_version', values: 5x100}
+      - {series: 'nareva_finished', values: 1x100}
+    alert_rule_test:
+      - {eval_time: 90m, alertname: NarevaNoNewVersion, exp_alerts: []}

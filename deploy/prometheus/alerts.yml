@@ -8,6 +8,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: NarevaNoMetrics
+        expr: absent(nareva_ready) or (absent(nareva_leader) and on () up{job="nareva"} == 0)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Every replica or every node that this Prometheus scrapes is down."}
       - alert: NarevaNodeNotReady
         expr: nareva_ready == 0
         for: 10m
@@ -53,11 +58,18 @@ groups:
         expr: nareva_site_releases_remaining < 72
         labels: {severity: info}
         annotations: {summary: "{{ $labels.node }} can pay for {{ $value }} more releases."}
-  # These need every replica of a group, or all 7 key holders, in one Prometheus.
+  # These need every replica of a group in one Prometheus.
   - name: nareva-federation
     rules:
       - alert: NarevaNoLeader
-        expr: max by (group) (nareva_leader) == 0
+        # A group that is down has no series. One that left the roster is not missed by the national leader.
+        expr: |
+          max by (group) (nareva_leader) == 0
+          or (
+            max by (group) (last_over_time(nareva_leader[1d]))
+            unless max by (group) (nareva_leader)
+            unless on () nareva_connected_children >= nareva_roster_regions
+          )
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Group {{ $labels.group }} has no leader."}
@@ -65,8 +77,27 @@ groups:
         expr: sum by (group) (increase(nareva_elections_won_total[15m])) > 5
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} keeps changing its leader."}
+      - alert: NarevaNationalTierDown
+        expr: |
+          max(nareva_leader{role="region"}) == 1
+          unless max(nareva_upstream_reachable{role="region"}) == 1
+          unless max(nareva_leader{role="national"}) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No region reaches a national leader."}
+      - alert: NarevaRegionDown
+        expr: min(nareva_roster_regions - nareva_connected_children and nareva_leader == 1) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The national leader does not hear {{ $value }} of the regions. The status command shows which."}
       - alert: NarevaTooFewKeyHolders
-        expr: sum(nareva_ready{role="key_holder"}) < 5
+        expr: |
+          max(nareva_upstream_reachable{role="national"} and nareva_leader == 1) == 0
+          or (
+            (max(nareva_leader{role="national"}) == 1 or count(last_over_time(nareva_ready{role="key_holder"}[1d])))
+            unless sum(nareva_ready{role="key_holder"}) >= 5
+            unless max(nareva_upstream_reachable{role="national"}) == 1
+          )
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "Fewer than 5 key holders are up, so no round can be saved."}
@@ -74,6 +105,7 @@ groups:
         expr: |
           max(nareva_latest_version) == max(nareva_latest_version offset 1h)
           unless max(nareva_paused) == 1
+          unless max(nareva_finished) == 1
           unless max(nareva_round{role="national"}) >= (max(nareva_max_rounds) > 0)
         for: 5m
         labels: {severity: critical}
@@ -91,6 +123,10 @@ groups:
         expr: sum by (group, reason) (increase(nareva_refusals_total{subject="round"}[1h])) > 1.5
         labels: {severity: warning}
         annotations: {summary: "Group {{ $labels.group }} repeatedly refuses rounds: {{ $labels.reason }}."}
+      - alert: NarevaSharesUnopenable
+        expr: sum(increase(nareva_unopenable_shares_total[1h])) > 0
+        labels: {severity: warning}
+        annotations: {summary: "A key holder or a site is faulty. The national leader's log names both."}
       - alert: NarevaSiteBarred
         expr: max(nareva_barred_sites) > 0
         labels: {severity: warning}

@@ -54,6 +54,7 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
       meters.addGauge("latest.version", () -> status.get().getLatestVersion());
       meters.addGauge("paused", () -> status.get().getPaused() ? 1 : 0);
       meters.addGauge("finished", () -> status.get().getFinishCause().isEmpty() ? 0 : 1);
+      meters.addGauge("roster.regions", () -> config.getRoster().getRegionIds().size());
       meters.addGauge("barred.sites", () -> status.get().getView().getBarredSitesCount());
       Supplier<Schedule> schedule = () -> config.getRoster().getSettings().schedule();
       meters.addGauge("max.rounds", () -> schedule.get().maxRounds());

@@ -84,6 +84,7 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
   @Override
   public void addAggregator(NodeConfig config, AggregatorNode node) {
     NodeMeters meters = addNode(config, () -> node.getStatus().getReady());
+    meters.addGauge("upstream.reachable", () -> node.reachesUpstream() ? 1 : 0);
     AggregatorMetrics.addGauges(meters, node::getStatus);
     addProcessMetrics();
   }
