@@ -52,7 +52,9 @@ final class Federation {
     FederationDirectory directory =
         Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
     roster = directory.loadNode("national-0").getRoster();
-    for (Member member : Iterables.concat(roster.getSites(), roster.getKeyHolders())) {
+    for (Member member :
+        Iterables.concat(
+            roster.getSites(), roster.getKeyHolders(), roster.getReplicas(Roster.NATIONAL_GROUP))) {
       identities.put(member.id(), directory.loadNode(member.id()).getIdentity());
     }
     fullBudgetSiteIds = roster.getSites().stream().skip(1).map(Member::id).toList();

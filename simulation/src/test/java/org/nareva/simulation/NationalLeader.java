@@ -229,9 +229,10 @@ final class NationalLeader extends Leader {
   }
 
   /** The state machines never read a model, so its hash depends on {@code number} alone. */
-  private static Version.Builder createVersion(long number) {
+  private Version.Builder createVersion(long number) {
     ByteString hash = Hashes.compute(ByteString.copyFromUtf8("model " + number));
     return Version.newBuilder()
+        .setFederation(world.roster.getFederation())
         .setNumber(number)
         .setWeights(BlobRef.newBuilder().setHash(hash).setSize(1));
   }

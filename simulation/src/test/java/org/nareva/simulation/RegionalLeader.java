@@ -1,9 +1,11 @@
 package org.nareva.simulation;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.state.Action;
@@ -15,6 +17,8 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.RoundView;
 
@@ -55,7 +59,7 @@ final class RegionalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.Regional) action) {
-      case Action.FetchModelAndOpen fetch -> commitCommand(fetch.open());
+      case Action.FetchModelAndOpen fetch -> commitCommand(addBaseVersion(fetch.open()));
       case Action.Report report ->
           task.callWithRetry(
               name + " Report",
@@ -68,6 +72,24 @@ final class RegionalLeader extends Leader {
   @Override
   void verifyOffer(String childId, Offer offer, RoundSpec spec) {
     SiteHeader.verify(offer.getHeaders(0), spec, world.roster);
+  }
+
+  /** Signs the committed national record of the round's model, without simulating that exchange. */
+  private Command addBaseVersion(Command open) {
+    ByteString record =
+        world.national.getState().getVersionsList().stream()
+            .filter(
+                each -> Rounds.parseVersion(each).getWeights().equals(open.getOpen().getModel()))
+            .findAny()
+            .orElseThrow();
+    Identity signer = Objects.requireNonNull(world.federation.identities.get("national-0"));
+    Command.Builder command = open.toBuilder();
+    command
+        .getOpenBuilder()
+        .getBaseVersionBuilder()
+        .setRecord(record)
+        .addSignatures(VersionSignatures.sign(signer, record));
+    return command.build();
   }
 
   private CompletableFuture<?> deliverSummary(long number, Task task) {

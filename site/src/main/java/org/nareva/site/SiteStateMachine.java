@@ -6,6 +6,8 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.SitePolicy;
 import org.nareva.protocol.v1.BlobRef;
@@ -15,6 +17,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 
 /**
  * A site's decisions, as a pure function of its ledger, its region's view and its progress.
@@ -129,6 +132,11 @@ public final class SiteStateMachine {
 
   private SiteAction decideDownload(RoundView view) {
     checkModel(view.getModel());
+    Version base = VersionSignatures.verify(view.getBaseVersion(), roster);
+    if (!Versions.getTrainingModel(base).equals(view.getModel())) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the model is not that of the signed version " + base.getNumber());
+    }
     return new SiteAction.Download(view.getModel());
   }
 

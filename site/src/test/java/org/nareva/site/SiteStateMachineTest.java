@@ -23,6 +23,7 @@ import org.nareva.protocol.RoundKeys;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.SitePolicy;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
@@ -30,7 +31,9 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Spec;
+import org.nareva.protocol.v1.Version;
 
 /** Shows a site that is ready to draw in round 5 what a dishonest region could show it. */
 class SiteStateMachineTest {
@@ -40,6 +43,7 @@ class SiteStateMachineTest {
   private SitePolicy policy = federation.site.getPolicy();
   private LedgerState ledger = LedgerState.EMPTY;
   private RoundView view = validView;
+  private RoundProgress progress = RoundProgress.start(5).withModel(validView.getModel());
   private CheckInReply reply = CheckInReply.getDefaultInstance();
 
   @BeforeAll
@@ -58,6 +62,28 @@ class SiteStateMachineTest {
             draw ->
                 assertThat(draw.totalSpent())
                     .isEqualTo(1000 + draw.spec().getCalibration().getCost()));
+  }
+
+  @Test
+  void downloadsOnlyTheTrainingModelOfASignedVersion() {
+    progress = RoundProgress.start(5);
+    BlobRef model = validView.getModel();
+    BlobRef other = TestFederation.createBlobRef(ByteString.copyFromUtf8("other"));
+    view =
+        withBaseVersion(
+            federation.signVersion(Version.newBuilder().setWeights(other).setTrainingCopy(model)));
+    assertThat(decideAction()).isEqualTo(new SiteAction.Download(model));
+
+    view = withBaseVersion(federation.signVersion(Version.newBuilder().setWeights(other)));
+    assertDeclined(Reason.INVALID_MODEL);
+    view = withBaseVersion(validView.getBaseVersion().toBuilder().removeSignatures(0).build());
+    assertDeclined(Reason.INVALID_SIGNATURE);
+    view = validView.toBuilder().clearBaseVersion().build();
+    assertDeclined(Reason.INVALID_SIGNATURE);
+  }
+
+  private static RoundView withBaseVersion(SignedVersion base) {
+    return validView.toBuilder().setBaseVersion(base).build();
   }
 
   @Test
@@ -218,10 +244,9 @@ class SiteStateMachineTest {
   }
 
   private SiteAction decideAction() {
-    RoundProgress progress =
-        RoundProgress.start(5).withCheckIn(reply).withModel(validView.getModel());
+
     return new SiteStateMachine(SITE_ID, federation.roster, policy)
-        .decideAction(ledger, view, progress);
+        .decideAction(ledger, view, progress.withCheckIn(reply));
   }
 
   private void assertDeclined(Reason... reasons) {

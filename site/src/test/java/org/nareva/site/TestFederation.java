@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.nareva.masking.Keystream;
 import org.nareva.model.ModelFile;
 import org.nareva.privacy.Budget;
@@ -14,6 +15,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RoundKeys;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
+import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Identity;
@@ -26,6 +28,8 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.Version;
 
 /** A provisioned region of 8 sites, and valid documents for its rounds. */
 final class TestFederation {
@@ -39,6 +43,7 @@ final class TestFederation {
   final ByteString model;
   final ShareSealing.KeyPair roundKey = ShareSealing.generateKeyPair(Keystream.createSecret());
   private final List<Identity> holders;
+  private final List<Identity> nationalMajority;
 
   TestFederation(Path directory, int dimension, Duration deadline) {
     this.dimension = dimension;
@@ -53,6 +58,8 @@ final class TestFederation {
         roster.getKeyHolders().stream()
             .map(each -> nodes.loadNode(each.id()).getIdentity())
             .toList();
+    nationalMajority =
+        Stream.of("national-0", "national-1").map(id -> nodes.loadNode(id).getIdentity()).toList();
     model = createModel(dimension, 0.5f);
   }
 
@@ -79,6 +86,14 @@ final class TestFederation {
         .toList();
   }
 
+  SignedVersion signVersion(Version.Builder version) {
+    ByteString record = version.setFederation(roster.getFederation()).build().toByteString();
+    SignedVersion.Builder signed = SignedVersion.newBuilder().setRecord(record);
+    nationalMajority.forEach(
+        replica -> signed.addSignatures(VersionSignatures.sign(replica, record)));
+    return signed.build();
+  }
+
   RoundView createView(long round, Phase phase) {
     return createView(round, phase, model);
   }
@@ -86,6 +101,7 @@ final class TestFederation {
   RoundView createView(long round, Phase phase, ByteString baseModel) {
     BlobRef blob = createBlobRef(baseModel);
     RoundView.Builder view = RoundView.newBuilder().setRound(round).setPhase(phase).setModel(blob);
+    view.setBaseVersion(signVersion(Version.newBuilder().setWeights(blob)));
     if (phase != Phase.PHASE_OPEN) {
       view.setSpec(RoundSpec.create(roster, round, blob.getHash(), 8, createRoundKeys(round)));
     }

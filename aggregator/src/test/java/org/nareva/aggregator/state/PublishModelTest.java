@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
@@ -46,9 +47,34 @@ class PublishModelTest {
     assertThat(group.getRound().getModel()).isEqualTo(WEIGHTS);
   }
 
+  @Test
+  void refusesAFormat1RecordAlsoInAFormat1Command() {
+    Command.Builder publication = createPublication("a", Version.newBuilder().setFormatVersion(1));
+
+    group.assertRefused(publication, Reason.ROUND_NOT_READY);
+    group.assertRefused(publication.setFormatVersion(1), Reason.ROUND_NOT_READY);
+  }
+
+  @Test
+  void refusesARecordThatNamesAnotherRoster() {
+    BlobRef roster = BlobRef.newBuilder().setHash(ByteString.copyFromUtf8("roster")).build();
+    group.apply(
+        Commands.forRound(0)
+            .setAddRoster(CommittedRoster.newBuilder().setVersion(2).setFile(roster)));
+
+    group.assertRefused(
+        createPublication("a", Version.newBuilder().setRoster(WEIGHTS)), Reason.ROUND_NOT_READY);
+    group.apply(createPublication("a", Version.newBuilder().setRoster(roster)));
+    assertThat(group.state.getVersionsCount()).isEqualTo(2);
+  }
+
   private Command.Builder createPublication(String requestId) {
+    return createPublication(requestId, Version.newBuilder());
+  }
+
+  private Command.Builder createPublication(String requestId, Version.Builder record) {
     Version version =
-        Version.newBuilder()
+        record
             .setNumber(group.state.getVersionsCount())
             .setPreviousHash(Hashes.compute(group.state.getVersionsList().getLast()))
             .setWeights(WEIGHTS)

@@ -34,6 +34,7 @@ class AuthorizationTest {
       Set.of(
           "GetStatus",
           "GetVersion",
+          "GetVersionChain",
           "GetRoster",
           "Download",
           "Poll",
@@ -42,7 +43,7 @@ class AuthorizationTest {
           "Reserve",
           "Upload");
   private static final Set<String> READ_METHODS =
-      Set.of("GetStatus", "GetVersion", "GetRoster", "Download");
+      Set.of("GetStatus", "GetVersion", "GetVersionChain", "GetRoster", "Download");
   private static final String REGION_ID = "region-0-replica-0";
 
   @TempDir Path directory;
@@ -52,7 +53,7 @@ class AuthorizationTest {
     Set<String> operatorMethods = new TreeSet<>(READ_METHODS);
     operatorMethods.addAll(List.of("Control", "PublishModel"));
     Set<String> regionMethods = new TreeSet<>(CHILD_METHODS);
-    regionMethods.addAll(List.of("ForwardShares", "RecordHeaders"));
+    regionMethods.addAll(List.of("ForwardShares", "GetBaseVersion", "RecordHeaders"));
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
@@ -60,7 +61,7 @@ class AuthorizationTest {
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID), Set.of("GetStatus"),
             List.of("national-0", "national-0"),
-                Set.of("GetStatus", "GetRoster", "GetReachability"),
+                Set.of("GetStatus", "GetRoster", "GetReachability", "SignVersion"),
             List.of(REGION_ID, "national-0"), regionMethods,
             List.of("region-1-replica-0", "national-0"), regionMethods,
             List.of("operator", "national-0"), operatorMethods);
