@@ -133,7 +133,7 @@ class PublishModelTest {
     }
   }
 
-  private static GroupClient openOperator(InProcessFederation federation) {
+  static GroupClient openOperator(InProcessFederation federation) {
     return new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of());
   }
 
@@ -152,7 +152,7 @@ class PublishModelTest {
     return PublishRequest.newBuilder().setRequestId(ByteString.copyFromUtf8("%016d".formatted(id)));
   }
 
-  private static PublishRequest.Builder createRequest(int id, Path file) throws IOException {
+  static PublishRequest.Builder createRequest(int id, Path file) throws IOException {
     ByteString content = ByteString.copyFrom(Files.readAllBytes(file));
     return createRequest(id)
         .setFile(BlobRef.newBuilder().setHash(Hashes.compute(content)).setSize(content.size()));
