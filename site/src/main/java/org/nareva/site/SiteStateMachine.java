@@ -103,6 +103,9 @@ public final class SiteStateMachine {
 
   private SiteAction decideNewRelease(LedgerState ledger, RoundView view, RoundProgress progress) {
     checkEligibility(ledger, view);
+    if (progress.records() == RecordsState.UNAVAILABLE) {
+      throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records");
+    }
     if (!progress.mayTrain()) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION, "too many recent rounds closed while the site was training");
