@@ -90,7 +90,7 @@ final class SpendRegistry {
     if (replica.getRoster().getSites(regionId).stream()
         .noneMatch(site -> site.id().equals(siteId))) {
       throw new RefusedException(
-          Reason.UNAUTHORIZED, "the site is not in region " + regionId + " in the active roster");
+          Reason.NOT_FOUND, "the site is not in region " + regionId + " in the active roster");
     }
   }
 }

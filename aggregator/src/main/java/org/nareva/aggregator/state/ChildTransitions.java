@@ -74,7 +74,9 @@ final class ChildTransitions {
           child.getId() + " offered a sum of " + offer.getHeadersCount() + " sites");
     }
     GroupState next = replaceChild(state, child.toBuilder().setOffer(offer).setAnswered(true));
-    return tier == Tier.REGIONAL ? raiseHighestHeader(next, child, offer.getHeaders(0)) : next;
+    return tier == Tier.REGIONAL
+        ? raiseHighestHeader(next, child, offer.getHeaders(0))
+        : SpendTransitions.recordSummary(next, offer);
   }
 
   static GroupState acceptPayload(GroupState state, Command command) {

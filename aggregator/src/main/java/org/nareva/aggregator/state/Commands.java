@@ -11,6 +11,7 @@ import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
 
@@ -69,6 +70,7 @@ public final class Commands {
             nationalView.getModel(),
             nationalView.getBarredSitesList());
     open.putAllSuspendedSites(nationalView.getSuspendedSitesMap());
+    open.setIsLate(nationalView.getPhase() != Phase.PHASE_OPEN);
     roster.getSites(regionId).forEach(site -> open.addChildren(createChild(site.id(), 1)));
     return forRound(nationalView.getRound()).setOpen(open).build();
   }

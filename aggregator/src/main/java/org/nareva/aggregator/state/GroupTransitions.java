@@ -145,7 +145,8 @@ public final class GroupTransitions {
           .ifPresent(refusal -> entry.setAnswered(true).setRefusal(refusal));
       round.addChildren(entry);
     }
-    return SpendTransitions.recordOpening(tier, base.toBuilder().setRound(round).build(), previous);
+    return SpendTransitions.recordOpening(
+        tier, base.toBuilder().setRound(round).build(), previous, open.getIsLate());
   }
 
   /** Ends a regional round that the national tier has moved past. */

@@ -9,9 +9,11 @@ import java.util.function.LongUnaryOperator;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.MissedRounds;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.HeaderBatchReply;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.UnrecordedRounds;
@@ -35,7 +37,8 @@ public final class SpendRecords {
         maxCosts.put(createRange(missed.getFirstRound(), missed.getLastRound()), maxCost);
       }
     }
-    return buildRecord(SpendRecord.newBuilder(), state, siteId, maxCosts);
+    return buildRecord(
+        SpendRecord.newBuilder().setRound(state.getRound().getNumber()), state, siteId, maxCosts);
   }
 
   /** Returns the reply to {@code batch}, from a state that has applied it. */
@@ -49,8 +52,16 @@ public final class SpendRecords {
     return reply.build();
   }
 
-  /** Adds the region's header to {@code national}, and keeps only the rounds that both missed. */
+  /**
+   * Adds the region's header to {@code national}, and keeps only the rounds that both missed.
+   *
+   * @throws RefusedException with a retryable reason until the region has opened the national round
+   */
   public static SpendRecord mergeRegional(GroupState state, String siteId, SpendRecord national) {
+    if (national.getRound() > state.getRound().getNumber()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "the region has not opened round " + national.getRound());
+    }
     RangeMap<Long, Long> maxCosts = TreeRangeMap.create();
     for (UnrecordedRounds rounds : national.getUnrecordedList()) {
       maxCosts.put(createRange(rounds.getFirstRound(), rounds.getLastRound()), rounds.getMaxCost());
@@ -60,16 +71,16 @@ public final class SpendRecords {
     return buildRecord(national.toBuilder().clearUnrecorded(), state, siteId, maxCosts);
   }
 
-  /** If a later round exists, {@code state} may be a backup from the middle of its round. */
+  /** If it missed a whole round, {@code state} may be a backup from the middle of its round. */
   private static RangeSet<Long> findRecordedRounds(
       GroupState state, String siteId, boolean isBehind) {
     Round round = state.getRound();
     RangeSet<Long> recorded = TreeRangeSet.create();
-    if (round.getChildrenList().stream().anyMatch(site -> site.getId().equals(siteId))) {
-      recorded.add(
-          createRange(
-              state.getFirstRoundsOrDefault(siteId, 0),
-              isBehind ? SpendTransitions.getFirstUnsealedRound(round) - 1 : round.getNumber()));
+    long firstRound = state.getFirstRoundsOrDefault(siteId, 0);
+    long lastRound = round.getNumber() - (isBehind ? 1 : 0);
+    if (firstRound <= lastRound
+        && round.getChildrenList().stream().anyMatch(site -> site.getId().equals(siteId))) {
+      recorded.add(createRange(firstRound, lastRound));
     }
     for (MissedRounds missed : state.getMissedRoundsList()) {
       recorded.remove(createRange(missed.getFirstRound(), missed.getLastRound()));

@@ -9,6 +9,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.HeaderBatch;
+import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Signed;
 
@@ -40,6 +41,14 @@ public final class SpendTransitions {
     return next.build();
   }
 
+  /** National tier: repairs the record of a group restored from a backup of the current round. */
+  static GroupState recordSummary(GroupState state, Offer summary) {
+    HeaderBatch.Builder batch = HeaderBatch.newBuilder().setRound(summary.getRound());
+    return state.getFormatVersion() == 1
+        ? state
+        : recordHeaders(state, batch.addAllHeaders(summary.getHeadersList()).build());
+  }
+
   /** National tier: records that a restore lost the headers of these rounds, if there are any. */
   public static GroupState recordForgottenRounds(
       GroupState state, long firstRound, long lastRound) {
@@ -56,7 +65,7 @@ public final class SpendTransitions {
   }
 
   /** Records what a region missed between {@code previous} and its new round. */
-  static GroupState recordOpening(Tier tier, GroupState state, Round previous) {
+  static GroupState recordOpening(Tier tier, GroupState state, Round previous, boolean isLate) {
     if (tier == Tier.NATIONAL || state.getFormatVersion() == 1) {
       return state;
     }
@@ -69,11 +78,12 @@ public final class SpendTransitions {
         next.putFirstRounds(site.getId(), number);
       }
     }
-    // A group cannot distinguish an outage from a restore, before which it may have served any of
-    // the skipped rounds, and the new one.
-    return number == previous.getNumber() + 1
-        ? next.build()
-        : addMissedRounds(next.build(), getFirstUnsealedRound(previous), number, 0);
+    // A group cannot distinguish an outage from a restore. Before a restore it may have had headers
+    // of any round that is past its opening, and more of the round in which the backup was taken.
+    boolean hasSkipped = number > previous.getNumber() + 1;
+    return hasSkipped || isLate
+        ? addMissedRounds(next.build(), previous.getNumber(), isLate ? number : number - 1, 0)
+        : next.build();
   }
 
   /** Returns the first round that can have headers beyond those of a state in {@code round}. */
