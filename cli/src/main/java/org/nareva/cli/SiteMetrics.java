@@ -11,7 +11,7 @@ import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 
 /**
- * A site's metrics. They report only what its region also learns, and its policy. The outcome and
+ * A site's metrics. The state of its records file is for its own operator only. The outcome and
  * duration of training depend on records, so the training events must change no meter.
  */
 final class SiteMetrics implements Consumer<SiteEvent> {

@@ -32,11 +32,13 @@ final class AnnotationDetector {
               + "|(?:[mµμunp]?(?:g|mol|eq|iu|u)|ml|x?10\\^\\d+|k)/(?:[dmµμu]?l|min))[)\\]]?",
           Pattern.CASE_INSENSITIVE);
 
+  private final int firstNamedField;
   private final Set<Integer> textFields;
   private final Set<Integer> numericFields;
 
   /** The sets hold the field indices of the schema's categories and code lists, and numbers. */
-  AnnotationDetector(Set<Integer> textFields, Set<Integer> numericFields) {
+  AnnotationDetector(List<String> header, Set<Integer> textFields, Set<Integer> numericFields) {
+    firstNamedField = (int) header.stream().takeWhile(String::isBlank).count();
     this.textFields = textFields;
     this.numericFields = numericFields;
   }
@@ -67,10 +69,11 @@ final class AnnotationDetector {
     }
     if (wordCount == 0) {
       // Without a caption: the row lacks its identifier and every category.
-      boolean hasIdentifierColumn = !textFields.contains(0) && !numericFields.contains(0);
+      boolean hasIdentifierColumn =
+          !textFields.contains(firstNamedField) && !numericFields.contains(firstNamedField);
       boolean isTotals =
           hasIdentifierColumn
-              && firstValueIndex > 0
+              && firstValueIndex > firstNamedField
               && textFeatureCount == 0
               && !textFields.isEmpty();
       return isTotals ? Optional.of("a row of totals") : Optional.empty();
@@ -83,7 +86,7 @@ final class AnnotationDetector {
         return Optional.of("a row of totals");
       }
       if (numberCount == 0
-          && firstWordIndex == 0
+          && firstWordIndex <= firstNamedField
           && (mayBeCategory ? caption.contains(": ") : SENTENCE.matcher(caption).find())) {
         return Optional.of("a note");
       }

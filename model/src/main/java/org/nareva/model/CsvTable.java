@@ -70,7 +70,8 @@ final class CsvTable {
     }
     Set<Integer> textFields = findFields(schema.categorical());
     textFields.addAll(findFields(schema.codeLists()));
-    annotations = new AnnotationDetector(textFields, findFields(schema.numeric()));
+    annotations =
+        new AnnotationDetector(header.getFields(), textFields, findFields(schema.numeric()));
   }
 
   /** Finds the header: the first row that names all columns under some separator. */

@@ -201,6 +201,7 @@ class CsvRecordsTest {
           ward,lab_value,codes    | Total,2,I10                 | true
           ward,lab_value,codes    | Total hip replacement,2,    | true
           ward,lab_value,codes    | Average,2,                  | true
+          ,ward,lab_value,codes   | ,,2,                        | true
           ward,lab_value,codes    | ,2,                         | true
           """)
   void distinguishesRecordsFromAnnotations(String header, String row, boolean isRecord)
