@@ -13,7 +13,7 @@ A file with 3.25 million distinct codes passed `doctor`, which only parsed it, a
 | Storing synthetic records too | About 11 GB for 1,400 sites, by calculation. They are still generated, straight into slots from one table that all sites of a process share. |
 
 The heap now follows only the distinct features. Their limit is 1,000,000, and a site's `-Xmx` allows for it. A site with 960,000 features and 30 epochs started
-and reloaded within its 1,069 MiB. Accepting any count would need about 1.8 GB more at the default dimension, for what is nearly always an identifier column.
+and reloaded within its 1,069 MiB. Accepting any count would need 0.9 to 2.7 GB more at the default dimension, for what is nearly always an identifier column.
 
 One update from 400,000 records at dimension 4,000,000, in ms. Three alternating JVMs each, on a shared 32-core EPYC at a load of 40; ranges are over
 all calls after the first. Both sides gave the same `Arrays.hashCode` of the update. The scratch file was in the page cache.
