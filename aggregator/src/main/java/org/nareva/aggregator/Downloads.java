@@ -67,7 +67,7 @@ final class Downloads {
     FileLease lease =
         request.getForRound()
             ? leaseRoundFile(callerId, id, request.getOffset())
-            : leaseReaderFile(callerId, request.getBlob());
+            : leaseReaderFile(callerId, request.getBlob(), response);
     Stream stream;
     try {
       stream = new Stream(lease, request, response, onProgress);
@@ -110,7 +110,8 @@ final class Downloads {
    * A call counts until gRPC closes it, which for an aborted stream needs the client to read. So a
    * site's own readers leave most of its calls to its rounds.
    */
-  private FileLease leaseReaderFile(String callerId, BlobRef file)
+  private FileLease leaseReaderFile(
+      String callerId, BlobRef file, ServerCallStreamObserver<DownloadChunk> response)
       throws IOException, InterruptedException {
     Semaphore permits =
         readerPermits.computeIfAbsent(callerId, _ -> new Semaphore(MAX_READER_STREAMS_PER_MEMBER));
@@ -120,7 +121,8 @@ final class Downloads {
           callerId + " has " + MAX_READER_STREAMS_PER_MEMBER + " downloads in progress");
     }
     Context.current().addListener(_ -> permits.release(), Runnable::run);
-    return readerFiles.leaseFile(file);
+    // Empty chunks restart the client's stall timeout while a region fetches the file.
+    return readerFiles.leaseFile(file, () -> response.onNext(DownloadChunk.getDefaultInstance()));
   }
 
   /** Synchronized, because another call's handler may abort it. */

@@ -1,11 +1,15 @@
 package org.nareva.aggregator.serving;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.storage.BlobId;
@@ -28,12 +32,18 @@ public final class CachedFiles implements FileSource {
   private static final long LARGE_FILE_SIZE = 4 << 20;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
   private final FileCache cache;
   private final Origin origin;
   private final CallBatcher<BlobId, Boolean> checks = new CallBatcher<>("hash check", 2, TIMEOUT);
   private final CallBatcher<BlobId, Path> smallFetches = new CallBatcher<>("fetch", 2, TIMEOUT);
   private final CallBatcher<BlobId, Path> largeFetches = new CallBatcher<>("fetch", 2, TIMEOUT);
+
+  /** Iterated under its lock, so that no listener runs after its removal. */
+  private final Set<Runnable> progressListeners = Collections.synchronizedSet(new HashSet<>());
+
+  private long lastReportNanos = System.nanoTime();
 
   public CachedFiles(Path directory, long capacity, Origin origin) throws IOException {
     cache = new FileCache(directory, capacity);
@@ -54,6 +64,17 @@ public final class CachedFiles implements FileSource {
   }
 
   @Override
+  public FileLease leaseFile(BlobRef file, Runnable onProgress)
+      throws IOException, InterruptedException {
+    progressListeners.add(onProgress);
+    try {
+      return leaseFile(file);
+    } finally {
+      progressListeners.remove(onProgress);
+    }
+  }
+
+  @Override
   public void close() {
     checks.close();
     smallFetches.close();
@@ -70,10 +91,25 @@ public final class CachedFiles implements FileSource {
 
   private void copyVerified(BlobId id, Path target) throws IOException, InterruptedException {
     try (OutputStream output = Files.newOutputStream(target)) {
-      origin.copyFile(Blobs.toRef(id), output);
+      origin.copyFile(
+          Blobs.toRef(id),
+          new FilterOutputStream(output) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+              output.write(bytes, offset, length);
+              reportProgress();
+            }
+          });
     }
     if (!isIntact(target, id)) {
       throw new IOException("the fetched content does not match " + id);
+    }
+  }
+
+  private synchronized void reportProgress() {
+    if (System.nanoTime() - lastReportNanos > PROGRESS_INTERVAL.toNanos()) {
+      lastReportNanos = System.nanoTime();
+      progressListeners.forEach(Runnable::run);
     }
   }
 

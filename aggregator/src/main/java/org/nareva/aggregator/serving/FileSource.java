@@ -8,6 +8,12 @@ public interface FileSource extends AutoCloseable {
   /** Returns a local copy of {@code file}, whose hash was checked during this call. */
   FileLease leaseFile(BlobRef file) throws IOException, InterruptedException;
 
+  /** Also runs {@code onProgress}, on another thread, while it waits for fetches that advance. */
+  default FileLease leaseFile(BlobRef file, Runnable onProgress)
+      throws IOException, InterruptedException {
+    return leaseFile(file);
+  }
+
   @Override
   void close();
 }

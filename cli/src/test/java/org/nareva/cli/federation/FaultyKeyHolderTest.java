@@ -5,11 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import io.grpc.ForwardingServerCall;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerCallHandler;
-import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,25 +118,7 @@ class FaultyKeyHolderTest {
   private static KeyHolderNode startHolder(
       InProcessFederation federation, int index, UnaryOperator<ShareDeliveryReply> replyMapper)
       throws IOException {
-    var interceptor =
-        new ServerInterceptor() {
-          @Override
-          public <Q, R> ServerCall.Listener<Q> interceptCall(
-              ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-            return next.startCall(
-                new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
-                  @Override
-                  @SuppressWarnings("unchecked") // R is ShareDeliveryReply.
-                  public void sendMessage(R message) {
-                    super.sendMessage(
-                        message instanceof ShareDeliveryReply reply
-                            ? (R) replyMapper.apply(reply)
-                            : message);
-                  }
-                },
-                headers);
-          }
-        };
+    var interceptor = new ReplyInterceptor<>(ShareDeliveryReply.class, replyMapper);
     String holderId = federation.roster.getKeyHolders().get(index).id();
     return KeyHolderNode.start(
         federation.directory.loadNode(holderId), List.of(interceptor), _ -> {});

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
@@ -18,12 +20,16 @@ import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorNode;
+import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.client.GroupClient;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.FederationFile;
@@ -99,6 +105,33 @@ class SlowReaderTest {
     federation.resumeTraining();
 
     assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+  }
+
+  @Test
+  void siteDoesNotTimeOutWhileItsRegionFetchesTheFileSlowly() throws Exception {
+    Duration stallTimeout = Duration.ofSeconds(6);
+    var slowLink =
+        new ReplyInterceptor<>(
+            DownloadChunk.class,
+            chunk -> {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(130)); // 8 s for 62 chunks.
+              return chunk;
+            });
+    federation.stopNode(NATIONAL_ID);
+    ByteString.Output content = ByteString.newOutput();
+
+    try (var _ =
+            AggregatorNode.start(
+                federation.directory.loadNode(NATIONAL_ID),
+                new AggregatorOptions(_ -> {}, List.of(slowLink), false));
+        var site =
+            new GroupClient(
+                federation.directory.loadNode("region-0-site-0"), "region-0", List.of())) {
+      site.getSignedVersion(OptionalLong.empty(), InProcessFederation.TIMEOUT);
+      site.download(weights, 0, data -> ByteString.copyFrom(data).writeTo(content), stallTimeout);
+    }
+
+    assertThat(Hashes.compute(content.toByteString())).isEqualTo(weights.getHash());
   }
 
   private byte[] readResource(String replicaId, String path) throws IOException {
