@@ -49,6 +49,9 @@ public sealed interface HistoryEvent {
   /** A site received a spec that no other site in its process had received. */
   record SpecReceived(SpecInfo spec) implements HistoryEvent {}
 
+  /** The site's training failed or overran. */
+  record TrainingFailed(String site, long round) implements HistoryEvent {}
+
   /** {@code prefix} holds the first values of the release. */
   record ReleaseDrawn(String site, long round, long fingerprint, List<Integer> prefix)
       implements SiteObservation {}

@@ -25,6 +25,7 @@ import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.bench.history.HistoryEvent.SpecReceived;
+import org.nareva.bench.history.HistoryEvent.TrainingFailed;
 import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
 import org.nareva.bench.history.HistoryEvent.UploadStarted;
 import org.nareva.model.FloatTensors;
@@ -108,6 +109,8 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       long fingerprint = recorder.getFingerprint().compute(release);
       var prefix = Arrays.stream(release).limit(SAMPLE_LENGTH).boxed().toList();
       recorder.append(new ReleaseDrawn(site, round, fingerprint, prefix));
+    } else if (event instanceof SiteEvent.TrainingFailed) {
+      recorder.append(new TrainingFailed(site, event.round()));
     } else if (event instanceof SiteEvent.Recorded(long round, Signed header)) {
       recorder.append(new HeaderRecorded(site, round, Documents.parseHeader(header)));
     }

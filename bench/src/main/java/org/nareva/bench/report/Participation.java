@@ -26,6 +26,7 @@ final class Participation {
   private final long allowance;
   private final Map<Long, Map<String, HeaderInfo>> headersByRound = new HashMap<>();
   private final Map<String, TreeMap<Long, Long>> totalsBySite = new HashMap<>();
+  private final Set<HistoryEvent.TrainingFailed> failures = new HashSet<>();
   private final Map<Long, Set<String>> receiptsByRound = new HashMap<>();
   private final Map<Long, Map<String, List<HeaderInfo>>> manifestsByRound = new HashMap<>();
 
@@ -37,6 +38,7 @@ final class Participation {
     for (HistoryEntry entry : history) {
       switch (entry.event()) {
         case HistoryEvent.HeaderRecorded recorded -> addHeader(recorded.header());
+        case HistoryEvent.TrainingFailed failure -> failures.add(failure);
         case HistoryEvent.OfferSent sent -> addHeader(sent.header());
         case HistoryEvent.ReceiptReceived receipt ->
             receiptsByRound
@@ -53,7 +55,15 @@ final class Participation {
     return receiptsByRound.getOrDefault(round, Set.of());
   }
 
-  Set<String> getIncludedSites(long round) {
+  /** Counts the listed sites whose release holds an update. */
+  int countIncludedSites(long round) {
+    return (int)
+        getListedSites(round).stream()
+            .filter(site -> !failures.contains(new HistoryEvent.TrainingFailed(site, round)))
+            .count();
+  }
+
+  private Set<String> getListedSites(long round) {
     return manifestsByRound.getOrDefault(round, Map.of()).values().stream()
         .flatMap(List::stream)
         .map(HeaderInfo::site)
@@ -62,7 +72,7 @@ final class Participation {
 
   int countWastedReleases(long round) {
     Set<String> paid = new HashSet<>(headersByRound.getOrDefault(round, Map.of()).keySet());
-    paid.removeAll(getIncludedSites(round));
+    paid.removeAll(getListedSites(round));
     return paid.size();
   }
 

@@ -93,7 +93,7 @@ public final class ReportBuilder {
             OptionalLong.of(entry.openedNanos), isSaved ? entry.readNanos : entry.endedNanos),
         isSaved ? computeSeconds(entry.lastSealNanos, entry.endedNanos) : null,
         participation.countEligibleSites(round),
-        participation.getIncludedSites(round).size(),
+        participation.countIncludedSites(round),
         participation.getReceiptHolders(round).size(),
         participation.countWastedReleases(round),
         participation.listAbsentRegions(round),
