@@ -99,6 +99,7 @@ final class PrivacyReport {
     - Records never leave the hospital. A round takes one release: a model update, noised and masked.
     - Only a total of %d or more hospitals' releases is ever unmasked.
     - Not covered: that the hospital takes part, when it does, its roster weight and its spend.
+    - Timing: %s
     - %s
     - Remaining: %s.
     """
@@ -106,6 +107,7 @@ final class PrivacyReport {
                 formatNumber(budget.epsilon()),
                 formatNumber(budget.delta()),
                 minFloor,
+                describeTiming(),
                 ledger.isPresent()
                     ? "Spent: " + status.describeSpend() + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
@@ -115,6 +117,21 @@ final class PrivacyReport {
             .map(warning -> "- Warning: " + warning + "\n")
             .collect(Collectors.joining())
         + (status.policyConflict() == null ? "" : "- Warning: " + status.policyConflict() + ".\n");
+  }
+
+  private String describeTiming() {
+    String schedule =
+        "each release leaves after a fixed training duration, even if training fails.\n  ";
+    Duration duration = policy.trainingDuration();
+    return duration != null
+        ? schedule
+            + "policy.toml sets it to %s s, so it reveals nothing of the records."
+                .formatted(formatNumber(duration.toMillis() / 1000.0))
+        : schedule
+            + """
+        The region sees that duration: 1 s, 4 s, 16 s and so on, at least 3 times a local trial.
+          That reveals the training time within a factor of 4, so roughly a large hospital's size,
+          outside the guarantee. A training_duration in policy.toml reveals nothing.""";
   }
 
   private String renderSharedPatients() {

@@ -9,15 +9,19 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.RecordsState;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
+import org.nareva.site.TrainingOutcome;
 
 /**
- * A site's metrics. The state of its records file is for its own operator only. The outcome and
- * duration of training depend on records, so the training events must change no meter.
+ * A site's metrics, for its own operator only: whether training failed depends on its records. No
+ * meter shows a record count or the time that training took.
  */
 final class SiteMetrics implements Consumer<SiteEvent> {
   private final NodeMeters meters;
   private final Counter recorded;
   private final Counter delivered;
+  private final Counter trainingFailures;
+  private final Counter trainingOverruns;
+  private final AtomicLong consecutiveFailureCount = new AtomicLong();
   private final AtomicLong round = new AtomicLong();
   private final AtomicLong totalSpent = new AtomicLong();
 
@@ -25,6 +29,8 @@ final class SiteMetrics implements Consumer<SiteEvent> {
     this.meters = meters;
     recorded = meters.getCounter("site.releases.recorded");
     delivered = meters.getCounter("site.releases.delivered");
+    trainingFailures = meters.getCounter("site.training.failures");
+    trainingOverruns = meters.getCounter("site.training.overruns");
     meters.registerRefusals("site");
   }
 
@@ -32,6 +38,7 @@ final class SiteMetrics implements Consumer<SiteEvent> {
   void addGauges(long ledgerTotal) {
     raiseTotal(ledgerTotal);
     meters.addGauge("round", round::get);
+    meters.addGauge("site.training.consecutive.failures", consecutiveFailureCount::get);
     meters.addGauge("site.epsilon.spent", () -> getBudget().epsilonSpent());
     meters.addGauge("site.epsilon.cap", () -> getBudget().epsilonCap());
     meters.addGauge("site.releases.remaining", () -> getBudget().remainingReleases());
@@ -53,6 +60,14 @@ final class SiteMetrics implements Consumer<SiteEvent> {
       case SiteEvent.RoundOpened e -> round.set(e.round());
       case SiteEvent.SpendAssumed e -> raiseTotal(e.totalSpent());
       case SiteEvent.TotalAdopted e -> raiseTotal(e.totalSpent());
+      case SiteEvent.Trained _ -> consecutiveFailureCount.set(0);
+      case SiteEvent.TrainingFailed e -> {
+        consecutiveFailureCount.incrementAndGet();
+        trainingFailures.increment();
+        if (e.getOutcome() == TrainingOutcome.OVERRAN) {
+          trainingOverruns.increment();
+        }
+      }
       case SiteEvent.Recorded e -> {
         raiseTotal(SiteHeader.parse(e.header()).getTotalSpent());
         recorded.increment();

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
@@ -151,19 +152,27 @@ class MonitoringTest {
   }
 
   @Test
-  void trainingOutcomeChangesNoSiteMetric() {
+  void siteMetricsShowAFailedTrainingAndNothingOfASuccessfulOne() {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var metrics = new SiteMetrics(new NodeMeters(registry, federation.loadNode("region-0-site-0")));
     metrics.addGauges(0);
     String before = registry.scrape();
 
     metrics.accept(new SiteEvent.Trained(1));
-    metrics.accept(new SiteEvent.TrainingFailed(1, new IOException("row 7")));
     metrics.accept(new SiteEvent.ReleaseDrawn(1, new int[] {5}));
     assertThat(registry.scrape()).isEqualTo(before);
 
-    metrics.accept(new SiteEvent.RoundOpened(2));
-    assertThat(registry.scrape()).isNotEqualTo(before);
+    metrics.accept(new SiteEvent.TrainingFailed(2, new IOException("row 7")));
+    metrics.accept(new SiteEvent.TrainingFailed(3, new TimeoutException()));
+    assertThat(registry.scrape())
+        .containsPattern("nareva_site_training_failures_total\\{.*} 2.0")
+        .containsPattern("nareva_site_training_overruns_total\\{.*} 1.0")
+        .containsPattern("nareva_site_training_consecutive_failures\\{.*} 2.0")
+        .doesNotContain("row 7");
+
+    metrics.accept(new SiteEvent.Trained(4));
+    assertThat(registry.scrape())
+        .containsPattern("nareva_site_training_consecutive_failures\\{.*} 0.0");
   }
 
   @Test

@@ -213,6 +213,8 @@ final class RoundWorker implements Runnable {
     outcomeReported = true;
     if (refusal.getReason() == Reason.RECORDS_UNAVAILABLE) {
       note = LedgerNote.Kind.RECORDS_INVALID;
+    } else if (refusal.equals(Training.LAYOUT_REFUSAL)) {
+      note = LedgerNote.Kind.LAYOUT_MISMATCH;
     }
     emitEvent(new SiteEvent.Declined(round, refusal));
     try {

@@ -16,6 +16,7 @@ import org.nareva.privacy.Release;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 
 /**
  * Runs the trainer, and separates the two kinds of failure. A bad model is refused before any
@@ -23,6 +24,11 @@ import org.nareva.protocol.v1.Reason;
  * an {@link ExecutionException}, which must change nothing that the region can observe.
  */
 final class Training implements AutoCloseable {
+  static final Refusal LAYOUT_REFUSAL =
+      RefusedException.createRefusal(
+          Reason.INVALID_MODEL,
+          "the model's tensor names or shapes differ from those of the trainer's trial model");
+
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
   private static final SlowStart READING = new SlowStart(2);
 
@@ -84,9 +90,7 @@ final class Training implements AutoCloseable {
           Reason.INVALID_MODEL, "the model does not consist of " + dimension + " finite values");
     }
     if (!model.layout().equals(plan.layout())) {
-      throw new RefusedException(
-          Reason.INVALID_MODEL,
-          "the model's tensor names or shapes differ from those of the trainer's start-up trial");
+      throw new RefusedException(LAYOUT_REFUSAL);
     }
     return model;
   }

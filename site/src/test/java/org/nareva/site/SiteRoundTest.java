@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -23,12 +24,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nareva.masking.Shamir;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
+import org.nareva.model.TensorLayout;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -176,6 +181,30 @@ class SiteRoundTest {
     assertThat(region.awaitDecline(1)).isEqualTo(Reason.INVALID_MODEL);
     assertThat(trainerStarted.getCount()).isOne();
     assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  void declinesAnotherLayoutAtNoCostAndThenBeforeItChecksIn() throws Exception {
+    ByteString.Output output = ByteString.newOutput();
+    Safetensors.writeFloats(
+        output,
+        new FloatTensors(
+            TensorLayout.ofVector("other", DIMENSION), new float[DIMENSION], Map.of()));
+    ByteString model = output.toByteString();
+    for (int round = 1; round <= 2; round++) {
+      region.publishView(site.federation.createView(round, Phase.PHASE_COLLECTING, model), model);
+      assertThat(region.awaitDecline(round)).isEqualTo(Reason.INVALID_MODEL);
+    }
+    assertThat(site.readLedger()).isEmpty();
+    site.completeRound(3);
+
+    assertThat(region.checkIns)
+        .filteredOn(request -> !request.hasRefusal())
+        .extracting(CheckInRequest::getRound)
+        .containsExactly(1L, 3L);
+    assertThat(Ledger.readContents(site.dataDirectory).notes())
+        .extracting(LedgerNote::kind)
+        .containsOnly(LedgerNote.Kind.LAYOUT_MISMATCH);
   }
 
   @Test
