@@ -41,6 +41,7 @@ FIELDS_BY_MESSAGE = {
         "string operator_id = 15",
         "BlobRef roster = 17",
         "repeated int64 lost_versions = 20",
+        "string risk_calibration = 35",
     ],
     "Spec": [
         "int32 dimension = 6",

@@ -9,6 +9,7 @@ import tempfile
 import urllib.error
 import urllib.parse
 import urllib.request
+import warnings
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -58,6 +59,8 @@ class Version:
     weights_size: int
     description: Mapping[str, Any] = field(compare=False, repr=False)
     """The API's JSON object, built from the signed record and its manifest."""
+    risk_calibration: str | None = None
+    """One of expected and unreliable, or None if the model's probabilities were not assessed."""
 
 
 class ModelReader:
@@ -131,6 +134,12 @@ class ModelReader:
             temporary_path.replace(path)
 
     def _download_weights(self, version: Version) -> bytes:
+        if version.risk_calibration == "unreliable":
+            warnings.warn(
+                f"version {version.number} has risk_calibration 'unreliable': its mean predicted "
+                "risk may be off by over 25%, or its Brier score worse than a constant's",
+                stacklevel=3,
+            )
         path = f"models/{version.number}/weights"
         return self._read_from_any(
             lambda endpoint: self._fetch_file(
@@ -169,6 +178,7 @@ class ModelReader:
             round=record.round,
             origin=description["origin"],
             site_count=record.site_count,
+            risk_calibration=record.risk_calibration or None,
             hash=description["hash"],
             previous_hash=record.previous_hash.hex(),
             weights_hash=record.weights.hash.hex(),

@@ -138,6 +138,7 @@ final class RecordValidator {
     Version original = Rounds.parseVersion(earlier.get((int) number));
     require(
         version.getWeights().equals(original.getWeights())
+            && version.getRiskCalibration().equals(original.getRiskCalibration())
             && version.getOptimizerState().equals(original.getOptimizerState())
             && Versions.getTrainingModel(version).equals(Versions.getTrainingModel(original)),
         "its files are not those of its republished_version");

@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import org.nareva.client.Blobs;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.v1.BlobRef;
@@ -26,6 +27,7 @@ final class VersionFiles implements AutoCloseable {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final List<PendingFile> files = new ArrayList<>();
   private final Payloads payloads;
+  private RiskCalibration riskCalibration = RiskCalibration.UNASSESSED;
 
   VersionFiles(Payloads payloads) {
     this.payloads = payloads;
@@ -35,7 +37,8 @@ final class VersionFiles implements AutoCloseable {
     files.add(new PendingFile(setter, threads.submit(() -> Blobs.toRef(payloads.put(writer)))));
   }
 
-  void startModelWrites(Checkpoint checkpoint) {
+  void startModelWrites(Checkpoint checkpoint) throws IOException {
+    riskCalibration = RiskCalibration.fromWeights(checkpoint.weights());
     startWrite(
         Version.Builder::setWeights,
         output -> Safetensors.writeFloats(output, checkpoint.weights()));
@@ -53,7 +56,7 @@ final class VersionFiles implements AutoCloseable {
       for (PendingFile file : files) {
         file.setter().accept(version, file.blob().get());
       }
-      return version;
+      return version.setRiskCalibration(riskCalibration.getLabel());
     } catch (ExecutionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
       Throwables.throwIfInstanceOf(cause, IOException.class);

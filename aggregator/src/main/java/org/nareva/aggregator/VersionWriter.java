@@ -15,10 +15,10 @@ import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
-import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.ServerStep;
+import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
@@ -42,7 +42,7 @@ final class VersionWriter {
             .config
             .readInitialModel()
             .map(ServerOptimizer::createInitial)
-            .orElseGet(() -> ServerOptimizer.createInitial(settings.dimension()));
+            .orElseGet(settings::createBuiltInModel);
     return putModel(formatVersion == 1 ? initial : describeAsPublic(initial)).build();
   }
 
@@ -59,7 +59,6 @@ final class VersionWriter {
   void saveNext(GroupState state, ManifestUnmasking.Outcome outcome)
       throws IOException, InterruptedException {
     Round round = state.getRound();
-    Calibration calibration = replica.getSpec(round.getSpec()).getCalibration();
     int siteCount = Rounds.countAcceptedSites(round);
     int[] aggregate = outcome.result().aggregate();
     Roster roster = replica.getRoster();
@@ -67,7 +66,12 @@ final class VersionWriter {
     if (!Hashes.compute(roster.toBytes()).equals(rosterFile.getHash())) {
       throw new IOException("roster " + roster.getVersion() + " is not the round's committed one");
     }
-    ServerStep step = new ServerStep(roster, calibration, aggregate, siteCount);
+    ServerStep step =
+        ServerStep.create(
+            roster,
+            replica.getSpec(round.getSpec()),
+            aggregate,
+            SiteHeader.parseAll(Rounds.getAcceptedHeaders(round)));
     Version version;
     try (var files = new VersionFiles(replica.getPayloads())) {
       files.startWrite(
@@ -99,6 +103,11 @@ final class VersionWriter {
   /** Commits an operator's version after the latest version of {@code state}. */
   void savePublished(GroupState state, Version.Builder model)
       throws IOException, InterruptedException {
+    if (model.getOrigin() == Version.Origin.REPUBLISHED) {
+      model.setRiskCalibration(
+          Rounds.parseVersion(state.getVersions((int) model.getRepublishedVersion()))
+              .getRiskCalibration());
+    }
     Version version =
         model
             .setNumber(state.getVersionsCount())

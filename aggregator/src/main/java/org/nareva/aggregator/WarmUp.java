@@ -76,7 +76,13 @@ final class WarmUp {
         replica
             .getPayloads()
             .getVerified(Blobs.toId(Rounds.getLatestVersion(state).getOptimizerState()));
-    var step = new ServerStep(replica.getRoster(), spec.getCalibration(), total, siteCount);
+    var step =
+        ServerStep.createUnweighted(
+            replica.getRoster().getSettings(),
+            spec.getCalibration(),
+            total,
+            siteCount,
+            /* remainingRounds= */ 0);
     var _ = TrainingCopy.encode(step.apply(previousState).weights());
   }
 

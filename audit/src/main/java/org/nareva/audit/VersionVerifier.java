@@ -158,8 +158,7 @@ final class VersionVerifier {
 
     int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
-        new ServerStep(
-            roster, manifest.getSpec().getCalibration(), aggregate, manifest.getHeaders().size());
+        ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
     Path previousState = history.getFile(number - 1, Artifact.OPTIMIZER_STATE);
     require(
         previous.isLost()
@@ -225,12 +224,29 @@ final class VersionVerifier {
         Rule.RECORD,
         "it states a round or contributions but has no manifest");
     require(
+        runCheck(Rule.RECORD, this::matchesRiskCalibration),
+        number,
+        Rule.RECORD,
+        "its record, JSON and weights differ in risk_calibration");
+    require(
         runCheck(
             Rule.MODEL,
             () -> VersionModels.matchesTrainingCopy(version, getFile(Artifact.WEIGHTS))),
         number,
         Rule.MODEL,
         "its training copy is not derived from its weights");
+  }
+
+  /** The weights of a round's version are compared with its record when they are recomputed. */
+  private boolean matchesRiskCalibration() throws IOException {
+    return published
+            .description()
+            .path("risk_calibration")
+            .asString("")
+            .equals(version.getRiskCalibration())
+        && (version.hasManifest()
+            || VersionModels.matchesRiskCalibration(
+                version, Safetensors.readFloats(getFile(Artifact.WEIGHTS))));
   }
 
   private Approvals verifyApprovals(RoundManifest manifest) throws IOException {

@@ -37,6 +37,8 @@ class TamperingTest extends AuditFixture {
             "previous_hash",
             r -> r.editRecord = v -> v.setPreviousHash(OTHER_HASH)),
         createCase(Rule.SIGNATURE, "federation", r -> r.editRecord = v -> v.setFederation("other")),
+        createCase(
+            Rule.MODEL, "server step", r -> r.editRecord = v -> v.setRiskCalibration("expected")),
         createCase(Rule.RECORD, "with 27 sites", r -> r.editRecord = v -> v.setSiteCount(27)),
         createCase(Rule.RECORD, "states round 9", r -> r.editRecord = v -> v.setRound(9)),
         createCase(Rule.RECORD, "no approvals", r -> r.editRecord = v -> v.clearApprovals()),

@@ -1,6 +1,7 @@
 package org.nareva.audit;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,8 +16,8 @@ import java.util.stream.IntStream;
 import org.nareva.masking.Fingerprint;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
-import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.OperatorApprovals;
@@ -84,8 +85,7 @@ final class TestHistory {
   }
 
   void publishInitial() throws IOException {
-    Checkpoint initial =
-        ServerOptimizer.createInitial(federation.getRoster().getSettings().dimension());
+    Checkpoint initial = federation.getRoster().getSettings().createBuiltInModel();
     publishModel(
         encodeTensors(initial.weights()), encodeTensors(initial.optimizerState()), _ -> {});
   }
@@ -103,6 +103,8 @@ final class TestHistory {
         createRecord(weights, state)
             .setRoster(putFile("roster", federation.getRoster().toBytes().toByteArray()));
     record.setOperatorId(NodePlan.OPERATOR_ID);
+    FloatTensors model = Safetensors.readFloats(new ByteArrayInputStream(weights), weights.length);
+    record.setRiskCalibration(RiskCalibration.fromWeights(model).getLabel());
     edit.accept(record);
     if (record.getFormatVersion() > 1 && !record.hasOperatorApproval()) {
       record.setOperatorApproval(
@@ -143,7 +145,7 @@ final class TestHistory {
     round.editApprovals.accept(approvals);
     putFile("roster", roster.toBytes().toByteArray());
     Version.Builder record =
-        applyStep(round, new ServerStep(roster, spec.getCalibration(), aggregate, sites.size()))
+        applyStep(round, ServerStep.create(roster, spec, aggregate, SiteHeader.parseAll(headers)))
             .setRound(round.number)
             .setSiteCount(sites.size())
             .setAggregate(putInts("aggregate", aggregate))
@@ -198,7 +200,8 @@ final class TestHistory {
     byte[] state = encodeTensors(next.optimizerState());
     round.editWeights.accept(weights);
     round.editOptimizerState.accept(state);
-    return createRecord(weights, state);
+    return createRecord(weights, state)
+        .setRiskCalibration(RiskCalibration.fromWeights(next.weights()).getLabel());
   }
 
   private Version.Builder createRecord(byte[] weights, byte[] state) throws IOException {
@@ -220,6 +223,7 @@ final class TestHistory {
             .createObjectNode()
             .put("version", versions.size())
             .put("hash", Hashes.toHex(putFile("record", record.toByteArray()).getHash()));
+    description.put("risk_calibration", record.getRiskCalibration());
     ArrayNode contributions = description.putArray("contributions");
     for (Signed signed : headers) {
       Header header = SiteHeader.parse(signed);

@@ -41,11 +41,18 @@ final class EvaluateCommand extends ScoringCommand {
     }
     out.printf(
         Locale.ROOT,
-        "%d records, %d positive; AUC %.4f; log loss %.4f%n%n",
+        "%d records, %d positive; AUC %.4f; log loss %.4f%n",
         report.recordCount(),
         report.positiveCount(),
         report.auc(),
         report.logLoss());
+    out.printf(
+        Locale.ROOT,
+        "Mean predicted risk %.4f, observed %.4f; Brier score %.5f, a constant's %.5f%n%n",
+        report.meanPrediction(),
+        (double) report.positiveCount() / report.recordCount(),
+        report.brierScore(),
+        report.constantBrierScore());
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("PREDICTION", "RECORDS", "MEAN", "OBSERVED"));
     for (Evaluation.CalibrationBin bin : report.calibration()) {

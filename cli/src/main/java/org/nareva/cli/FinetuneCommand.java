@@ -61,4 +61,9 @@ final class FinetuneCommand extends ScoringCommand {
         output, summary.getRecordCount());
     return summary;
   }
+
+  @Override
+  boolean printsProbabilities() {
+    return false;
+  }
 }

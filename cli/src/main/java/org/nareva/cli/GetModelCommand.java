@@ -2,6 +2,7 @@ package org.nareva.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.nareva.model.RiskCalibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Version;
 import picocli.CommandLine.Command;
@@ -31,6 +32,8 @@ final class GetModelCommand extends VersionCommand {
             version.getSiteCount(),
             Hashes.toHex(version.getWeights().getHash()),
             output);
+    CalibrationWarning.printIfUnreliable(
+        spec.commandLine().getErr(), RiskCalibration.fromLabel(version.getRiskCalibration()));
     return ExitCode.OK;
   }
 }

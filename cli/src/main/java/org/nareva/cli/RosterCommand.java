@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.CalibrationForecast;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.ConfigException;
@@ -222,6 +223,7 @@ final class RosterCommand {
     if (!RosterRules.canReachFloor(roster)) {
       out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
     }
+    CalibrationForecast.findWarning(roster).ifPresent(out::println);
   }
 
   private static List<EnrolmentRequest> readRequests(List<Path> files) {

@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CsvSummary;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.RecordSchema;
+import org.nareva.model.RiskCalibration;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Version;
@@ -33,13 +35,21 @@ abstract class ScoringCommand extends VersionCommand {
   abstract CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
       throws IOException;
 
+  boolean printsProbabilities() {
+    return true;
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = options.loadConfig();
     RecordSchema schema = requireSchema(config);
-    float[] weights = readWeights(config);
+    FloatTensors weights = readWeights(config);
+    if (printsProbabilities()) {
+      CalibrationWarning.printIfUnreliable(
+          spec.commandLine().getErr(), RiskCalibration.fromWeights(weights));
+    }
     PrintWriter out = spec.commandLine().getOut();
-    for (String message : scoreRecords(weights, schema, out).describeSkippedRows()) {
+    for (String message : scoreRecords(weights.values(), schema, out).describeSkippedRows()) {
       spec.commandLine().getErr().println(Output.toSingleLine(csvFile + ": " + message));
     }
     if (out.checkError()) {
@@ -57,19 +67,19 @@ abstract class ScoringCommand extends VersionCommand {
     return schema;
   }
 
-  private float[] readWeights(NodeConfig config) throws IOException, InterruptedException {
+  private FloatTensors readWeights(NodeConfig config) throws IOException, InterruptedException {
     if (modelFile != null) {
       if (versionNumber != null) {
         throw new IllegalArgumentException("give --model or --version, not both");
       }
-      return ModelFiles.readForScoring(config, modelFile, options.getTimeout()).values();
+      return ModelFiles.readForScoring(config, modelFile, options.getTimeout());
     }
     Path directory = Files.createTempDirectory("nareva-model");
     try {
       Path file = directory.resolve("model.safetensors");
       Version version = saveWeights(config, file);
       spec.commandLine().getErr().println("Using version " + version.getNumber());
-      return ModelFiles.readBuiltIn(config, file).values();
+      return ModelFiles.readBuiltIn(config, file);
     } finally {
       DurableFiles.deleteRecursively(directory);
     }

@@ -49,7 +49,10 @@ class CommandsTest {
         new FederationDirectory(federation).loadOperator().getRoster().getSettings();
     writeModel(
         "model",
-        new ReadmissionTrainer(new CsvRecords(csv, settings.records(), 1000), settings.training())
+        new ReadmissionTrainer(
+                new CsvRecords(csv, settings.records(), 1000),
+                settings.training(),
+                settings::clipNorm)
             .computeUpdate(new float[1000], 1));
     writeModel("small-model", new float[10]);
   }

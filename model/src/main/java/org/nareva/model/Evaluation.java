@@ -23,6 +23,8 @@ public final class Evaluation {
    *
    * @param auc area under the ROC curve, ties counting half; NaN unless both labels occur
    * @param logLoss mean negative log-likelihood; NaN without records
+   * @param brierScore mean squared error of the predictions
+   * @param constantBrierScore that of predicting the observed rate for every record
    * @param calibration the non-empty bins, of ten with equal widths
    */
   public record Report(
@@ -30,6 +32,9 @@ public final class Evaluation {
       int positiveCount,
       double auc,
       double logLoss,
+      double meanPrediction,
+      double brierScore,
+      double constantBrierScore,
       List<CalibrationBin> calibration) {}
 
   private final float[] weights;
@@ -71,11 +76,23 @@ public final class Evaluation {
             + Arrays.stream(negatives)
                 .map(logit -> LogisticObjective.computeLoss(logit, false))
                 .sum();
+    double predictionSum =
+        DoubleStream.concat(Arrays.stream(positives), Arrays.stream(negatives))
+            .map(EncodedRecord::computeProbability)
+            .sum();
+    double squaredErrorSum =
+        DoubleStream.concat(Arrays.stream(positives).map(logit -> -logit), Arrays.stream(negatives))
+            .map(EncodedRecord::computeProbability)
+            .map(error -> error * error)
+            .sum();
     return new Report(
         recordCount,
         positives.length,
         computeRankStatistic(positives, negatives),
         lossSum / recordCount,
+        predictionSum / recordCount,
+        squaredErrorSum / recordCount,
+        (double) positives.length * negatives.length / recordCount / recordCount,
         createBins(positives, negatives));
   }
 

@@ -25,8 +25,15 @@ final class Lbfgs {
    */
   static float[] minimize(LogisticObjective objective, double firstRate, int passCount)
       throws IOException {
+    return objective.expandUpdate(
+        minimizeFrom(objective.evaluateBase(), objective, firstRate, passCount));
+  }
+
+  /** As {@link #minimize}, after the first pass has given {@code base}. Returns slots. */
+  static double[] minimizeFrom(
+      Point base, LogisticObjective objective, double firstRate, int passCount) throws IOException {
     List<Correction> history = new ArrayList<>();
-    Point current = objective.evaluateBase();
+    Point current = base;
     double[] update = new double[current.gradient().length];
     double[] step = computeStep(current, history, firstRate);
     for (int pass = 1; pass < passCount; pass++) {
@@ -53,7 +60,7 @@ final class Lbfgs {
       step = computeStep(current, history, firstRate);
     }
     addScaled(update, 1, step);
-    return objective.expandUpdate(update);
+    return update;
   }
 
   private static double[] computeStep(Point point, List<Correction> history, double firstRate) {

@@ -17,7 +17,13 @@ final class LogisticObjective {
    * <p>Those are the Hessian's large entries, because every feature correlates with the intercept.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared; the arrays are not modified.
-  record Point(double loss, double[] gradient, double[] diagonal, double[] interceptRow) {
+  record Point(
+      double loss,
+      double[] gradient,
+      double[] diagonal,
+      double[] interceptRow,
+      long recordCount,
+      long positiveCount) {
     /** Multiplies {@code vector} in place by the inverse Hessian of uncorrelated features. */
     void applyPreconditioner(double[] vector) {
       double interceptCorrection = 0;
@@ -46,6 +52,7 @@ final class LogisticObjective {
   private final double[] sums;
   private double lossSum;
   private long recordCount;
+  private long positiveCount;
 
   LogisticObjective(
       float[] base, RecordSource records, LongToDoubleFunction regularizationByRecordCount)
@@ -83,6 +90,7 @@ final class LogisticObjective {
     Arrays.fill(sums, 0);
     lossSum = 0;
     recordCount = 0;
+    positiveCount = 0;
     for (int slot = 0; slot < update.length; slot++) {
       sums[slot * STRIDE + WEIGHT] = base[indices[slot]] + update[slot];
     }
@@ -102,6 +110,7 @@ final class LogisticObjective {
     double curvature = probability * (1 - probability);
     lossSum += computeLoss(logit, record.isPositive());
     recordCount++;
+    positiveCount += record.isPositive() ? 1 : 0;
     accumulateFeature(0, INTERCEPT_VALUE, residual, curvature);
     for (int feature = 0; feature < featureCount; feature++) {
       // A repeated index adds its total value at its first occurrence and 0 afterwards.
@@ -136,6 +145,6 @@ final class LogisticObjective {
       diagonal[slot] = sums[offset + DIAGONAL] / divisor + regularization;
       interceptRow[slot] = sums[offset + INTERCEPT_ROW] / divisor;
     }
-    return new Point(loss, gradient, diagonal, interceptRow);
+    return new Point(loss, gradient, diagonal, interceptRow, recordCount, positiveCount);
   }
 }

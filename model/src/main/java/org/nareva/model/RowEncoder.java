@@ -45,10 +45,7 @@ final class RowEncoder {
     firstNumeric = schema.categorical().size();
     firstCodeList = firstNumeric + schema.numeric().size();
     numbers = new NumberParser(table, firstNumeric, firstCodeList);
-    columnHashes =
-        columns.stream()
-            .mapToLong(column -> combine(0, CellText.normalizeColumnName(column)))
-            .toArray();
+    columnHashes = columns.stream().mapToLong(RowEncoder::hashColumn).toArray();
     encodings =
         columns.stream().map(column -> CellEncoding.createForColumn(schema, column)).toList();
     positiveValues = CellEncodingV1.normalizeValues(schema.positiveValues());
@@ -116,6 +113,11 @@ final class RowEncoder {
       cacheCell(featuresByCell.get(column), cell, features, features.size());
     }
     return features;
+  }
+
+  /** Returns the prefix of a column's categories, and the feature of its logarithm. */
+  static long hashColumn(String column) {
+    return combine(0, CellText.normalizeColumnName(column));
   }
 
   private Feature encodeCategory(String category, int column) {

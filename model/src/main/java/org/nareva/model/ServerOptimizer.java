@@ -1,11 +1,10 @@
 package org.nareva.model;
 
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Map;
 
 /**
- * The national step from one model version to the next.
+ * The server step that adds the mean update to the model. It serves supplied models, sites' own
+ * trainers and format-1 federations; {@link CalibratedOptimizer} serves the built-in trainer.
  *
  * <p>The state holds the running sum of all steps and the variance of the privacy noise in it. The
  * published weights are that sum, soft-thresholded in proportion to the noise, which removes most
@@ -19,7 +18,7 @@ public final class ServerOptimizer {
   private static final String NOISE_VARIANCE = "noise_variance";
   private static final String THRESHOLD_DEVIATIONS = "threshold_deviations";
   private static final double READMISSION_THRESHOLD_DEVIATIONS = 1;
-  private static final double MAX_DEFAULT_RATE = 2;
+  static final double MAX_DEFAULT_RATE = 2;
 
   /**
    * One round's result.
@@ -46,6 +45,15 @@ public final class ServerOptimizer {
       if (noiseStandardDeviation != 0) {
         requirePositive("noiseStandardDeviation", noiseStandardDeviation);
       }
+    }
+
+    /** Adds {@code rate} times the mean update to {@code sums}, and returns the noise deviation. */
+    double addTo(float[] sums, double rate) {
+      double scale = rate * unit / rosterWeight;
+      for (int i = 0; i < sums.length; i++) {
+        sums[i] = (float) (sums[i] + scale * aggregate[i]);
+      }
+      return scale * noiseStandardDeviation;
     }
   }
 
@@ -82,31 +90,24 @@ public final class ServerOptimizer {
     return createCheckpoint(model.layout(), model.values(), 0, 0);
   }
 
-  /** Returns the next weights and state, both with the tensor names and shapes of the previous. */
-  public Checkpoint applyStep(Path previousState, Step step) throws IOException {
-    FloatTensors previous = Safetensors.readFloats(previousState);
+  /**
+   * Returns the next weights and state, both with the tensor names and shapes of the state {@code
+   * previous}, whose values it overwrites.
+   */
+  public Checkpoint applyStep(FloatTensors previous, Step step) throws InvalidTensorFileException {
     float[] sums = previous.values();
     Dimensions.requireMatch(sums, step.dimension());
-    double scale = serverRate * step.unit() / step.rosterWeight();
-    int[] aggregate = step.aggregate();
-    for (int i = 0; i < sums.length; i++) {
-      sums[i] = (float) (sums[i] + scale * aggregate[i]);
-    }
-    double noise = scale * step.noiseStandardDeviation();
+    double noise = step.addTo(sums, serverRate);
     return createCheckpoint(
         previous.layout(),
         sums,
-        parseStateValue(previous, NOISE_VARIANCE) + noise * noise,
-        parseStateValue(previous, THRESHOLD_DEVIATIONS));
+        MetadataNumbers.parseNonNegative(previous, NOISE_VARIANCE) + noise * noise,
+        MetadataNumbers.parseNonNegative(previous, THRESHOLD_DEVIATIONS));
   }
 
   private static Checkpoint createCheckpoint(
       TensorLayout layout, float[] sums, double noiseVariance, double thresholdDeviations) {
-    for (int i = 0; i < sums.length; i++) {
-      if (!Float.isFinite(sums[i])) {
-        throw new IllegalArgumentException("weight " + i + " is " + sums[i]);
-      }
-    }
+    requireFinite(sums);
     Map<String, String> metadata =
         Map.of(
             NOISE_VARIANCE, Double.toString(noiseVariance),
@@ -120,17 +121,11 @@ public final class ServerOptimizer {
         new FloatTensors(layout, weights, Map.of()), new FloatTensors(layout, sums, metadata));
   }
 
-  private static double parseStateValue(FloatTensors state, String key)
-      throws InvalidTensorFileException {
-    String message = "optimizer state has no non-negative number for " + key;
-    try {
-      double value = Double.parseDouble(state.metadata().getOrDefault(key, ""));
-      if (!(value >= 0 && Double.isFinite(value))) {
-        throw new InvalidTensorFileException(message);
+  static void requireFinite(float[] weights) {
+    for (int i = 0; i < weights.length; i++) {
+      if (!Float.isFinite(weights[i])) {
+        throw new IllegalArgumentException("weight " + i + " is " + weights[i]);
       }
-      return value;
-    } catch (NumberFormatException e) {
-      throw new InvalidTensorFileException(message);
     }
   }
 

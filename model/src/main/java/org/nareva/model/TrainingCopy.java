@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -15,13 +16,16 @@ import java.util.Optional;
  *
  * <p>Format 1, little-endian: 8 magic bytes, the dimension as 32 bits, one bit for each weight in
  * 64-bit words, and the BF16 value of each weight whose bit is set. Read as a safetensors header
- * length, the magic exceeds every limit, so the two formats cannot be confused.
+ * length, the magic exceeds every limit, so the two formats cannot be confused. Format 2, for a
+ * model with an {@link InterceptQuery}, has its share and scale as F64 after the dimension.
  *
  * <p>Rounding errors do not accumulate: a site releases a difference, which the server step adds to
  * its own unrounded state.
  */
 public final class TrainingCopy {
   private static final byte[] MAGIC = "NAREVAC1".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] QUERY_MAGIC = "NAREVAC2".getBytes(StandardCharsets.US_ASCII);
+  private static final int QUERY_SIZE = 2 * Double.BYTES;
   private static final int HEADER_SIZE = MAGIC.length + Integer.BYTES;
 
   /** The values of this many words, at most 128 KiB, are decoded in the cache. */
@@ -38,7 +42,7 @@ public final class TrainingCopy {
    * Returns the copy of a built-in model in which at least half of the weights are zero. Any other
    * model is downloaded as it is published.
    */
-  public static Optional<byte[]> encode(FloatTensors model) {
+  public static Optional<byte[]> encode(FloatTensors model) throws InvalidTensorFileException {
     if (!ModelFile.isBuiltIn(model)) {
       return Optional.empty();
     }
@@ -53,11 +57,14 @@ public final class TrainingCopy {
     if (nonzeroCount > weights.length / 2) {
       return Optional.empty();
     }
+    Optional<InterceptQuery> query = InterceptQuery.findIn(model);
+    long size = computeSize(words.length, nonzeroCount) + (query.isPresent() ? QUERY_SIZE : 0);
     ByteBuffer output =
-        ByteBuffer.allocate(Math.toIntExact(computeSize(words.length, nonzeroCount)))
+        ByteBuffer.allocate(Math.toIntExact(size))
             .order(ByteOrder.LITTLE_ENDIAN)
-            .put(MAGIC)
+            .put(query.isPresent() ? QUERY_MAGIC : MAGIC)
             .putInt(weights.length);
+    query.ifPresent(value -> output.putDouble(value.share()).putDouble(value.scale()));
     Arrays.stream(words).forEach(output::putLong);
     for (int wordIndex = 0; wordIndex < words.length; wordIndex++) {
       for (long word = words[wordIndex]; word != 0; word &= word - 1) {
@@ -79,19 +86,28 @@ public final class TrainingCopy {
   /** As {@link #read(Path, int)}, but a training copy overwrites all of {@code weights}. */
   public static FloatTensors read(Path file, float[] weights) throws IOException {
     int dimension = weights.length;
-    long size = Files.size(file);
+    long fileSize = Files.size(file);
     try (FileChannel input = FileChannel.open(file)) {
       ByteBuffer buffer =
           ByteBuffer.allocate(CHUNK_WORD_COUNT * Long.SIZE * Short.BYTES)
               .order(ByteOrder.LITTLE_ENDIAN);
-      if (size < MAGIC.length
-          || !readBytes(input, buffer, MAGIC.length).equals(ByteBuffer.wrap(MAGIC))) {
+      byte[] magic = new byte[(int) Math.min(fileSize, MAGIC.length)];
+      readBytes(input, buffer, magic.length).get(magic);
+      boolean hasQuery = Arrays.equals(magic, QUERY_MAGIC);
+      if (!hasQuery && !Arrays.equals(magic, MAGIC)) {
         return Safetensors.readFloats(file);
       }
+      long size = fileSize - (hasQuery ? QUERY_SIZE : 0);
       int wordCount = Math.ceilDiv(dimension, Long.SIZE);
       require(
           size >= computeSize(wordCount, 0) && size <= computeSize(wordCount, dimension), "size");
       require(readBytes(input, buffer, Integer.BYTES).getInt() == dimension, "dimension");
+      Map<String, String> metadata = Map.of();
+      if (hasQuery) {
+        readBytes(input, buffer, QUERY_SIZE);
+        metadata =
+            InterceptQuery.createFromStored(buffer.getDouble(), buffer.getDouble()).toMetadata();
+      }
       long[] words = new long[wordCount];
       for (int start = 0; start < wordCount; start += CHUNK_WORD_COUNT) {
         int count = Math.min(CHUNK_WORD_COUNT, wordCount - start);
@@ -106,7 +122,7 @@ public final class TrainingCopy {
         readBytes(input, buffer, count * Short.BYTES).asShortBuffer().get(values, 0, count);
         expandWords(words, start, end, values, weights);
       }
-      return ModelFile.createTensors(weights);
+      return new FloatTensors(ModelFile.createLayout(dimension), weights, metadata);
     }
   }
 

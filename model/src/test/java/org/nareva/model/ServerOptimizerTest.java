@@ -64,7 +64,7 @@ class ServerOptimizerTest {
     try (var output = Files.newOutputStream(previousState)) {
       Safetensors.writeFloats(output, state);
     }
-    Checkpoint next = new ServerOptimizer(2).applyStep(previousState, step);
+    Checkpoint next = new ServerOptimizer(2).applyStep(Safetensors.readFloats(previousState), step);
     state = next.optimizerState();
     return next.weights();
   }

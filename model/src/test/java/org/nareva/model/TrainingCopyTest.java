@@ -82,7 +82,7 @@ class TrainingCopyTest {
     return weights;
   }
 
-  private static byte[] encode(float[] weights) {
+  private static byte[] encode(float[] weights) throws IOException {
     return TrainingCopy.encode(ModelFile.createTensors(weights)).orElseThrow();
   }
 

@@ -130,6 +130,6 @@ class TrainingTest {
 
   private static Trainer createTrainer(int recordCount) {
     return new ReadmissionTrainer(
-        new SyntheticRecords(0, 0, recordCount, DIMENSION), TrainingSettings.DEFAULT);
+        new SyntheticRecords(0, 0, recordCount, DIMENSION), TrainingSettings.DEFAULT, () -> 0.3);
   }
 }

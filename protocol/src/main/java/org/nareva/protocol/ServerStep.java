@@ -2,35 +2,116 @@ package org.nareva.protocol;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.nareva.model.CalibratedOptimizer;
+import org.nareva.model.CalibratedOptimizer.Turnout;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.Header;
 
 /**
  * The step from one version's model to the next. Every input is published, so an auditor obtains
- * the same bytes as the national tier.
+ * the same bytes as the national tier. The previous optimizer state selects the optimizer, so a run
+ * keeps the one that it started with.
  */
 public final class ServerStep {
-  private final ServerOptimizer optimizer;
+  private final Settings settings;
   private final ServerOptimizer.Step step;
+  private final Turnout turnout;
 
-  /** {@code aggregate} is the sum of {@code siteCount} releases. It is not copied or modified. */
-  public ServerStep(Roster roster, Calibration calibration, int[] aggregate, int siteCount) {
-    Settings settings = roster.getSettings();
-    optimizer = new ServerOptimizer(settings.serverRate());
+  private ServerStep(
+      Settings settings,
+      double rosterWeight,
+      Calibration calibration,
+      int[] aggregate,
+      int siteCount,
+      Turnout turnout) {
+    this.settings = settings;
+    this.turnout = turnout;
     step =
         new ServerOptimizer.Step(
             aggregate,
             settings.dimension(),
             settings.clipNorm() * calibration.getUnit(),
-            roster.getTotalWeight(),
+            rosterWeight,
             calibration.getStandardDeviation(siteCount));
+  }
+
+  /**
+   * {@code aggregate} is the sum of the releases of {@code headers}. It is not copied or modified.
+   */
+  public static ServerStep create(
+      Roster roster, RoundSpec spec, int[] aggregate, List<Header> headers) {
+    // Sorted, so that the rounding does not depend on the order of the headers.
+    double listedWeight =
+        headers.stream()
+            .mapToDouble(header -> roster.findMember(header.getSiteId()).orElseThrow().weight())
+            .sorted()
+            .reduce(0, Double::sum);
+    Settings settings = roster.getSettings();
+    return new ServerStep(
+        settings,
+        roster.getTotalWeight(),
+        spec.getCalibration(),
+        aggregate,
+        headers.size(),
+        new Turnout(listedWeight, countRemainingRounds(settings, spec, headers)));
+  }
+
+  /** Creates a step without a manifest, as if every site had weight 1. */
+  public static ServerStep createUnweighted(
+      Settings settings,
+      Calibration calibration,
+      int[] aggregate,
+      int siteCount,
+      long remainingRounds) {
+    return new ServerStep(
+        settings,
+        calibration.rosterSize(),
+        calibration,
+        aggregate,
+        siteCount,
+        new Turnout(siteCount, remainingRounds));
   }
 
   /** Returns the weights and the optimizer state that follow {@code previousState}. */
   public Checkpoint apply(Path previousState) throws IOException {
-    return optimizer.applyStep(previousState, step);
+    return apply(Safetensors.readFloats(previousState));
+  }
+
+  /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
+  public Checkpoint apply(FloatTensors previousState) throws IOException {
+    return CalibratedOptimizer.ownsState(previousState)
+        ? settings
+            .createCalibratedOptimizer(settings.budget().plannedRounds())
+            .applyStep(previousState, step, turnout)
+        : new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
+  }
+
+  /**
+   * Returns how many more rounds a floor of the listed sites can pay for, within max_rounds. Their
+   * totals include rounds that were refused after the release.
+   */
+  private static long countRemainingRounds(
+      Settings settings, RoundSpec spec, List<Header> headers) {
+    long totalSpent =
+        headers.stream()
+            .mapToLong(Header::getTotalSpent)
+            .sorted()
+            .limit(spec.getCalibration().floor())
+            .max()
+            .orElseThrow();
+    long affordableRounds = (settings.budget().getCap() - totalSpent) / spec.getCost();
+    long maxRounds = settings.schedule().maxRounds();
+    return Math.max(
+        0,
+        maxRounds == 0
+            ? affordableRounds
+            : Math.min(affordableRounds, maxRounds - spec.getRound()));
   }
 }

@@ -9,6 +9,7 @@ import java.security.MessageDigest;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingCopy;
@@ -27,7 +28,7 @@ public final class VersionModels {
     String expectedHash = settings.initialModelSha256();
     Checkpoint initial =
         expectedHash == null
-            ? ServerOptimizer.createInitial(settings.dimension())
+            ? settings.createBuiltInModel()
             : ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
     // A roster names an initial model by its hash without a description.
     return (expectedHash == null
@@ -59,7 +60,12 @@ public final class VersionModels {
     ByteString weightsHash = version.getWeights().getHash();
     return (computeHash(described).equals(weightsHash)
             || computeHash(checkpoint.weights()).equals(weightsHash))
+        && matchesRiskCalibration(version, checkpoint.weights())
         && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
+  }
+
+  public static boolean matchesRiskCalibration(Version version, FloatTensors weights) {
+    return version.getRiskCalibration().equals(RiskCalibration.fromWeights(weights).getLabel());
   }
 
   private static ByteString computeHash(FloatTensors tensors) throws IOException {

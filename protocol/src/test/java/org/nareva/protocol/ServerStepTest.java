@@ -45,7 +45,10 @@ class ServerStepTest {
     }
 
     float[] weights =
-        new ServerStep(roster, calibration, aggregate, SITE_COUNT).apply(state).weights().values();
+        ServerStep.createUnweighted(roster.getSettings(), calibration, aggregate, SITE_COUNT, 0)
+            .apply(state)
+            .weights()
+            .values();
 
     assertThat(weights[0] / (roster.getSettings().serverRate() * clipNorm))
         .isCloseTo(1, within(0.04));

@@ -15,6 +15,7 @@ import org.nareva.model.SyntheticRecords;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Optimizer;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.RoundView;
@@ -103,6 +104,10 @@ public final class SiteNode implements AutoCloseable {
    */
   public static Trainer createTrainer(NodeConfig config) throws IOException {
     if (config.getTrainer().isPresent()) {
+      if (config.getRoster().getSettings().optimizer() == Optimizer.CALIBRATED) {
+        LOGGER.warn(
+            "model.optimizer is \"calibrated\", which is made for the built-in trainer; a federation of own trainers needs \"averaging\"");
+      }
       return new CommandTrainer(config, config.getTrainer().get());
     }
     if (!config.readInitialModel().map(ModelFile::isBuiltIn).orElse(true)) {
@@ -120,7 +125,8 @@ public final class SiteNode implements AutoCloseable {
 
   static Trainer createBuiltInTrainer(NodeConfig config, RecordSource records) {
     Settings settings = config.getRoster().getSettings();
-    return new ReadmissionTrainer(records, settings.training());
+    return new ReadmissionTrainer(
+        records, settings.training(), () -> config.getRoster().getSettings().clipNorm());
   }
 
   public RecordsState getRecordsState() {

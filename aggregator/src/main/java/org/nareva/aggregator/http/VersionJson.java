@@ -32,6 +32,9 @@ final class VersionJson {
             .put("previous_hash", Hashes.toHex(version.getPreviousHash()))
             .put("site_count", version.getSiteCount());
     addOrigin(json, version);
+    if (!version.getRiskCalibration().isEmpty()) {
+      json.put("risk_calibration", version.getRiskCalibration());
+    }
     ObjectNode artifacts = json.putObject("artifacts");
     for (Artifact artifact : Artifact.values()) {
       artifact

@@ -184,6 +184,7 @@ public final class RecoveryPlanner {
             .addAllLostVersions(lostNumbers)
             .setRoster(Rosters.getLast(state).getFile())
             .setWeights(base.getWeights())
+            .setRiskCalibration(base.getRiskCalibration())
             .setOptimizerState(base.getOptimizerState());
     if (base.hasTrainingCopy()) {
       version.setTrainingCopy(base.getTrainingCopy());

@@ -17,6 +17,7 @@ import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.config.NodePlan.Endpoint;
+import org.nareva.protocol.config.Optimizer;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Schedule;
@@ -63,6 +64,10 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
         Settings.DEFAULT_CLIP_NORM,
         ServerOptimizer.computeDefaultRate(
             Settings.DEFAULT_CLIP_NORM, workload.getSiteCount(), workload.budget().plannedRounds()),
+        switch (workload.trainer()) {
+          case RANDOM -> Optimizer.AVERAGING;
+          case READMISSION -> Optimizer.CALIBRATED;
+        },
         TrainingSettings.DEFAULT,
         /* records= */ null,
         schedule,

@@ -29,6 +29,7 @@ import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Optimizer;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
@@ -147,6 +148,7 @@ class MarkedRecordsTest {
         Settings.DEFAULT_FLOOR_FRACTION,
         Settings.DEFAULT_CLIP_NORM,
         1,
+        Optimizer.CALIBRATED,
         TrainingSettings.DEFAULT,
         RecordSchema.create(
             "readmitted",

@@ -70,8 +70,12 @@ final class PairwiseServer implements AutoCloseable {
               stepListener.accept(step);
             });
     var step =
-        new ServerStep(
-            roster, aggregate.calibration(), aggregate.values(), aggregate.sites().size());
+        ServerStep.createUnweighted(
+            roster.getSettings(),
+            aggregate.calibration(),
+            aggregate.values(),
+            aggregate.sites().size(),
+            roster.getSettings().countRounds() - number);
     Path previousState = getStateFile(version);
     model = writeModel(++version, step.apply(previousState));
     Files.delete(previousState);

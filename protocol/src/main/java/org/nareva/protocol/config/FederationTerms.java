@@ -14,7 +14,11 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
   private record Privacy(Budget budget, int minSites, double floorFraction) {}
 
   private record Model(
-      int dimension, double clipNorm, double serverRate, @Nullable InitialModel initial) {}
+      int dimension,
+      double clipNorm,
+      double serverRate,
+      Optimizer optimizer,
+      @Nullable InitialModel initial) {}
 
   FederationTerms {
     ConfigException.require(!name.isBlank(), "name must not be blank");
@@ -27,7 +31,11 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
    */
   static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
     Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
-    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy.budget()));
+    Optimizer defaultOptimizer =
+        root.find("trainer").isPresent() ? Optimizer.AVERAGING : Optimizer.CALIBRATED;
+    Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
+    Model model =
+        root.readTable("model", table -> readModel(table, siteCount, privacy.budget(), optimizer));
     String name = root.get("name").asString();
     RecordSchema records = readRecords(root, previous);
     if (previous == null && model.initial() != null) {
@@ -60,13 +68,15 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         privacy.floorFraction(),
         model.clipNorm(),
         model.serverRate(),
+        model.optimizer(),
         root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
         records,
         root.readTable("schedule", FederationTerms::readSchedule),
         model.initial() == null ? null : model.initial().sha256());
   }
 
-  private static Model readModel(TomlTable table, int siteCount, Budget budget) {
+  private static Model readModel(
+      TomlTable table, int siteCount, Budget budget, Optimizer defaultOptimizer) {
     double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
     ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
     InitialModel initial =
@@ -86,6 +96,10 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
             "server_rate",
             TomlValue::asDouble,
             ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())),
+        table.get(
+            "optimizer",
+            value -> value.convert(Optimizer::parse),
+            initial == null ? defaultOptimizer : Optimizer.AVERAGING),
         initial);
   }
 

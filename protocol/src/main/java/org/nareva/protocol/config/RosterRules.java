@@ -27,6 +27,7 @@ public final class RosterRules {
     // The saved model has this shape, and each site built and tried its trainer with these values.
     requireUnchanged("model.dimension", before.dimension(), after.dimension());
     requireUnchanged("model.initial", before.initialModelSha256(), after.initialModelSha256());
+    requireUnchanged("model.optimizer", before.optimizer(), after.optimizer());
     requireUnchanged("[records]", before.records(), after.records());
     requireUnchanged("[training]", before.training(), after.training());
   }

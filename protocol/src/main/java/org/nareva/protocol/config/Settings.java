@@ -1,6 +1,9 @@
 package org.nareva.protocol.config;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.CalibratedOptimizer;
+import org.nareva.model.Checkpoint;
 import org.nareva.model.RecordSchema;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TrainingSettings;
@@ -20,6 +23,7 @@ public record Settings(
     double floorFraction,
     double clipNorm,
     double serverRate,
+    Optimizer optimizer,
     TrainingSettings training,
     @Nullable RecordSchema records,
     Schedule schedule,
@@ -47,6 +51,11 @@ public record Settings(
         serverRate > 0 && Double.isFinite(serverRate),
         "server_rate must be positive, not %s",
         serverRate);
+    // A format-1 roster has no such key.
+    optimizer = Objects.requireNonNullElse(optimizer, Optimizer.AVERAGING);
+    ConfigException.require(
+        optimizer == Optimizer.AVERAGING || initialModelSha256 == null,
+        "model.optimizer must be \"averaging\" when model.initial is set");
   }
 
   /** Returns the built-in model's defaults for a roster of twice {@code minSites} sites. */
@@ -59,10 +68,29 @@ public record Settings(
         DEFAULT_CLIP_NORM,
         ServerOptimizer.computeDefaultRate(
             DEFAULT_CLIP_NORM, Math.max(1, 2 * minSites), budget.plannedRounds()),
+        Optimizer.CALIBRATED,
         TrainingSettings.DEFAULT,
         /* records= */ null,
         schedule,
         /* initialModelSha256= */ null);
+  }
+
+  /** Returns version 0 of a federation that has no initial model. */
+  public Checkpoint createBuiltInModel() {
+    return switch (optimizer) {
+      case AVERAGING -> ServerOptimizer.createInitial(dimension);
+      case CALIBRATED -> CalibratedOptimizer.createInitial(dimension);
+    };
+  }
+
+  public CalibratedOptimizer createCalibratedOptimizer(long plannedRounds) {
+    return new CalibratedOptimizer(dimension, serverRate, clipNorm, plannedRounds, records);
+  }
+
+  /** Returns the number of rounds that the budget and max_rounds allow. */
+  public long countRounds() {
+    long maxRounds = schedule.maxRounds();
+    return maxRounds == 0 ? budget.plannedRounds() : Math.min(maxRounds, budget.plannedRounds());
   }
 
   /**

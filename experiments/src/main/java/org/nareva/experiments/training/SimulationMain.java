@@ -1,0 +1,198 @@
+package org.nareva.experiments.training;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.experiments.training.SimulatedRun.Participation;
+import org.nareva.model.CsvRecords;
+import org.nareva.model.EncodedRecords;
+import org.nareva.model.Evaluation;
+import org.nareva.model.RecordSource;
+import org.nareva.model.RiskCalibration;
+import org.nareva.model.SyntheticRecords;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.CalibrationForecast;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodePlan;
+import org.nareva.protocol.config.Optimizer;
+import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.Settings;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Prints one CSV row for each evaluated version of each simulated run. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Simulate the training of federation files.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class SimulationMain implements Callable<Integer> {
+  private static final int VALIDATION_RECORD_COUNT = 100_000;
+
+  @Spec CommandSpec spec;
+
+  @Parameters(arity = "1..*", description = "With CSV records, held-out.csv must be beside each.")
+  List<Path> files;
+
+  @Option(names = "--runs", description = "Runs of each file.")
+  int runCount = 10;
+
+  @Option(names = "--seed", description = "Of the first run's noise. Each run has the next.")
+  long firstSeed = 1;
+
+  @Option(names = "--optimizer", description = "Replaces model.optimizer.")
+  @Nullable Optimizer optimizer;
+
+  @Option(names = "--max-dimension", description = "The noise stays that of model.dimension.")
+  int maxDimension = 1 << 16;
+
+  @Option(names = "--dropouts", description = "The fraction that checks in but does not deliver.")
+  double dropoutFraction;
+
+  @Option(names = "--sample", description = "Train max(this, listed sites / round) sites a round.")
+  int sampleSize = Integer.MAX_VALUE;
+
+  @Option(names = "--stop-after", description = "End early, without changing the schedule.")
+  long maxRoundCount = Long.MAX_VALUE;
+
+  @Option(names = "--every-version", description = "Evaluate all versions, not only the last.")
+  boolean evaluatesEveryVersion;
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new SimulationMain()).setCaseInsensitiveEnumValuesAllowed(true);
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    spec.commandLine()
+        .getOut()
+        .println("file,seed,version,auc,predicted_over_observed,brier_skill,assessment,forecast");
+    for (int index = 0; index < files.size(); index++) {
+      simulateFile(files.get(index), firstSeed + (long) index * runCount);
+    }
+    return 0;
+  }
+
+  private void simulateFile(Path file, long seed) throws IOException {
+    FederationFile federation = FederationFile.load(file);
+    Settings settings = overrideSettings(federation.settings());
+    List<RecordsConfig> configs =
+        federation.nodes().stream().map(NodePlan::records).filter(Objects::nonNull).toList();
+    List<RecordSource> sources = new ArrayList<>();
+    try {
+      for (RecordsConfig config : configs) {
+        sources.add(openRecords(config, settings));
+      }
+      sources.add(
+          configs.getFirst() instanceof RecordsConfig.Synthetic synthetic
+              ? SyntheticRecords.createValidationSet(
+                  synthetic.seed(), VALIDATION_RECORD_COUNT, settings.dimension())
+              : openRecords(new RecordsConfig.Csv(file.resolveSibling("held-out.csv")), settings));
+      int siteCount = configs.size();
+      Calibration calibration =
+          Calibration.compute(
+              federation.settings().dimension(),
+              siteCount,
+              Calibration.computeFloor(settings.minSites(), settings.floorFraction(), siteCount),
+              settings.budget().getAllowance());
+      var scenario =
+          new Scenario(
+              file,
+              settings,
+              calibration,
+              sources.subList(0, siteCount),
+              sources.getLast(),
+              new CalibrationForecast(federation.settings(), siteCount, 1).isCalibrated());
+      IntStream.range(0, runCount).parallel().forEach(run -> simulateRun(scenario, seed + run));
+    } finally {
+      for (RecordSource source : sources) {
+        if (source instanceof EncodedRecords encoded) {
+          encoded.close();
+        }
+      }
+    }
+  }
+
+  private record Scenario(
+      Path file,
+      Settings settings,
+      Calibration calibration,
+      List<RecordSource> sites,
+      RecordSource heldOut,
+      boolean isForecastCalibrated) {}
+
+  private void simulateRun(Scenario scenario, long seed) {
+    var run = new SimulatedRun(scenario.settings(), scenario.calibration(), scenario.sites(), seed);
+    int listedCount = (int) Math.round(scenario.sites().size() * (1 - dropoutFraction));
+    long roundCount = Math.min(maxRoundCount, scenario.settings().countRounds());
+    try {
+      for (long round = 1; round <= roundCount; round++) {
+        int trainedCount = Math.clamp(sampleSize, (int) (listedCount / round), listedCount);
+        run.runRound(run.getWeights(), new Participation(listedCount, trainedCount));
+        if (evaluatesEveryVersion || round == roundCount) {
+          Evaluation.Report report =
+              Evaluation.createReport(run.getWeights().values(), scenario.heldOut());
+          spec.commandLine()
+              .getOut()
+              .printf(
+                  Locale.ROOT,
+                  "%s,%d,%d,%.5f,%.4f,%.5f,%s,%b%n",
+                  scenario.file(),
+                  seed,
+                  round,
+                  report.auc(),
+                  report.meanPrediction() * report.recordCount() / report.positiveCount(),
+                  1 - report.brierScore() / report.constantBrierScore(),
+                  RiskCalibration.fromWeights(run.getWeights()).getLabel(),
+                  scenario.isForecastCalibrated());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Settings overrideSettings(Settings settings) {
+    return new Settings(
+        Math.min(settings.dimension(), maxDimension),
+        settings.budget(),
+        settings.minSites(),
+        settings.floorFraction(),
+        settings.clipNorm(),
+        settings.serverRate(),
+        Objects.requireNonNullElse(optimizer, settings.optimizer()),
+        settings.training(),
+        settings.records(),
+        settings.schedule(),
+        settings.initialModelSha256());
+  }
+
+  private static RecordSource openRecords(RecordsConfig config, Settings settings)
+      throws IOException {
+    return switch (config) {
+      case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
+          new SyntheticRecords(seed, hospitalIndex, recordCount, settings.dimension());
+      case RecordsConfig.Csv(Path path) ->
+          EncodedRecords.encodeFile(
+              new CsvRecords(
+                  path, Objects.requireNonNull(settings.records()), settings.dimension()),
+              Path.of(System.getProperty("java.io.tmpdir")));
+    };
+  }
+}

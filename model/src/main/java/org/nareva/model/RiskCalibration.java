@@ -1,0 +1,52 @@
+package org.nareva.model;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * Whether a version's mean predicted risk is expected to be within 25% of the observed rate, with a
+ * Brier score no worse than a constant's, at least 9 times in 10. It is a prediction from public
+ * parameters and noised values, not a measurement on records.
+ */
+public enum RiskCalibration {
+  /** The model was not trained by the {@link CalibratedOptimizer}. */
+  UNASSESSED,
+  EXPECTED,
+  UNRELIABLE;
+
+  private static final String KEY = "risk_calibration";
+
+  /** In log-odds. Both limits are checked against simulations in journal/risk-calibration.md. */
+  private static final double MAX_INTERCEPT_DEVIATION = 0.17;
+
+  private static final double MAX_FEATURE_NOISE = 0.2;
+
+  static RiskCalibration assessVersion(double interceptVariance, FeatureProgress features) {
+    return Math.sqrt(interceptVariance) <= MAX_INTERCEPT_DEVIATION
+            && features.computeRelativeNoise() <= MAX_FEATURE_NOISE
+        ? EXPECTED
+        : UNRELIABLE;
+  }
+
+  /** Returns what the metadata of a version's weights states. */
+  public static RiskCalibration fromWeights(FloatTensors weights) {
+    return fromLabel(weights.metadata().getOrDefault(KEY, ""));
+  }
+
+  public static RiskCalibration fromLabel(String label) {
+    return Arrays.stream(values())
+        .filter(value -> value.getLabel().equals(label))
+        .findFirst()
+        .orElse(UNASSESSED);
+  }
+
+  /** Returns the value's spelling in metadata, records and JSON, which omit an empty one. */
+  public String getLabel() {
+    return this == UNASSESSED ? "" : name().toLowerCase(Locale.ROOT);
+  }
+
+  Map<String, String> toMetadata() {
+    return Map.of(KEY, getLabel());
+  }
+}

@@ -1,0 +1,24 @@
+package org.nareva.protocol.config;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** The server step with which a federation's first run starts. */
+public enum Optimizer {
+  /** Adds the mean update, for any trainer. A format-1 roster has this one. */
+  @JsonProperty("averaging")
+  AVERAGING,
+
+  /** Estimates the intercept separately. Needs the built-in trainer. */
+  @JsonProperty("calibrated")
+  CALIBRATED;
+
+  static Optimizer parse(String text) {
+    return switch (text) {
+      case "averaging" -> AVERAGING;
+      case "calibrated" -> CALIBRATED;
+      default ->
+          throw new IllegalArgumentException(
+              "expected \"calibrated\" or \"averaging\", got \"" + text + "\"");
+    };
+  }
+}
