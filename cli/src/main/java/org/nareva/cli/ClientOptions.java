@@ -58,11 +58,18 @@ final class ClientOptions {
       throw new ConfigException(
           "this command needs the operator's directory, not that of " + config.getSelf().id());
     }
-    try (GroupClient client = openClient(config)) {
-      client.refreshRoster(getTimeout().dividedBy(3));
-    }
-    new RosterRecovery(config, getTimeout().dividedBy(3)).exchangeRosters();
+    refreshRoster(config, getTimeout());
     return config;
+  }
+
+  /** An operator has no running node that would follow the rosters and their renewals. */
+  static void refreshRoster(NodeConfig operator, Duration commandTimeout)
+      throws InterruptedException {
+    Duration timeout = commandTimeout.dividedBy(3);
+    try (GroupClient client = openClient(operator)) {
+      client.refreshRoster(timeout);
+    }
+    new RosterRecovery(operator, timeout).exchangeRosters();
   }
 
   FederationStatus fetchStatus(NodeConfig operator) throws InterruptedException {

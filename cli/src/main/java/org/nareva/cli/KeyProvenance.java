@@ -71,7 +71,7 @@ record KeyProvenance(NodeConfig config) {
               .formatted(formatIds(unknownIds)));
     }
     return findings.isEmpty()
-        ? Diagnosis.pass(subject, "made by their owner, with 'nareva enrol'")
+        ? Diagnosis.pass(subject, "every key in use is from 'nareva enrol'")
         : Diagnosis.warn(subject, String.join("; ", findings));
   }
 

@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
@@ -25,6 +26,9 @@ final class ModelDownload {
   /** Fails once {@code timeout} passes with no answer or no further byte. */
   static Version saveWeights(NodeConfig config, OptionalLong number, Path target, Duration timeout)
       throws IOException, InterruptedException {
+    if (config.getSelf().role() == Role.OPERATOR) {
+      ClientOptions.refreshRoster(config, timeout);
+    }
     try (GroupClient client = ClientOptions.openClient(config)) {
       Version version = Version.parseFrom(client.getVersion(number, timeout));
       DurableFiles.write(target, output -> copyBlob(client, version.getWeights(), output, timeout));

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RosterRecovery;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationDirectory;
@@ -78,6 +79,7 @@ final class UpCommand implements Callable<Integer> {
       while (processes.getProcessCount() > 0) {
         Thread.sleep(POLL_INTERVAL);
         reportEndedChildren(processes);
+        new RosterRecovery(operator, STATUS_TIMEOUT).exchangeRosters();
         Optional<ReplicaStatus> leader =
             national.getStatuses(STATUS_TIMEOUT).values().stream()
                 .flatMap(Optional::stream)
@@ -87,7 +89,7 @@ final class UpCommand implements Callable<Integer> {
           if (leader.get().getRosterVersion() > operator.getRoster().getVersion()) {
             national.refreshRoster(STATUS_TIMEOUT);
           }
-          reportProgress(federation, operator.getRoster(), leader.get(), out);
+          reportProgress(federation, leader.get(), out);
         }
       }
     }
@@ -127,7 +129,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private void reportProgress(
-      FederationDirectory federation, Roster roster, ReplicaStatus leader, PrintWriter out) {
+      FederationDirectory federation, ReplicaStatus leader, PrintWriter out) {
     if (!leader.getNodeId().equals(reportedLeader)) {
       reportedLeader = leader.getNodeId();
       String url = federation.loadNode(reportedLeader).getHttp().getUrl();

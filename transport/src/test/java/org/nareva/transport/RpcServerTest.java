@@ -31,7 +31,10 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,24 +51,33 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.UploadChunk;
@@ -204,6 +216,18 @@ class RpcServerTest {
 
   private static ReplicaStatus getStatus(ManagedChannel channel) {
     return AggregatorGrpc.newBlockingStub(channel).getStatus(StatusRequest.getDefaultInstance());
+  }
+
+  /** Returns a roster that gives {@code id} a new certificate, which may have expired by then. */
+  private ByteString signRenewal(String id, Instant expiry) throws IOException {
+    EnrolmentRequest request =
+        EnrolmentRequest.read(NodeDirectory.open(federation.getNodeFile(id)).renewKeys(expiry));
+    Path file = federation.getRosterFile();
+    var draft = new RosterDraft(RootKey.load(federation.getRootKeyFile()), file);
+    draft.replaceMember(
+        new EnrolmentRequest(request.member(), request.rootPublicKey(), Instant.MAX, ""));
+    Files.delete(file);
+    return draft.signRoster(file).toBytes();
   }
 
   private static Reason getReason(Throwable failure) {
@@ -504,5 +528,50 @@ class RpcServerTest {
 
     assertThatThrownBy(() -> startServer(config))
         .hasMessageContaining("cannot listen on " + config.getApiListenAddress());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {SITE_ID, SERVER_ID})
+  void certificateThatExpiresOnAnOpenConnectionIsRefusedByName(String id) throws Exception {
+    NodeConfig serverConfig = federation.loadNode(SERVER_ID);
+    server.close();
+    startServer(serverConfig);
+    Duration lifetime = Duration.ofSeconds(1);
+    ManagedChannel channel;
+    // On a loaded machine, a certificate can expire before the first call.
+    do {
+      lifetime = lifetime.multipliedBy(2);
+      assertThat(lifetime).isLessThan(Duration.ofMinutes(2));
+      serverConfig.adoptRoster(signRenewal(id, Instant.now().plus(lifetime)), Files::write);
+      Identity site = federation.loadNode(SITE_ID).getIdentity();
+      channel = id.equals(SITE_ID) ? openCustomChannel(createClientTls(site)) : openSiteChannel();
+    } while (findCallFailure(channel) != null);
+
+    Thread.sleep(lifetime);
+    assertThat(findCallFailure(channel))
+        .hasMessageContaining("the certificate of " + id + " expired at");
+  }
+
+  private static Throwable findCallFailure(ManagedChannel channel) {
+    return catchThrowable(() -> getStatus(channel));
+  }
+
+  @Test
+  void rosterChannelCarriesNoOtherCallAndSendsNoRosterToAnotherServer() {
+    NodeConfig site = federation.loadNode(SITE_ID);
+    Member replica = site.getRoster().findMember(SERVER_ID).orElseThrow();
+    assertThat(
+            findCallFailure(
+                registerChannel(RosterChannels.openToReplica(site, replica, site.getIdentity()))))
+        .hasMessageContaining("does not permit");
+
+    Member otherAtSameAddress =
+        Provisioner.create(plan, directory.resolve("other")).loadNode(SERVER_ID).getSelf();
+    var stub =
+        KeyHolderGrpc.newBlockingStub(
+            registerChannel(
+                RosterChannels.openToKeyHolder(site, otherAtSameAddress, site.getIdentity())));
+    assertThat(catchThrowable(() -> stub.setRoster(RosterFile.getDefaultInstance())))
+        .hasRootCauseMessage("peer certificate is not one of " + SERVER_ID);
   }
 }

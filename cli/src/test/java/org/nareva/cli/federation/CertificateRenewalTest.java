@@ -1,6 +1,7 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.fail;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
@@ -15,8 +16,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,7 @@ import org.nareva.cli.CommandResult;
 import org.nareva.client.RosterWatcher;
 import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.RootKey;
@@ -72,11 +76,19 @@ class CertificateRenewalTest {
     startNode("north-site-0");
     awaitTraining();
 
+    for (String id : listIds(member -> member.role().isAggregator())) {
+      waitUntil(() -> catchThrowable(() -> fetchJson(id, "/v1/models/latest")), Objects::isNull);
+    }
     assertThat(runSuccessfully("status", operator))
         .contains("Warning: the certificate of north-site-0 expires at");
-    assertThat(fetchDashboard().get("certificate_warnings")).hasSameSizeAs(listIds(_ -> true));
+    assertThat(fetchJson("national-0", "/dashboard/state.json").get("certificate_warnings"))
+        .hasSameSizeAs(listIds(_ -> true));
 
     consortium.publishRoster("--replace", renewKeys(listIds(_ -> true), computeExpiry(31)));
+    long version = consortium.readRoster().getVersion();
+    awaitConfigs(config -> config.getRoster().getVersion() == version);
+    // The operator has run no command since its certificate was replaced.
+    runSuccessfully("model", "get", operator, "--timeout=120", "-o", path.resolve("model"));
     assertThat(awaitTraining().get("expiring_certificates")).isEmpty();
   }
 
@@ -135,11 +147,7 @@ class CertificateRenewalTest {
     List<String> ids = listIds(_ -> true);
     signExpiredCertificates(ids);
     installRoster(ids);
-    awaitStatus(
-        _ ->
-            WATCHERS.keySet().stream()
-                .map(id -> federation.getStartedConfig(id).getCertificateExpiry().time())
-                .allMatch(PAST_EXPIRY::equals));
+    awaitConfigs(config -> config.getCertificateExpiry().time().equals(PAST_EXPIRY));
 
     consortium.rosterFile = consortium.signRoster("--replace", renewKeys(ids, computeExpiry(100)));
     installRoster(List.of("national-2"));
@@ -225,21 +233,32 @@ class CertificateRenewalTest {
         .toList();
   }
 
+  private static void awaitConfigs(Predicate<NodeConfig> condition) throws InterruptedException {
+    waitUntil(
+        () -> WATCHERS.keySet().stream().map(federation::getStartedConfig),
+        configs -> configs.allMatch(condition));
+  }
+
   private static JsonNode awaitStatus(Predicate<JsonNode> condition) throws InterruptedException {
+    return waitUntil(() -> runCommand("status", operator, "--json").parseJson(), condition);
+  }
+
+  private static <T> T waitUntil(Supplier<T> source, Predicate<T> condition)
+      throws InterruptedException {
     long endNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (System.nanoTime() - endNanos < 0) {
-      JsonNode status = runCommand("status", operator, "--json").parseJson();
-      if (condition.test(status)) {
-        return status;
+      T value = source.get();
+      if (condition.test(value)) {
+        return value;
       }
       Thread.sleep(200);
     }
     return fail("timeout; status: %s", runCommand("status", operator));
   }
 
-  private static JsonNode fetchDashboard() throws IOException {
+  private static JsonNode fetchJson(String replicaId, String resource) throws IOException {
     try (InputStream body =
-        federation.getHttpUri("national-0").resolve("/dashboard/state.json").toURL().openStream()) {
+        federation.getHttpUri(replicaId).resolve(resource).toURL().openStream()) {
       return JsonMapper.shared().readTree(body);
     }
   }

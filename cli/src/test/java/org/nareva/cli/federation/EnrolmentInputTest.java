@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import com.google.protobuf.ByteString;
@@ -15,10 +16,15 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
+import org.nareva.client.RosterWatcher;
 import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
@@ -162,6 +168,48 @@ class EnrolmentInputTest {
             () -> Tls.createTrustManager(() -> roster, _ -> true).checkClientTrusted(chain, "EC"))
         .isInstanceOf(CertificateExpiredException.class);
     assertThat(runCommand("doctor", node).out()).contains("FAIL  certificate: expired");
+  }
+
+  @Test
+  void requestRefusesAHostNameThatNoPeerCanDial() {
+    Path node = consortium.createPath();
+    CommandResult result =
+        runCommand(
+            "enrol",
+            "request",
+            node,
+            "--id=a",
+            "--role=keyholder",
+            "--address=key_holder:7400",
+            "--root-public-key",
+            consortium.rootPublicKey);
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(result.err()).contains("\"key_holder\"", "without _");
+    assertThat(node).doesNotExist();
+  }
+
+  @Test
+  void runningReplicaAdoptsAnInstalledRosterOnlyAfterItsRound() throws Exception {
+    NodeConfig config = consortium.directory.loadNode("national-2");
+    Consortium.runSuccessfully(
+        "enrol", "install", consortium.getNode("national-2"), consortium.signRoster());
+    var versions = new LinkedBlockingQueue<Long>();
+    var checkCount = new AtomicInteger();
+    Supplier<OptionalLong> roundInProgress =
+        () -> {
+          versions.add(config.getRoster().getVersion());
+          return checkCount.incrementAndGet() == 1 ? OptionalLong.of(7) : OptionalLong.empty();
+        };
+    try (var _ = RosterWatcher.start(config, roundInProgress)) {
+      assertTimeoutPreemptively(
+          InProcessFederation.TIMEOUT,
+          () -> {
+            while (config.getRoster().getVersion() == 1) {
+              Thread.sleep(50);
+            }
+          });
+    }
+    assertThat(versions).containsExactly(1L, 1L);
   }
 
   @Test
