@@ -78,10 +78,9 @@ public final class AggregatorNode implements AutoCloseable {
   private void startServices(AggregatorOptions options) throws IOException {
     Presence presence = new Presence();
     RunningSum sum = new RunningSum(replica);
-    ModelPublisher publisher = new ModelPublisher(replica);
     TierDuties duties =
         replica.tier == Tier.NATIONAL
-            ? new NationalDuties(replica, sum, publisher)
+            ? new NationalDuties(replica, sum)
             : new RegionalDuties(replica, presence, sum);
     closers.push(duties::close);
     Intake intake = new Intake(replica, duties);
@@ -105,13 +104,16 @@ public final class AggregatorNode implements AutoCloseable {
             new Downloads(replica, files),
             versions,
             rosters,
-            publisher,
             handover);
     var marshaller = new UploadChunkMarshaller();
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
     closers.push(
-        RpcServer.start(replica.config, List.of(marshaller.install(service)), interceptors)::close);
+        RpcServer.start(
+                replica.config,
+                List.of(marshaller.install(service), duties.getService()),
+                interceptors)
+            ::close);
     status = service::createStatus;
     reachesUpstream = handover::probeUpstream;
     Dashboard dashboard =

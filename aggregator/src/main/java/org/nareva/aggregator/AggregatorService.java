@@ -4,6 +4,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.OptionalLong;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.state.Commands;
@@ -12,6 +13,7 @@ import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.ExpiringCertificates;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
@@ -64,7 +66,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private static final int MAX_CHECK_IN_SIZE = 4096;
 
   @FunctionalInterface
-  private interface Handler<T> {
+  interface Handler<T> {
     T handle() throws IOException, InterruptedException;
   }
 
@@ -76,7 +78,6 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   private final Downloads downloads;
   private final VersionSource versions;
   private final RosterUpdates rosters;
-  private final ModelPublisher publisher;
   private final Handover handover;
   private final SpendRegistry spends;
 
@@ -89,10 +90,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
       Downloads downloads,
       VersionSource versions,
       RosterUpdates rosters,
-      ModelPublisher publisher,
       Handover handover) {
     this.handover = handover;
-    this.publisher = publisher;
     this.replica = replica;
     this.duties = duties;
     this.presence = presence;
@@ -202,7 +201,13 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
   @Override
   public void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
-    Member caller = requireReader();
+    // A restored national group fetches the files that a region has copied.
+    Member caller = Callers.getCaller();
+    if (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL) {
+      request = request.toBuilder().setForRound(true).build();
+    } else {
+      requireReader();
+    }
     Runnable onProgress =
         caller.role() == Role.SITE ? () -> presence.recordActivity(caller.id()) : () -> {};
     try {
@@ -259,7 +264,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
   @Override
   public StreamObserver<PublishChunk> publishModel(StreamObserver<PublishReply> response) {
     requireOperatorAtLeader();
-    ModelPublisher.Call call = publisher.openCall(Callers.getCaller().id());
+    requireConfirmedTerm();
+    ModelPublisher.Call call = requireNationalTier().openPublication(Callers.getCaller().id());
     ((ServerCallStreamObserver<PublishReply>) response).setOnCancelHandler(() -> {});
     return new StreamObserver<>() {
       @Override
@@ -309,6 +315,10 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     }
     if (replica.tier == Tier.NATIONAL) {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
+      status.setReady(status.getReady() && replica.confirmation.getConfirmedTerm() > 0);
+      if (status.getLeader() && replica.confirmation.needsRecovery()) {
+        status.setRecoveryProgress(replica.confirmation.getDetail());
+      }
     }
     return status
         .setReady(status.getReady() && replica.group.hasAllPayloads())
@@ -319,6 +329,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         .setLatestVersion(Math.max(0, state.getVersionsCount() - 1))
         .setPaused(!state.getPauseCause().isEmpty())
         .setPauseCause(state.getPauseCause())
+        .addAllExpiringCertificates(
+            new ExpiringCertificates(replica.config, Instant.now()).createReport())
         .build();
   }
 
@@ -362,7 +374,24 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     String childId = duties.getChildId(Callers.getCaller());
     replica.requireLeader();
     presence.recordActivity(childId);
+    requireConfirmedTerm();
     return childId;
+  }
+
+  /** A national group that may have been restored must not act on its state. */
+  private void requireConfirmedTerm() {
+    try {
+      if (replica.tier == Tier.NATIONAL) {
+        replica.confirmation.awaitConfirmed();
+      }
+    } catch (InterruptedException e) {
+      throw handleInterrupt();
+    }
+  }
+
+  private static RefusedException handleInterrupt() {
+    Thread.currentThread().interrupt();
+    return new RefusedException(Reason.BUSY, "the replica is stopping");
   }
 
   private static boolean isKnown(Round round, PollRequest request) {
@@ -375,15 +404,14 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     sendReply(response, () -> VersionReply.newBuilder().setVersion(handler.handle()).build());
   }
 
-  private static <T> void sendReply(StreamObserver<T> response, Handler<T> handler) {
+  static <T> void sendReply(StreamObserver<T> response, Handler<T> handler) {
     try {
       response.onNext(handler.handle());
       response.onCompleted();
     } catch (IOException | NotLeaderException e) {
       throw Replica.convertToRefusal(e);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new RefusedException(Reason.BUSY, "the replica is stopping");
+      throw handleInterrupt();
     }
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
@@ -35,11 +36,13 @@ final class ModelPublisher {
   private static final Duration LEASE = Duration.ofSeconds(5);
 
   private final Replica replica;
+  private final Witnesses witnesses;
   private final VersionWriter versionWriter;
   private volatile long leaseEndNanos = System.nanoTime();
 
-  ModelPublisher(Replica replica) {
+  ModelPublisher(Replica replica, Witnesses witnesses) {
     this.replica = replica;
+    this.witnesses = witnesses;
     versionWriter = new VersionWriter(replica);
   }
 
@@ -81,6 +84,7 @@ final class ModelPublisher {
       GroupState state = replica.getState();
       if (Rounds.findPublished(state, request.getRequestId()).isEmpty()) {
         Rounds.requireBetweenRounds(state);
+        witnesses.requireAvailable(state);
         ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
         if ((request.hasFile() && file.isEmpty())
             || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
@@ -98,10 +102,12 @@ final class ModelPublisher {
                 .setOperatorApproval(request.getApproval()));
       }
       leaseEndNanos = System.nanoTime();
-      return PublishReply.newBuilder()
-          .setVersion(
-              Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow())
-          .build();
+      ByteString record =
+          Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow();
+      if (!witnesses.awaitWitnessed(Rounds.parseVersion(record).getNumber()).equals(record)) {
+        throw new RefusedException(Reason.BUSY, "a recovery has replaced the version");
+      }
+      return PublishReply.newBuilder().setVersion(record).build();
     }
   }
 
@@ -122,6 +128,11 @@ final class ModelPublisher {
     long number = request.getRepublishedVersion();
     if (number < 0 || number >= Math.max(1, versionCount)) {
       throw new RefusedException(Reason.NOT_FOUND, "version " + number + " does not exist");
+    }
+    if (request.hasRepublishedVersion()
+        && !RecoveryTransitions.hasFiles(replica.getState(), number)) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "the files of version " + number + " were lost in a restore");
     }
     return request;
   }

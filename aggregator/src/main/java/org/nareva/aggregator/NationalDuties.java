@@ -1,6 +1,7 @@
 package org.nareva.aggregator;
 
 import com.google.protobuf.ByteString;
+import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.PayloadFormat;
@@ -54,16 +56,31 @@ final class NationalDuties implements TierDuties {
   private final ModelPublisher publisher;
   private final VersionSigner signer;
   private final SignatureCollector signatures;
+  private final RegionClients regions;
+  private final Witnesses witnesses;
+  private final ContinuityProbe continuity;
   private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
 
-  NationalDuties(Replica replica, RunningSum sum, ModelPublisher publisher) {
-    this.publisher = publisher;
+  NationalDuties(Replica replica, RunningSum sum) {
     this.replica = replica;
     this.sum = sum;
     keyHolders = new KeyHolders(replica.config);
     versionWriter = new VersionWriter(replica);
     signer = new VersionSigner(replica);
     signatures = new SignatureCollector(replica, signer);
+    regions = new RegionClients(replica.config);
+    witnesses = new Witnesses(replica, regions, signatures);
+    publisher = new ModelPublisher(replica, witnesses);
+    continuity = new ContinuityProbe(replica);
+  }
+
+  @Override
+  public BindableService getService() {
+    return continuity;
+  }
+
+  ModelPublisher.Call openPublication(String operatorId) {
+    return publisher.openCall(operatorId);
   }
 
   @Override
@@ -144,6 +161,22 @@ final class NationalDuties implements TierDuties {
       long activeSinceNanos,
       long nowNanos,
       boolean mayBePartitioned) {
+    if (!replica.confirmation.isConfirmed()) {
+      return replica.confirmation.needsRecovery()
+          ? Set.of(new Action.Recover(replica.group.getTerm()))
+          : Set.of();
+    }
+    // A recovery may have finished since the caller read its state.
+    AppliedState.TimedState confirmed = replica.applied.getCurrent();
+    Set<Action> actions = witnesses.decideActions(confirmed.state());
+    if (WitnessPolicy.mayExtendChain(confirmed.state())) {
+      actions.addAll(decideRound(confirmed, activeSinceNanos, nowNanos));
+    }
+    return actions;
+  }
+
+  private Set<Action> decideRound(
+      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
     if (publisher.isWaiting(nowNanos)
         && timed.state().getVersionsCount() > 0
         && !Rounds.isInProgress(timed.state().getRound())) {
@@ -178,6 +211,10 @@ final class NationalDuties implements TierDuties {
   public void perform(Action action) throws IOException, InterruptedException {
     switch ((Action.National) action) {
       case Action.Initialize _ -> versionWriter.saveInitial();
+      case Action.Recover recovery ->
+          new NationalRecovery(replica, regions, witnesses, keyHolders)
+              .recoverGroup(recovery.term());
+      case Action.UpdateWitness update -> witnesses.updateWitness(update.regionId());
       case Action.CollectKeys collection -> collectKeys(collection.round());
       case Action.Publish publication -> publishVersion(publication.round());
     }
@@ -217,8 +254,14 @@ final class NationalDuties implements TierDuties {
   private ByteString readRecord(OptionalLong number) throws InterruptedException {
     replica.requireReady();
     GroupState state = replica.getState();
-    if (number.isEmpty() || number.getAsLong() >= state.getVersionsCount()) {
+    if (number.isEmpty() || !WitnessPolicy.isWitnessed(state, number.getAsLong())) {
+      long term = replica.confirmation.awaitConfirmed();
       state = replica.readLinearizable();
+      // The read must be of a confirmed term, and an election may have begun during it.
+      while (term != replica.group.getTerm()) {
+        term = replica.confirmation.awaitConfirmed();
+        state = replica.readLinearizable();
+      }
     }
     if (state.getVersionsCount() == 0) {
       throw new RefusedException(Reason.BUSY, "version 0 is not saved yet");
@@ -229,7 +272,7 @@ final class NationalDuties implements TierDuties {
       throw new RefusedException(
           Reason.NOT_FOUND, "version " + requested + " does not exist; the latest is " + latest);
     }
-    return state.getVersions((int) requested);
+    return witnesses.awaitWitnessed(requested);
   }
 
   @Override
@@ -249,6 +292,8 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public void close() {
+    continuity.close();
+    regions.close();
     signatures.close();
     keyHolders.close();
   }

@@ -1,5 +1,7 @@
 package org.nareva.aggregator;
 
+import com.google.common.collect.Sets;
+import io.grpc.BindableService;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -147,8 +149,16 @@ final class RegionalDuties implements TierDuties {
     Round round = timed.state().getRound();
     Set<String> silentSites =
         findSilentSites(round, Duration.ofNanos(nowNanos - activeSinceNanos), mayBePartitioned);
-    return RegionalPolicy.decide(
-        round, new RegionalPolicy.Inputs(replica.getRoster(), regionId, nationalView, silentSites));
+    return Sets.union(
+        RegionalPolicy.decide(
+            round,
+            new RegionalPolicy.Inputs(replica.getRoster(), regionId, nationalView, silentSites)),
+        Set.of(new Action.CopyVersionFiles()));
+  }
+
+  @Override
+  public BindableService getService() {
+    return new WitnessService(replica, national);
   }
 
   /** Returns no site while the sites may still be discovering this leader, or cannot reach it. */
@@ -171,6 +181,7 @@ final class RegionalDuties implements TierDuties {
       case Action.Report report -> sendReport(report.request());
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
+      case Action.CopyVersionFiles _ -> new VersionFileCopier(replica, national).copyFiles();
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round());
     }
   }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,9 @@ interface TierDuties extends VersionSource, AutoCloseable {
       long activeSinceNanos,
       long nowNanos,
       boolean mayBePartitioned);
+
+  /** Returns the gRPC service that only this tier offers. */
+  BindableService getService();
 
   /** Performs an action of this tier. */
   void perform(Action action) throws IOException, InterruptedException;

@@ -38,7 +38,6 @@ import picocli.CommandLine.ParameterException;
       AuditCommand.class,
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
-      SkipRoundsCommand.class,
       ControlCommand.Readmit.class
     },
     footer = {

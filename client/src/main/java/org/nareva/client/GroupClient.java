@@ -193,6 +193,12 @@ public final class GroupClient implements Upstream {
     downloadBlob(blob, offset, sink, stallTimeout, /* forRound= */ false);
   }
 
+  /** Downloads a whole file that rounds depend on, for as long as bytes arrive. */
+  public void downloadForRound(BlobRef blob, Sink sink, Duration stallTimeout)
+      throws IOException, InterruptedException {
+    downloadBlob(blob, 0, sink, stallTimeout, /* forRound= */ true);
+  }
+
   private void downloadBlob(
       BlobRef blob, long offset, Sink sink, Duration stallTimeout, boolean forRound)
       throws IOException, InterruptedException {

@@ -62,6 +62,8 @@ final class NationalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.National) action) {
+      case Action.Recover _, Action.UpdateWitness _ ->
+          throw new IllegalStateException("NationalPolicy does not return " + action);
       case Action.Initialize _ ->
           commitCommand(
               Commands.forRound(0)

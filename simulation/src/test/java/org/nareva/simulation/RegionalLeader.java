@@ -59,6 +59,8 @@ final class RegionalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.Regional) action) {
+      case Action.CopyVersionFiles _ ->
+          throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen fetch -> commitCommand(addBaseVersion(fetch.open()));
       case Action.Report report ->
           task.callWithRetry(

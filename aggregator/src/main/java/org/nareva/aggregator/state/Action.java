@@ -33,6 +33,15 @@ public sealed interface Action {
   /** Uploads the sealed round's summary, then commits the outcome. */
   record DeliverSummary(long round) implements Regional {}
 
+  /** Keeps copying the files of the versions that are assigned to the region. */
+  record CopyVersionFiles() implements Regional {}
+
+  /** Recovers what the regions know and the group does not, then confirms the term. */
+  record Recover(long term) implements National {}
+
+  /** Keeps sending the version chain to one region. */
+  record UpdateWitness(String regionId) implements National {}
+
   /** Saves version 0. */
   record Initialize() implements National {}
 

@@ -5,7 +5,6 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Version;
 
 /** The transitions that an operator requests. A repeated request changes nothing. */
@@ -63,8 +62,11 @@ final class OperatorTransitions {
     return state.toBuilder().addVersions(bytes).build();
   }
 
-  /** Ends a round that the rest of the federation has moved past, and raises the next number. */
+  /** Replays a log entry of format 1. Since format 2, only a recovery skips rounds. */
   private static GroupState skipRounds(GroupState state, long lastRound) {
+    if (state.getFormatVersion() > 1) {
+      throw new RefusedException(Reason.MALFORMED, "a restored group skips rounds by itself");
+    }
     long current = state.getRound().getNumber();
     if (lastRound <= Math.max(current, state.getSkippedThroughRound())) {
       return state;
@@ -75,13 +77,7 @@ final class OperatorTransitions {
           "round %d is over %d rounds after round %d"
               .formatted(lastRound, MAX_SKIPPED_ROUNDS, current));
     }
-    Refusal refusal =
-        RefusedException.createRefusal(
-            Reason.ROUND_CLOSED, "an operator skipped through round " + lastRound);
-    GroupState ended =
-        Rounds.isInProgress(state.getRound())
-            ? GroupTransitions.endRound(state, 0, refusal)
-            : state;
-    return ended.toBuilder().setSkippedThroughRound(lastRound).build();
+    return RecoveryTransitions.skipRounds(
+        state, lastRound, "an operator skipped through round " + lastRound);
   }
 }

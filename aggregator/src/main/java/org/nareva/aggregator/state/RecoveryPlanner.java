@@ -150,14 +150,14 @@ public final class RecoveryPlanner {
         .distinct()
         .filter(roster::hasSite)
         .forEach(finish::addBarredSites);
-    if (controls.getPaused()) {
-      finish.setPauseCause("training was paused before the national group was restored");
-    } else if (usedRound > storedRound + 1) {
+    if (usedRound > storedRound + 1) {
       finish.setPauseCause(
           "key holders are at round %d, but no aggregator stores a round after %d; versions may be lost"
               .formatted(usedRound, storedRound));
     } else if (chain.stream().skip(baseNumber + 1L).anyMatch(RecoveryPlanner::isByOperator)) {
       finish.setPauseCause("the files of an operator's version were lost in a restore");
+    } else if (controls.getPaused()) {
+      finish.setPauseCause("training was paused before the national group was restored");
     }
     return finish.build();
   }

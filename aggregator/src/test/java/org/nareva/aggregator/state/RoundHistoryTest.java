@@ -19,7 +19,9 @@ class RoundHistoryTest {
   }
 
   private static Command.Builder createSkip(long round) {
-    return Commands.forRound(0).setControl(ControlRequest.newBuilder().setSkipThroughRound(round));
+    return Commands.forRound(0)
+        .setFormatVersion(1)
+        .setControl(ControlRequest.newBuilder().setSkipThroughRound(round));
   }
 
   @Test
@@ -44,9 +46,11 @@ class RoundHistoryTest {
   }
 
   @Test
-  void skipEndsStaleRoundWhoseSpendStillCounts() {
+  void format1SkipEndsStaleRoundWhoseSpendStillCounts() {
     group.openWithSpec(3, 2, 8);
     group.deliver(0, 8);
+    group.assertRefused(createSkip(9), Reason.MALFORMED);
+    group.state = group.state.toBuilder().setFormatVersion(1).build();
 
     group.apply(createSkip(3));
     assertThat(Rounds.isInProgress(group.getRound())).isTrue();

@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -22,10 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ContinuityGrpc;
+import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 
@@ -59,15 +63,19 @@ class AuthorizationTest {
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
             List.of(REGION_ID, REGION_ID), Set.of("GetRoster", "GetReachability"),
             List.of("operator", REGION_ID), READ_METHODS,
-            List.of("national-0", REGION_ID), Set.of("GetStatus"),
+            List.of("national-0", REGION_ID),
+                Set.of("GetStatus", "Download", "ReadChain", "ClaimGeneration", "StoreChain"),
             List.of("national-0", "national-0"),
-                Set.of("GetStatus", "GetRoster", "GetReachability", "SignVersion"),
+                Set.of(
+                    "GetStatus", "GetRoster", "GetReachability", "GetConfirmedTerm", "SignVersion"),
             List.of(REGION_ID, "national-0"), regionMethods,
             List.of("region-1-replica-0", "national-0"), regionMethods,
             List.of("operator", "national-0"), operatorMethods);
     try (var federation = new InProcessFederation(directory, List.of(8, 8), 1, 1)) {
       federation.startNode("national-0");
       federation.startNode(REGION_ID);
+      federation.startNode("region-1-replica-0");
+      federation.control(ControlRequest.newBuilder().setSetPaused(true));
       for (String serverId : List.of(REGION_ID, "national-0")) {
         for (String callerId :
             List.of(
@@ -145,7 +153,13 @@ class AuthorizationTest {
     ManagedChannel channel = openChannel(federation, callerId, serverId);
     try {
       Set<String> methods = new TreeSet<>();
-      for (MethodDescriptor<?, ?> method : AggregatorGrpc.getServiceDescriptor().getMethods()) {
+      var tierService =
+          serverId.equals(REGION_ID)
+              ? WitnessGrpc.getServiceDescriptor()
+              : ContinuityGrpc.getServiceDescriptor();
+      for (MethodDescriptor<?, ?> method :
+          Iterables.concat(
+              AggregatorGrpc.getServiceDescriptor().getMethods(), tierService.getMethods())) {
         if (callWithEmptyRequest(channel, method) != Reason.UNAUTHORIZED) {
           methods.add(method.getBareMethodName());
         }

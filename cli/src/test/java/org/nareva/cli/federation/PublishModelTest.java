@@ -101,6 +101,7 @@ class PublishModelTest {
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1);
         var operator = openOperator(federation)) {
       federation.startNode("national-0");
+      federation.startNode("region-0-replica-0");
       Path renamed = writeModel("layer", DIMENSION, 1);
       Map.of(
               writeModel("weights", DIMENSION + 1, 1),

@@ -82,6 +82,7 @@ class ReadApiTest {
                                 node.http().listen(), certificateFile, keyFile, TOKEN)));
         HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
       federation.startNode("national-0");
+      federation.startNode("region-0-replica-0");
       federation.resumeTraining();
       URI plain = federation.getHttpUri("national-0");
       URI secure = URI.create("https://localhost:" + plain.getPort());

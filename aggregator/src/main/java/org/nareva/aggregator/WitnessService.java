@@ -1,0 +1,88 @@
+package org.nareva.aggregator;
+
+import static org.nareva.aggregator.AggregatorService.sendReply;
+
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.util.List;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.WitnessTransitions;
+import org.nareva.aggregator.v1.WitnessCommand;
+import org.nareva.aggregator.v1.WitnessState;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChainPage;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.ChainUpdate;
+import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.GenerationClaim;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.protocol.v1.WitnessStatus;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Callers;
+
+/** The gRPC service through which the national tier stores and reads a region's version chain. */
+final class WitnessService extends WitnessGrpc.WitnessImplBase {
+  private final Replica replica;
+  private final GroupClient national;
+
+  WitnessService(Replica replica, GroupClient national) {
+    this.replica = replica;
+    this.national = national;
+  }
+
+  @Override
+  public void readChain(ChainPageRequest request, StreamObserver<ChainPage> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber()));
+  }
+
+  @Override
+  public void claimGeneration(GenerationClaim claim, StreamObserver<WitnessStatus> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          replica.commit(
+              Commands.createWitness(
+                  WitnessCommand.newBuilder().setClaimGeneration(claim.getGeneration())));
+          return WitnessTransitions.createStatus(replica.getState());
+        });
+  }
+
+  @Override
+  public void storeChain(ChainUpdate update, StreamObserver<ChainUpdateReply> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          // The applied state is committed, so a repeated update needs no log entry.
+          WitnessState witness = replica.getState().getWitness();
+          if (!WitnessTransitions.storeChain(witness, update).equals(witness)) {
+            commitUpdate(witness, update);
+          }
+          return WitnessTransitions.createReply(replica.getState(), update);
+        });
+  }
+
+  private void commitUpdate(WitnessState witness, ChainUpdate update)
+      throws IOException, InterruptedException {
+    Roster roster = ChainHeads.verifyHead(replica, update.getHead(), national);
+    BlobId rosterFile =
+        update.getHead().getRoster().equals(witness.getHead().getRoster())
+            ? Blobs.toId(update.getHead().getRoster())
+            : replica.getPayloads().put(roster.toBytes()::writeTo);
+    replica.commit(
+        Commands.createWitness(WitnessCommand.newBuilder().setStoreChain(update)),
+        List.of(rosterFile));
+  }
+
+  private void requireNationalAtLeader() {
+    Callers.require(caller -> caller.role() == Role.NATIONAL);
+    replica.requireLeader();
+  }
+}

@@ -1,0 +1,357 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.RecordChains;
+import org.nareva.cli.CommandResult;
+import org.nareva.client.GroupClient;
+import org.nareva.client.UnavailableException;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
+import org.nareva.model.TensorLayout;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.site.Ledger;
+import org.nareva.storage.DurableFiles;
+
+/** Restores the national group as docs/recovery.md describes, and reads it over HTTP. */
+class NationalRestoreTest {
+  private static final String NATIONAL_ID = "national-0";
+  private static final String SITE_ID = "region-0-site-0";
+
+  @TempDir Path directory;
+
+  private final HttpClient httpClient = HttpClient.newHttpClient();
+  private InProcessFederation federation;
+
+  @AfterEach
+  void stopFederation() {
+    federation.close();
+    httpClient.close();
+  }
+
+  @Test
+  void restoredGroupRecoversVersionsRoundsAndPause() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 3, 3);
+    federation.startNodes(SITE_ID);
+    try (var site = new ScriptedSite(federation, SITE_ID)) {
+      federation.resumeTraining();
+      // Round 1 waits for this site, so the backup has a round in progress.
+      site.awaitPhase(1, Phase.PHASE_OPEN);
+      stopNationalGroup();
+      backUpData(NATIONAL_ID);
+      startNationalGroup();
+      site.deliver(site.joinRound(1));
+      site.awaitPhase(2, Phase.PHASE_OPEN);
+    }
+    federation.control(ControlRequest.newBuilder().setSetPaused(true));
+    federation.startNode(SITE_ID);
+    assertThat(federation.awaitResult(2).getVersion()).isEqualTo(2);
+    publishModel(1);
+    List<Version> served = readChain();
+    assertThat(served).hasSize(4);
+    assertThat(runAudit("earlier").status()).isZero();
+    awaitCopies(served, "region-0");
+
+    federation.isLinkCut = NationalRestoreTest::isBetweenTiers;
+    restoreNationalGroup();
+    federation.awaitRoundEnd(0);
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      assertThat(fetchResource(replica.id(), "latest").statusCode()).isEqualTo(503);
+    }
+    assertThat(fetchResource(NATIONAL_ID, "3").statusCode()).isEqualTo(503);
+    federation.isLinkCut = (_, _) -> false;
+
+    assertThat(readChain()).isEqualTo(served);
+    assertThat(federation.awaitRoundEnd(1).getPaused()).isTrue();
+    federation.resumeTraining();
+    RoundResult result = federation.awaitResult(2);
+    assertThat(result.getRound()).isEqualTo(3);
+    assertThat(result.getVersion()).isEqualTo(4);
+    assertThat(Ledger.readEntries(getDataDirectory("region-0-site-1")))
+        .extracting(entry -> entry.getHeader().getRound())
+        .containsExactly(1L, 2L, 3L);
+    assertThat(runAudit("earlier").status()).isZero();
+    assertThat(runAudit("new").out()).contains("0 to 4 are verified");
+
+    // A failover needs no region.
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      assertThat(readRecord(replica.id(), "latest").getNumber()).isEqualTo(4);
+    }
+    federation.isLinkCut = NationalRestoreTest::isBetweenTiers;
+    String leaderId = federation.awaitRoundEnd(2).getNodeId();
+    federation.stopNode(leaderId);
+    String survivorId = leaderId.equals(NATIONAL_ID) ? "national-1" : NATIONAL_ID;
+    assertThat(readRecord(survivorId, "latest").getNumber()).isEqualTo(4);
+  }
+
+  @Test
+  void emptyGroupRecoversChainAndRosterWhileOneRegionIsDown() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8, 8, 9), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
+    publishModel(1);
+    Path rosterFile = directory.resolve("roster-2");
+    runSuccessfully(
+        List.of("roster", "sign", "--remove", "region-2-site-8", "-o", rosterFile),
+        List.of("--root-key", federation.directory.getRootKeyFile()),
+        List.of("--from", federation.directory.getRosterFile()));
+    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile);
+    publishModel(2);
+    List<Version> served = readChain();
+    awaitCopies(served, "region-0", "region-1");
+
+    restoreNationalGroup();
+
+    assertThat(readChain()).hasSize(3).isEqualTo(served);
+    assertThat(federation.awaitRoundEnd(0).getRosterVersion()).isEqualTo(2);
+    publishModel(3);
+    assertThat(runAudit("new").out()).contains("0 to 3 are verified");
+  }
+
+  @Test
+  void lostFilesAreRecordedInChain() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    federation.startNodes();
+    publishModel(1);
+    awaitCopies(readChain(), "region-0");
+    federation.isMethodBlocked = "Download"::equals;
+    publishModel(2);
+    List<Version> served = readChain();
+
+    stopNationalGroup();
+    federation.isMethodBlocked = _ -> false;
+    restoreData(NATIONAL_ID);
+    startNationalGroup();
+
+    List<Version> chain = readChain();
+    assertThat(chain).hasSize(4).containsSequence(served);
+    assertThat(chain.getLast().getOrigin()).isEqualTo(Version.Origin.RESTORED);
+    assertThat(chain.getLast().getLostVersionsList()).containsExactly(2L);
+    assertThat(Hashes.compute(fetchResource(NATIONAL_ID, "latest/weights").body()))
+        .isEqualTo(served.get(1).getWeights().getHash());
+    assertThat(fetchResource(NATIONAL_ID, "2/weights").statusCode()).isEqualTo(404);
+    assertThat(CommandResult.runCommand("model", "republish", federation.directory.path(), 2).err())
+        .contains("lost");
+    assertThat(federation.awaitRoundEnd(0).getPauseCause()).contains("operator's version");
+    federation.resumeTraining();
+    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(4);
+    CommandResult audit = runAudit("new");
+    assertThat(audit.status()).as("%s", audit).isZero();
+    assertThat(audit.out()).contains("lost");
+  }
+
+  @Test
+  void regionThatMissedRecoveryCausesAnother() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8, 8, 8), 1, 1);
+    String[] restoredIds = {NATIONAL_ID, "region-0-replica-0", "region-1-replica-0"};
+    String currentId = "region-2-replica-0";
+    startNodes(restoredIds);
+    assertThat(readChain()).hasSize(1);
+    for (String id : restoredIds) {
+      federation.stopNode(id);
+      backUpData(id);
+    }
+    startNodes(restoredIds);
+    startNodes(currentId);
+    publishModel(1);
+    publishModel(2);
+    List<Version> served = readChain();
+    awaitCopies(served.subList(1, 3), "region-2");
+    federation.stopNode(currentId);
+    for (String id : restoredIds) {
+      federation.stopNode(id);
+      restoreData(id);
+    }
+    startNodes(restoredIds);
+    assertThat(readChain()).hasSize(1);
+
+    startNodes(currentId);
+
+    waitUntil(() -> readChain().equals(served));
+  }
+
+  @Test
+  void operatorVersionIsRefusedWhileNoRegionCanStoreIt() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8, 8), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
+    assertThat(readChain()).hasSize(1);
+    federation.stopNode("region-0-replica-0");
+    publishModel(1);
+    federation.stopNode("region-1-replica-0");
+
+    PublishRequest request =
+        PublishRequest.newBuilder()
+            .setRequestId(ByteString.copyFrom(new byte[16]))
+            .setRepublishedVersion(0)
+            .build();
+    try (var operator =
+        new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of())) {
+      assertThatThrownBy(() -> operator.publishModel(request, null, Duration.ofSeconds(4)))
+          .isInstanceOf(UnavailableException.class);
+    }
+    assertThat(readChain()).hasSize(2);
+  }
+
+  private void publishModel(float weight) throws IOException {
+    float[] weights = new float[InProcessFederation.DIMENSION];
+    Arrays.fill(weights, weight);
+    Path file = directory.resolve("model-" + weight);
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Safetensors.writeFloats(
+          output,
+          new FloatTensors(TensorLayout.ofVector("weights", weights.length), weights, Map.of()));
+    }
+    runSuccessfully("model", "publish", federation.directory.path(), file);
+  }
+
+  private void restoreNationalGroup() throws Exception {
+    stopNationalGroup();
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      restoreData(replica.id());
+    }
+    startNationalGroup();
+  }
+
+  private void stopNationalGroup() throws Exception {
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      federation.stopNode(replica.id());
+    }
+  }
+
+  private void startNationalGroup() throws IOException {
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      federation.startNode(replica.id());
+    }
+  }
+
+  private void startNodes(String... ids) throws IOException {
+    for (String id : ids) {
+      federation.startNode(id);
+    }
+  }
+
+  private void backUpData(String id) throws IOException {
+    copyDirectory(getDataDirectory(id), directory.resolve("backup-" + id));
+  }
+
+  /** Empties the node's data directory, and copies its backup there if it has one. */
+  private void restoreData(String id) throws IOException {
+    Path dataDirectory = getDataDirectory(id);
+    DurableFiles.deleteRecursively(dataDirectory);
+    if (Files.exists(directory.resolve("backup-" + id))) {
+      copyDirectory(directory.resolve("backup-" + id), dataDirectory);
+    }
+  }
+
+  /** Waits until each file of {@code versions} is committed by one of the regions. */
+  private void awaitCopies(List<Version> versions, String... regionIds) throws Exception {
+    List<BlobRef> expectedFiles =
+        versions.stream()
+            .flatMap(version -> RecordChains.getFiles(version.toByteString()).stream())
+            .toList();
+    waitUntil(
+        () -> {
+          List<BlobRef> files = new ArrayList<>();
+          for (String regionId : regionIds) {
+            try (var region =
+                new GroupClient(federation.directory.loadNode(NATIONAL_ID), regionId, List.of())) {
+              files.addAll(
+                  region
+                      .callLeader(
+                          WitnessGrpc.getReadChainMethod(),
+                          ChainPageRequest.getDefaultInstance(),
+                          InProcessFederation.TIMEOUT)
+                      .getFilesList());
+            }
+          }
+          return files.containsAll(expectedFiles);
+        });
+  }
+
+  /** Returns every record up to the first latest one that is served. */
+  private List<Version> readChain() throws Exception {
+    long latestNumber = readRecord(NATIONAL_ID, "latest").getNumber();
+    List<Version> chain = new ArrayList<>();
+    for (long number = 0; number <= latestNumber; number++) {
+      chain.add(readRecord(NATIONAL_ID, Long.toString(number)));
+    }
+    return chain;
+  }
+
+  /** Repeats the request only while its status is 503. */
+  private Version readRecord(String replicaId, String version) throws Exception {
+    List<HttpResponse<byte[]>> responses = new ArrayList<>();
+    waitUntil(
+        () -> {
+          responses.add(fetchResource(replicaId, version + "/record"));
+          return responses.getLast().statusCode() != 503;
+        });
+    assertThat(responses.getLast().statusCode()).isEqualTo(200);
+    return Version.parseFrom(responses.getLast().body());
+  }
+
+  private HttpResponse<byte[]> fetchResource(String replicaId, String path) throws Exception {
+    URI uri = federation.getHttpUri(replicaId).resolve("/v1/models/" + path);
+    return httpClient.send(
+        HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private CommandResult runAudit(String stateName) {
+    return AuditRunner.runAudit(federation, federation.getHttpUri(NATIONAL_ID), stateName);
+  }
+
+  private Path getDataDirectory(String id) {
+    return federation.directory.loadNode(id).getDataDirectory();
+  }
+
+  private static boolean isBetweenTiers(Member first, Member second) {
+    return first.role() == Role.NATIONAL && second.role() == Role.REGION;
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long deadlineNanos = System.nanoTime() + InProcessFederation.TIMEOUT.toNanos();
+    while (!condition.call()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
+      Thread.sleep(50);
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
