@@ -112,9 +112,10 @@ final class SpendSchedule {
 
   /** Returns the first violation. */
   Optional<String> runSchedule() {
+    int faultInterval = random.nextInt(8, 40);
     for (int step = 0; step < STEP_COUNT && violation == null; step++) {
       try {
-        if (random.nextInt(8) == 0) {
+        if (random.nextInt(faultInterval) == 0) {
           injectFault(selectElement(sites));
         } else {
           runStep(selectElement(sites));
@@ -176,10 +177,10 @@ final class SpendSchedule {
       commitCommand(national, Commands.forRound(0).setStartTerm(Commands.MARKER).build());
       Round round = national.getState().getRound();
       long firstForgotten = round.getNumber() + (Rounds.isInProgress(round) ? 0 : 1);
-      endRound(national);
       national.setState(
           SpendTransitions.recordForgottenRounds(
               national.getState(), firstForgotten, highestRound));
+      endRound(national);
       incrementCounter("national restore");
     }
   }
