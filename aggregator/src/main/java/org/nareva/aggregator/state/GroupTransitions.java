@@ -145,8 +145,14 @@ public final class GroupTransitions {
           .ifPresent(refusal -> entry.setAnswered(true).setRefusal(refusal));
       round.addChildren(entry);
     }
-    return SpendTransitions.recordOpening(
-        tier, base.toBuilder().setRound(round).build(), previous, open.getIsLate());
+    if (open.hasRefusal()) {
+      // The group keeps the last model that it has.
+      round = previous.hasModel() ? round.setModel(previous.getModel()) : round.clearModel();
+    }
+    GroupState next =
+        SpendTransitions.recordOpening(
+            tier, base.toBuilder().setRound(round).build(), previous, open.getIsLate());
+    return open.hasRefusal() ? endRound(next, 0, open.getRefusal()) : next;
   }
 
   /** Ends a regional round that the national tier has moved past. */

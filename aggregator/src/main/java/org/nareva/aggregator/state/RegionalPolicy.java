@@ -6,10 +6,12 @@ import java.util.Set;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 
 /** Decides what a regional leader does next. It affects progress only, never safety. */
@@ -28,9 +30,7 @@ public final class RegionalPolicy {
   public static Set<Action> decide(Round round, Inputs inputs) {
     RoundView national = inputs.nationalView();
     if (national.getRound() > round.getNumber()) {
-      return Set.of(
-          new Action.FetchModelAndOpen(
-              Commands.createRegionalOpen(national, inputs.roster(), inputs.regionId())));
+      return Set.of(decideOpening(inputs));
     }
     Set<Action> actions = new LinkedHashSet<>();
     long number = round.getNumber();
@@ -58,16 +58,31 @@ public final class RegionalPolicy {
     return actions;
   }
 
+  /** An ended round needs no model, but sites recover their spend only once it is committed. */
+  private static Action decideOpening(Inputs inputs) {
+    RoundView national = inputs.nationalView();
+    Command open = Commands.createRegionalOpen(national, inputs.roster(), inputs.regionId());
+    if (national.getPhase() != Phase.PHASE_ENDED) {
+      return new Action.FetchModelAndOpen(open);
+    }
+    Command.Builder ended = open.toBuilder();
+    ended.getOpenBuilder().clearModel().setRefusal(createClosedRefusal(national));
+    return new Action.Propose(ended.build());
+  }
+
+  private static Refusal createClosedRefusal(RoundView national) {
+    return national.hasRefusal()
+        ? national.getRefusal()
+        : RefusedException.createRefusal(
+            Reason.DEADLINE_MISSED, "the national list was sealed without us");
+  }
+
   private static Optional<Command> decideCommand(Round round, Inputs inputs) {
     long number = round.getNumber();
     Phase nationalPhase = getNationalPhase(round, inputs);
     if (Rounds.isAtLeast(nationalPhase, Phase.PHASE_SEALED)) {
-      RoundView national = inputs.nationalView();
       return Optional.of(
-          national.hasRefusal()
-              ? Commands.forRound(number).setRefuse(national.getRefusal()).build()
-              : Commands.createRefusal(
-                  number, Reason.DEADLINE_MISSED, "the national list was sealed without us"));
+          Commands.forRound(number).setRefuse(createClosedRefusal(inputs.nationalView())).build());
     }
     int pendingCount = Rounds.sumChildren(round, site -> isPending(site, inputs) ? 1 : 0);
     int possibleCount = pendingCount + Rounds.countAcceptedSites(round);

@@ -9,6 +9,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,15 +17,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RegionClient;
 import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.model.TensorLayout;
@@ -177,6 +181,24 @@ final class InProcessFederation implements AutoCloseable {
     return awaitRoundEnd(round).getRecentRounds(round - 1);
   }
 
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.call()) {
+      if (System.nanoTime() - endNanos > 0) {
+        fail("the condition did not hold within %s", TIMEOUT);
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
   URI getHttpUri(String replicaId) {
     return URI.create(
         "http://"
@@ -217,7 +239,7 @@ final class InProcessFederation implements AutoCloseable {
 
   private AutoCloseable startSite(NodeConfig config) throws IOException {
     String id = config.getSelf().id();
-    GroupClient upstream = new GroupClient(config, config.getSelf().group(), List.of());
+    var upstream = new RegionClient(config);
     Trainer trainer =
         (model, round) -> {
           float[] update = new float[model.length];
