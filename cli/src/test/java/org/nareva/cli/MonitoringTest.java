@@ -138,6 +138,27 @@ class MonitoringTest {
     }
   }
 
+  @Test
+  void peerWarnsDailyFrom30DaysBeforeAnExpiryAndAgainAtIt() throws IOException {
+    Instant expiry = Instant.parse("2030-01-31T00:00:00Z");
+    renewAndInstall("keyholder-0", expiry);
+    var warnings = new CertificateWarnings(federation.loadNode("national-0"));
+    Instant start = expiry.minus(Duration.ofDays(30)).plusSeconds(1);
+
+    assertThat(warnings.pollWarnings(start.minusSeconds(1))).isEmpty();
+    assertThat(warnings.pollWarnings(start))
+        .singleElement()
+        .asString()
+        .contains("keyholder-0 expires");
+    assertThat(warnings.pollWarnings(start.plus(Duration.ofHours(23)))).isEmpty();
+    assertThat(warnings.pollWarnings(start.plus(Duration.ofDays(1)))).hasSize(1);
+    assertThat(warnings.pollWarnings(expiry)).hasSize(1);
+    assertThat(warnings.pollWarnings(expiry.plusSeconds(1)))
+        .singleElement()
+        .asString()
+        .contains("keyholder-0 expired");
+  }
+
   /** Passes the request as unexpired, so that the test need not wait for {@code expiry}. */
   private void renewAndInstall(String id, Instant expiry) throws IOException {
     Path node = federation.getNodeFile(id);
