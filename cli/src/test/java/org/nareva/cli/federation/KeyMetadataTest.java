@@ -1,0 +1,135 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.EnrolmentRequest;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.KeyMetadata;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeDirectory;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.RosterDraft;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+
+/** What the commands say about the keys of a federation from {@code init}, in both formats. */
+class KeyMetadataTest {
+  private static final String SITE_ID = "region-0-site-0";
+  private static final String FROM_INIT = "made elsewhere, by whoever ran 'nareva init', for ";
+
+  private FederationDirectory directory;
+  private RootKey root;
+
+  @BeforeEach
+  void provisionFederation(@TempDir Path path) {
+    Settings settings = Settings.create(3000, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
+    directory = Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), path);
+    root = RootKey.load(directory.getRootKeyFile());
+  }
+
+  @Test
+  void reportWarnsUntilFewerThanThreeKeyHoldersHaveKeysFromInit() throws IOException {
+    assertThat(runReport()).contains("this node's keys: " + FROM_INIT + SITE_ID);
+    renewKeys(SITE_ID, "keyholder-0", "keyholder-1", "keyholder-2", "keyholder-3");
+    assertThat(runReport())
+        .contains(
+            "this node's keys: every key in use is from 'nareva enrol'",
+            FROM_INIT + "keyholder-4, keyholder-5, keyholder-6;",
+            "one party has had the keys of 3 or more key holders");
+
+    renewKeys("keyholder-4");
+    assertThat(runReport())
+        .contains(FROM_INIT + "keyholder-5, keyholder-6;")
+        .doesNotContain("3 or more key holders");
+  }
+
+  @Test
+  void format1KeysAreUnknownUntilTheirCertificateIsPresented() throws Exception {
+    renewKeys(SITE_ID, "keyholder-0");
+    removeKeyMetadata();
+    assertThat(runReport())
+        .contains(
+            "this node's keys: every key in use is from 'nareva enrol'",
+            "key holders' keys: unknown for keyholder-0, keyholder-1,",
+            "one party may have had the keys of 3 or more key holders");
+
+    try (var federation = new InProcessFederation(directory)) {
+      for (String id : List.of("keyholder-0", "keyholder-1", "region-0-replica-0")) {
+        federation.startNode(id);
+      }
+      assertThat(runCommand("doctor", directory.path()).out())
+          .contains(FROM_INIT + "keyholder-1;", "unknown for keyholder-2,");
+      assertThat(runCommand("status", directory.path()).out())
+          .contains("the certificate of keyholder-0 expires at")
+          .doesNotContain(SITE_ID);
+
+      assertThat(runCommand("doctor", directory.getNodeFile(SITE_ID)).out())
+          .contains("mutual TLS works");
+      assertThat(runCommand("status", directory.path()).out())
+          .contains("the certificate of " + SITE_ID + " expires at");
+    }
+  }
+
+  @Test
+  void reportOfTheReleasedFixtureWarnsAboutItsKeysFromInit(@TempDir Path path) throws IOException {
+    FederationDirectory stored = Format1Fixture.extract(path.resolve("fixture")).getDirectory();
+    String siteId = stored.loadOperator().getRoster().getSites().getFirst().id();
+
+    assertThat(runSuccessfully("privacy", "report", stored.getNodeFile(siteId)))
+        .contains("this node's keys: " + FROM_INIT + siteId, "the keys of 3 or more key holders");
+  }
+
+  private String runReport() {
+    return runSuccessfully("privacy", "report", directory.getNodeFile(SITE_ID));
+  }
+
+  private void renewKeys(String... ids) throws IOException {
+    var draft = new RosterDraft(root, directory.getRosterFile());
+    Instant expiry = Instant.now().plus(Duration.ofDays(29));
+    for (String id : ids) {
+      draft.replaceMember(
+          EnrolmentRequest.read(NodeDirectory.open(directory.getNodeFile(id)).renewKeys(expiry)));
+    }
+    replaceRoster(draft);
+  }
+
+  /** Lists every member with only the fields of format 1. */
+  private void removeKeyMetadata() throws IOException {
+    var draft = new RosterDraft(root, directory.getRosterFile());
+    for (Member each : directory.loadOperator().getRoster().getMembers()) {
+      var member =
+          new Member(
+              each.id(),
+              each.role(),
+              each.group(),
+              each.weight(),
+              each.apiAddress(),
+              each.raftAddress(),
+              each.certificateHash(),
+              each.signingKey(),
+              List.of(),
+              KeyMetadata.UNKNOWN);
+      draft.replaceMember(new EnrolmentRequest(member, root.getPublicKey(), Instant.MAX, ""));
+    }
+    replaceRoster(draft);
+  }
+
+  private void replaceRoster(RosterDraft draft) throws IOException {
+    Files.delete(directory.getRosterFile());
+    draft.signRoster(directory.getRosterFile());
+  }
+}
