@@ -72,9 +72,15 @@ final class NationalRecovery {
       restoreRecords(source.get().page());
     }
     new FileRecovery(replica, regions, answers).restoreFiles();
+    // A region that causes a recovery of a running group must prove that with a signed record.
+    boolean mayBeRestored = source.isPresent() || replica.confirmation.getConfirmedTerm() < term;
     FinishRecovery finish =
         RecoveryPlanner.planFinish(
-            replica.getState(), replica.getRoster(), generation, answers, keyHolders.fetchRounds());
+            replica.getState(),
+            replica.getRoster(),
+            generation,
+            mayBeRestored ? answers : List.of(),
+            keyHolders.fetchRounds());
     replica.commit(
         Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)),
         RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,8 +50,7 @@ public final class RecoveryPlanner {
 
   /** Returns whether a region knows of more than {@code state}, which was read after its reply. */
   public static boolean isBehind(GroupState state, WitnessStatus status) {
-    return status.getRound() > OpeningPolicy.getPreviousRound(state)
-        || status.getGeneration() > state.getRecovery().getGeneration()
+    return status.getGeneration() > state.getRecovery().getGeneration()
         || status.getWitnessedCount() > state.getVersionsCount();
   }
 
@@ -133,12 +133,20 @@ public final class RecoveryPlanner {
         FinishRecovery.newBuilder().setGeneration(generation).setRestoredVersion(restoredVersion);
 
     long ownRound = OpeningPolicy.getPreviousRound(state);
-    long storedRound =
-        Stream.concat(
-                answers.stream().map(answer -> answer.getStatus().getRound()),
-                chain.stream().map(Version::getRound))
-            .reduce(ownRound, Math::max);
-    long usedRound = Math.max(storedRound, selectHolderRound(state, holderRounds));
+    long savedRound = chain.stream().mapToLong(Version::getRound).reduce(ownRound, Math::max);
+    List<Long> regionRounds =
+        answers.stream()
+            .map(Answer::getStatus)
+            .filter(status -> status.getRound() > 0 || status.getRecordCount() > 0)
+            .map(WitnessStatus::getRound)
+            .toList();
+    long storedRound = regionRounds.stream().reduce(savedRound, Math::max);
+    // Rounds are unsigned, and a false one above max_rounds would end training.
+    long usedRound =
+        Longs.max(
+            savedRound,
+            selectRound(state, regionRounds, regionRounds.size() > 1 ? 1 : 0),
+            selectRound(state, holderRounds, Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD));
     if (usedRound > ownRound
         || (Rounds.isInProgress(state.getRound())
             && (!restoredVersion.isEmpty() || isRoundOutdated(state, answers)))) {
@@ -192,12 +200,12 @@ public final class RecoveryPlanner {
     return version.build().toByteString();
   }
 
-  /** A holder refuses rounds below its own, and a round needs all but 2 of the holders. */
-  private static long selectHolderRound(GroupState state, List<Long> holderRounds) {
-    return holderRounds.stream()
+  /** Returns the highest of {@code rounds} after the {@code ignoredCount} highest, or 0. */
+  private static long selectRound(GroupState state, List<Long> rounds, int ignoredCount) {
+    return rounds.stream()
         .filter(round -> isPlausibleRound(state, round))
         .sorted(Comparator.reverseOrder())
-        .skip(Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD)
+        .skip(ignoredCount)
         .findFirst()
         .orElse(0L);
   }

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +77,21 @@ class RecoveryPlannerTest {
     assertThat(planFinish(status, 8L, 8L, 8L).getPauseCause()).contains("round 8", "after 4");
     assertThat(RecoveryPlanner.isPlausible(group.state, status.setRound(Long.MAX_VALUE).build()))
         .isFalse();
+  }
+
+  @Test
+  void oneOfSeveralRegionsCannotRaiseRound() {
+    List<Answer> answers =
+        Stream.of(900, 6, 5)
+            .map(
+                round ->
+                    ChainPage.newBuilder().setStatus(WitnessStatus.newBuilder().setRound(round)))
+            .map(page -> new Answer("region", page.build()))
+            .toList();
+
+    FinishRecovery finish = RecoveryPlanner.planFinish(group.state, roster, 1, answers, List.of());
+
+    assertThat(finish.getUsedRound()).isEqualTo(6);
   }
 
   @Test
