@@ -3,6 +3,8 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
+import static org.nareva.cli.federation.InProcessFederation.copyDirectory;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -18,8 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -337,21 +337,5 @@ class NationalRestoreTest {
 
   private static boolean isBetweenTiers(Member first, Member second) {
     return first.role() == Role.NATIONAL && second.role() == Role.REGION;
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + InProcessFederation.TIMEOUT.toNanos();
-    while (!condition.call()) {
-      assertThat(System.nanoTime() - deadlineNanos).as("time past the deadline").isNegative();
-      Thread.sleep(50);
-    }
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
   }
 }
