@@ -15,12 +15,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
-import safetensors.numpy
-
 from nareva._description import compute_hash, describe_manifest, describe_record
 from nareva._messages import InvalidAnswerError, parse_message
 from nareva._seen import ConflictError, SeenVersions
 from nareva._signatures import Roster, verify_record, verify_roster
+from nareva._tensors import decode_weights
 from nareva.trainer import Weights
 
 _MAX_DOCUMENT_SIZE = 64 << 20
@@ -120,7 +119,8 @@ class ModelReader:
 
     def load_weights(self, version: Version) -> Weights:
         """Download the weights of version, and return them as arrays by name."""
-        return safetensors.numpy.load(self._download_weights(version))
+        weights, _ = decode_weights(self._download_weights(version))
+        return weights
 
     def save_weights(self, version: Version, path: str | os.PathLike[str]) -> None:
         """Download the safetensors file of version. path changes only if its hash is right."""

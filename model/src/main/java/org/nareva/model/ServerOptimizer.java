@@ -1,6 +1,8 @@
 package org.nareva.model;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The server step that adds the mean update to the model. It serves supplied models, sites' own
@@ -17,6 +19,10 @@ import java.util.Map;
 public final class ServerOptimizer {
   private static final String NOISE_VARIANCE = "noise_variance";
   private static final String THRESHOLD_DEVIATIONS = "threshold_deviations";
+
+  /** The Python package's record of tied tensors, which every version keeps unchanged. */
+  private static final String TIED_WEIGHTS = "tied_weights";
+
   private static final double READMISSION_THRESHOLD_DEVIATIONS = 1;
   static final double MAX_DEFAULT_RATE = 2;
 
@@ -77,8 +83,10 @@ public final class ServerOptimizer {
 
   /** Returns the first version of the readmission model: all zeros. */
   public static Checkpoint createInitial(int dimension) {
-    TensorLayout layout = ModelFile.createLayout(Dimensions.requirePositive(dimension));
-    return createCheckpoint(layout, new float[dimension], 0, READMISSION_THRESHOLD_DEVIATIONS);
+    return createCheckpoint(
+        ModelFile.createTensors(new float[Dimensions.requirePositive(dimension)]),
+        0,
+        READMISSION_THRESHOLD_DEVIATIONS);
   }
 
   /**
@@ -87,7 +95,7 @@ public final class ServerOptimizer {
    */
   public static Checkpoint createInitial(FloatTensors model) {
     Dimensions.requirePositive(model.values().length);
-    return createCheckpoint(model.layout(), model.values(), 0, 0);
+    return createCheckpoint(model, 0, 0);
   }
 
   /**
@@ -99,26 +107,28 @@ public final class ServerOptimizer {
     Dimensions.requireMatch(sums, step.dimension());
     double noise = step.addTo(sums, serverRate);
     return createCheckpoint(
-        previous.layout(),
-        sums,
+        previous,
         MetadataNumbers.parseNonNegative(previous, NOISE_VARIANCE) + noise * noise,
         MetadataNumbers.parseNonNegative(previous, THRESHOLD_DEVIATIONS));
   }
 
   private static Checkpoint createCheckpoint(
-      TensorLayout layout, float[] sums, double noiseVariance, double thresholdDeviations) {
+      FloatTensors source, double noiseVariance, double thresholdDeviations) {
+    float[] sums = source.values();
     requireFinite(sums);
-    Map<String, String> metadata =
-        Map.of(
-            NOISE_VARIANCE, Double.toString(noiseVariance),
-            THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));
+    Map<String, String> inherited = new HashMap<>(source.metadata());
+    inherited.keySet().retainAll(Set.of(TIED_WEIGHTS));
+    Map<String, String> metadata = new HashMap<>(inherited);
+    metadata.put(NOISE_VARIANCE, Double.toString(noiseVariance));
+    metadata.put(THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));
     float threshold = (float) (thresholdDeviations * Math.sqrt(noiseVariance));
     float[] weights = new float[sums.length];
     for (int i = 0; i < sums.length; i++) {
       weights[i] = sums[i] - Math.max(-threshold, Math.min(threshold, sums[i]));
     }
     return new Checkpoint(
-        new FloatTensors(layout, weights, Map.of()), new FloatTensors(layout, sums, metadata));
+        new FloatTensors(source.layout(), weights, inherited),
+        new FloatTensors(source.layout(), sums, metadata));
   }
 
   static void requireFinite(float[] weights) {

@@ -19,6 +19,23 @@ class ServerOptimizerTest {
   private FloatTensors state = ServerOptimizer.createInitial(3).optimizerState();
 
   @Test
+  void everyVersionKeepsTheTiedWeightsAndNoOtherMetadata() throws Exception {
+    var supplied =
+        new FloatTensors(
+            TensorLayout.ofVector("a", 1),
+            new float[1],
+            Map.of("tied_weights", "ties", "format", "pt"));
+    Checkpoint initial = ServerOptimizer.createInitial(supplied);
+    Checkpoint next =
+        new ServerOptimizer(1)
+            .applyStep(initial.optimizerState(), new ServerOptimizer.Step(new int[1], 1, 1, 1, 1));
+
+    assertThat(next.weights().metadata())
+        .isEqualTo(initial.weights().metadata())
+        .isEqualTo(Map.of("tied_weights", "ties"));
+  }
+
+  @Test
   void thresholdsTheRunningSumAtTheAccumulatedNoise() throws IOException {
     // One integer is 2 * 1 / 8 = 0.25. The last value is padding.
     assertThat(applyStep(new Step(new int[] {7, -5, 2, 99}, 3, 1, 8, 3)).values())
