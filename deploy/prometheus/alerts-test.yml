@@ -194,3 +194,23 @@ tests:
       - {series: 'nareva_finished', values: 1x100}
     alert_rule_test:
       - {eval_time: 90m, alertname: NarevaNoNewVersion, exp_alerts: []}
+  - name: one failed training alerts its site, and many alert the consortium
+    interval: 1m
+    input_series:
+      - {series: 'nareva_site_training_failures_total{node="a"}', values: 0x9 1x100}
+      - {series: 'nareva_site_training_consecutive_failures{node="a"}', values: 0x9 1x19 0x80}
+      - {series: 'nareva_trainer_failure_evidence', values: 0.01x9 1x100}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaSiteTrainingFailed, exp_alerts: []}
+      - {eval_time: 9m, alertname: NarevaManyTrainersFail, exp_alerts: []}
+      - eval_time: 10m
+        alertname: NarevaSiteTrainingFailed
+        exp_alerts:
+          - exp_labels: {severity: critical, node: a}
+            exp_annotations: {summary: "a spent budget on noise alone, because its training failed or overran. Its log has the cause."}
+      - eval_time: 10m
+        alertname: NarevaManyTrainersFail
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Training paused itself, because the trainers of many sites fail."}
+      - {eval_time: 90m, alertname: NarevaSiteTrainingFailed, exp_alerts: []}

@@ -41,6 +41,10 @@ groups:
         expr: increase(nareva_refusals_total{subject="site", reason!="BUDGET_EXHAUSTED"}[1h]) > 1.5
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} repeatedly misses rounds: {{ $labels.reason }}."}
+      - alert: NarevaSiteTrainingFailed
+        expr: nareva_site_training_consecutive_failures > 0 or increase(nareva_site_training_failures_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} spent budget on noise alone, because its training failed or overran. Its log has the cause."}
       - alert: NarevaSiteRecordsStale
         expr: nareva_site_records_stale == 1
         labels: {severity: warning}
@@ -115,6 +119,10 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Training is paused. The status command shows why."}
+      - alert: NarevaManyTrainersFail
+        expr: max(nareva_trainer_failure_evidence) >= 1
+        labels: {severity: critical}
+        annotations: {summary: "Training paused itself, because the trainers of many sites fail."}
       - alert: NarevaIntegrityFailure
         expr: increase(nareva_refusals_total{role="national", subject="round", reason="INTEGRITY_FAILURE"}[1h]) > 0
         labels: {severity: critical}

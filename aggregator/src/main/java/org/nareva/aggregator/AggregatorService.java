@@ -11,6 +11,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.TrainerFailures;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.ExpiringCertificates;
@@ -329,6 +330,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         .setLatestVersion(Math.max(0, state.getVersionsCount() - 1))
         .setPaused(!state.getPauseCause().isEmpty())
         .setPauseCause(state.getPauseCause())
+        .setFailureEvidence(TrainerFailures.getEvidence(state))
         .addAllExpiringCertificates(
             new ExpiringCertificates(replica.config, Instant.now()).createReport())
         .build();

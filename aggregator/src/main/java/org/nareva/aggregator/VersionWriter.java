@@ -4,6 +4,7 @@ import java.io.IOException;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.TrainerFailures;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
@@ -17,6 +18,7 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ModelDescriptions;
+import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.Versions;
@@ -96,8 +98,14 @@ final class VersionWriter {
               .setRoster(rosterFile)
               .build();
     }
-    commitVersion(
-        Commands.forRound(round.getNumber()).setSave(version.toByteString()).build(), version);
+    Command.Builder save = Commands.forRound(round.getNumber()).setSave(version.toByteString());
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    if (spec.hasFailureCoordinate()) {
+      save.setFailureCount(
+          TrainerFailures.readCount(
+              aggregate, siteCount, spec.getCalibration(), roster.getSettings().budget()));
+    }
+    commitVersion(save.build(), version);
   }
 
   /** Commits an operator's version after the latest version of {@code state}. */

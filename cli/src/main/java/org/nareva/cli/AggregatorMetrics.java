@@ -10,7 +10,9 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.FailureCount;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RoundResult;
 
 /** A replica's metrics. Counters advance at the leader only; gauges describe every replica. */
 final class AggregatorMetrics implements Consumer<AggregatorEvent> {
@@ -53,6 +55,11 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
     if (config.getSelf().role() == Role.NATIONAL) {
       meters.addGauge("latest.version", () -> status.get().getLatestVersion());
       meters.addGauge("paused", () -> status.get().getPaused() ? 1 : 0);
+      meters.addGauge("trainer.failure.evidence", () -> status.get().getFailureEvidence());
+      meters.addGauge(
+          "trainer.failure.estimate", () -> getFailureCount(status.get()).getEstimate());
+      meters.addGauge(
+          "trainer.failure.deviation", () -> getFailureCount(status.get()).getStandardDeviation());
       meters.addGauge("finished", () -> status.get().getFinishCause().isEmpty() ? 0 : 1);
       meters.addGauge("roster.regions", () -> config.getRoster().getRegionIds().size());
       meters.addGauge("barred.sites", () -> status.get().getView().getBarredSitesCount());
@@ -75,6 +82,15 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
       case AggregatorEvent.StepFailed _ -> failedSteps.increment();
       default -> {}
     }
+  }
+
+  /** Returns the count of the newest saved round, or zeros if no recent round has one. */
+  private static FailureCount getFailureCount(ReplicaStatus status) {
+    return status.getRecentRoundsList().reversed().stream()
+        .filter(RoundResult::hasFailureCount)
+        .findFirst()
+        .orElse(RoundResult.getDefaultInstance())
+        .getFailureCount();
   }
 
   /** A round that another leader opened is counted but not timed. */

@@ -54,10 +54,20 @@ record FederationStatus(
 
   record Replica(String id, String state, long term, long appliedIndex, boolean safeToRestart) {}
 
+  /** The noised number of listed sites whose training failed. The estimate may be negative. */
+  record FailedTrainers(double estimate, double standardDeviation) {
+    @Override
+    public String toString() {
+      return "noised failure count %d +/- %d"
+          .formatted(Math.round(estimate), (long) Math.ceil(standardDeviation));
+    }
+  }
+
   record Round(
       long round,
       long version,
       int siteCount,
+      @Nullable FailedTrainers failedTrainers,
       @Nullable Cause refusal,
       Map<String, Cause> refusedChildren) {
     String describeOutcome() {
@@ -67,7 +77,8 @@ record FederationStatus(
       return (version > 0 ? "saved version " + version : "sealed")
           + " with "
           + siteCount
-          + " sites";
+          + " sites"
+          + (failedTrainers == null ? "" : ", " + failedTrainers);
     }
   }
 
@@ -137,6 +148,11 @@ record FederationStatus(
         result.getRound(),
         result.getVersion(),
         result.getSiteCount(),
+        result.hasFailureCount()
+            ? new FailedTrainers(
+                result.getFailureCount().getEstimate(),
+                result.getFailureCount().getStandardDeviation())
+            : null,
         result.hasRefusal() ? new Cause(result.getRefusal()) : null,
         refusedChildren);
   }

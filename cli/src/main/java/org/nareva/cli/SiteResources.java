@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.nareva.masking.Modulus;
 import org.nareva.masking.Ring;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
@@ -39,12 +40,12 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
     Modulus modulus = Modulus.of(calibration.modulus());
     int fullShareCount = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;
     long uploadSize =
-        modulus.getPackedSize(Ring.getPaddedLength(calibration.dimension()))
+        modulus.getPackedSize(Release.getLength(calibration.dimension()))
             + fullShareCount * modulus.getPackedSize(Ring.DEGREE)
             + Roster.KEY_HOLDER_COUNT * SHARE_OVERHEAD;
     long modelSize = (long) Float.BYTES * calibration.dimension();
-    // The data directory holds the model, an update that waits for the spec, and the release.
-    long diskSize = 2 * modelSize + uploadSize + releaseCount * LEDGER_ROW_SIZE + LEDGER_LOG_SIZE;
+    // The data directory holds the model and the release.
+    long diskSize = modelSize + uploadSize + releaseCount * LEDGER_ROW_SIZE + LEDGER_LOG_SIZE;
     return new SiteResources(
         uploadSize,
         modelSize + Roster.KEY_HOLDER_COUNT * KEY_OVERHEAD,

@@ -125,18 +125,17 @@ public record Calibration(
 
   /** Tests whether the padded, centered {@code aggregate} can be a sum of that many releases. */
   public boolean isWithinNormBound(int[] aggregate, int siteCount) {
-    int paddedLength = Ring.getPaddedLength(dimension);
-    if (aggregate.length != paddedLength || siteCount < 1) {
+    if (aggregate.length < Ring.getPaddedLength(dimension) || siteCount < 1) {
       throw new IllegalArgumentException(
-          "expected aggregate length %d and a positive siteCount, got %d and %d"
-              .formatted(paddedLength, aggregate.length, siteCount));
+          "expected an aggregate padded from dimension %d and a positive siteCount, got length %d and %d"
+              .formatted(dimension, aggregate.length, siteCount));
     }
     double squaredNorm = 0;
     for (int value : aggregate) {
       squaredNorm += (double) value * value;
     }
     double noiseNorm =
-        getStandardDeviation(siteCount) * (Math.sqrt(paddedLength) + TAIL_DEVIATIONS);
+        getStandardDeviation(siteCount) * (Math.sqrt(aggregate.length) + TAIL_DEVIATIONS);
     return Math.sqrt(squaredNorm) <= siteCount * getBound() / quantizationStep + noiseNorm;
   }
 

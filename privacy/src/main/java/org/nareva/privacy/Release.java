@@ -36,9 +36,24 @@ public final class Release {
     return release;
   }
 
-  /** Returns the number of values in the release of an update of {@code dimension} values. */
+  /** Returns the length of a release: the update, the failure coordinate, and padding. */
   public static int getLength(int dimension) {
-    return Ring.getPaddedLength(dimension);
+    return Ring.getPaddedLength(dimension + 1);
+  }
+
+  /**
+   * Replaces the first step of {@link #create} after a failed training: overwrites {@code rounded}
+   * with a zero update, and the whole clip norm in the failure coordinate. That norm is below B, so
+   * the release costs the same as any other.
+   */
+  public static void encodeFailure(int[] rounded, Calibration calibration) {
+    Arrays.fill(rounded, 0);
+    rounded[calibration.dimension()] = calibration.getGrid();
+  }
+
+  /** Returns the noised number of failed trainings in {@code aggregate}, a sum of releases. */
+  public static double estimateFailureCount(int[] aggregate, Calibration calibration) {
+    return aggregate[calibration.dimension()] * calibration.getUnit();
   }
 
   /**

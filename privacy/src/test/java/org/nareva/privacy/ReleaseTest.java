@@ -150,6 +150,23 @@ class ReleaseTest {
     assertRejected(new float[3000], 1, 1.01);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2047, 2048, 2049, 4_194_304, 5_000_000})
+  void failureUsesACoordinateOfItsOwnWithinTheSensitivityBound(int dimension) {
+    Calibration calibration = createCalibration(dimension);
+    float[] update = new float[dimension];
+    update[dimension - 1] = 1;
+    int[] rounded = roundUpdate(update, 1, 1, calibration);
+    assertThat(Release.estimateFailureCount(rounded, calibration)).isZero();
+
+    Release.encodeFailure(rounded, calibration);
+    assertThat(computeNorm(rounded))
+        .isEqualTo(rounded[dimension])
+        .isLessThan(calibration.getBound());
+    assertThat(Release.estimateFailureCount(rounded, calibration) / calibration.quantizationStep())
+        .isCloseTo(1, within(1e-9));
+  }
+
   private void assertRejected(float[] update, double clipNorm, double weight) {
     Calibration calibration = createCalibration(3000);
     assertThatIllegalArgumentException()

@@ -13,6 +13,7 @@ import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
@@ -29,6 +30,12 @@ import org.nareva.protocol.v1.Spec;
  * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
  */
 public final class RoundSpec {
+  /** The only mechanism that sites release under. */
+  public static final int CURRENT_MECHANISM = 2;
+
+  /** Has no failure coordinate. */
+  private static final int FORMAT_1_MECHANISM = 0;
+
   static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
 
   /** An upper bound on the tag and length prefix of a protobuf field. */
@@ -60,7 +67,9 @@ public final class RoundSpec {
   /** Returns a serialized spec that {@link #verify} accepts. The keys may be in any order. */
   public static ByteString create(
       Roster roster, long round, ByteString modelHash, int checkedIn, List<Signed> roundKeys) {
-    return deriveTerms(roster, round, modelHash, checkedIn, roundKeys).message().toByteString();
+    return deriveTerms(roster, CURRENT_MECHANISM, round, modelHash, checkedIn, roundKeys)
+        .message()
+        .toByteString();
   }
 
   /** Derives the spec again from the roster and refuses any difference. */
@@ -72,9 +81,15 @@ public final class RoundSpec {
         "the spec's roster (version %d) differs from this node's (version %d)",
         actual.getRosterVersion(),
         roster.getVersion());
+    require(
+        actual.getMechanism() == CURRENT_MECHANISM || actual.getMechanism() == FORMAT_1_MECHANISM,
+        Reason.INVALID_SPEC,
+        "the spec has the unknown mechanism %d",
+        actual.getMechanism());
     Terms terms =
         deriveTerms(
             roster,
+            actual.getMechanism(),
             actual.getRound(),
             actual.getModelHash(),
             actual.getCheckedIn(),
@@ -103,7 +118,12 @@ public final class RoundSpec {
   }
 
   private static Terms deriveTerms(
-      Roster roster, long round, ByteString modelHash, int checkedIn, List<Signed> roundKeys) {
+      Roster roster,
+      int mechanism,
+      long round,
+      ByteString modelHash,
+      int checkedIn,
+      List<Signed> roundKeys) {
     require(round > 0, Reason.INVALID_SPEC, "round is %d; it must be positive", round);
     require(
         modelHash.size() == Hashes.LENGTH,
@@ -138,6 +158,7 @@ public final class RoundSpec {
             .setFederation(roster.getFederation())
             .setRosterVersion(roster.getVersion())
             .setRosterHash(roster.getHash())
+            .setMechanism(mechanism)
             .setRound(round)
             .setModelHash(modelHash)
             .setDimension(calibration.dimension())
@@ -218,8 +239,13 @@ public final class RoundSpec {
     return new Packing(modulus);
   }
 
+  public boolean hasFailureCoordinate() {
+    return message.getMechanism() != FORMAT_1_MECHANISM;
+  }
+
   public int getPaddedLength() {
-    return Ring.getPaddedLength(calibration.dimension());
+    int dimension = calibration.dimension();
+    return hasFailureCoordinate() ? Release.getLength(dimension) : Ring.getPaddedLength(dimension);
   }
 
   /** Returns the size of the packed vector in bytes. */

@@ -47,6 +47,17 @@ class RoundSpecTest {
   }
 
   @Test
+  void onlyTheCurrentMechanismAddsABlockToADimensionThatFillsItsLast(@TempDir Path directory) {
+    var full = new TestFederation(directory, 2048, 8, List.of(8));
+    RoundSpec current = full.createSpec(2, MODEL_HASH, full.createRoundKeys(2));
+    ByteString format1 = current.getMessage().toBuilder().clearMechanism().build().toByteString();
+
+    assertThat(current.getPaddedLength()).isEqualTo(4096);
+    assertThat(RoundSpec.verify(format1, full.getRoster()).getPaddedLength()).isEqualTo(2048);
+    assertRefused(Reason.INVALID_SPEC, () -> verifyEdited(edited -> edited.setMechanism(3)));
+  }
+
+  @Test
   void understatedCheckInCountRaisesTheNoiseAndStopsAtMinSites() {
     RoundSpec understated =
         RoundSpec.verify(RoundSpec.create(roster, 2, MODEL_HASH, 0, keys), roster);

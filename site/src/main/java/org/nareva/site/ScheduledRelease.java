@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.nareva.model.FloatTensors;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.Signed;
 
 /**
@@ -61,7 +62,7 @@ final class ScheduledRelease {
     Thread.sleep(getTimeUntil(schedule.duration()));
   }
 
-  /** Leaves the rounded update, or zero after a failure, in the workspace's release buffer. */
+  /** Leaves the rounded update, or the encoded failure, in the workspace's release buffer. */
   private SiteEvent trainModel(FloatTensors model, Workspace workspace)
       throws IOException, InterruptedException {
     try {
@@ -70,7 +71,11 @@ final class ScheduledRelease {
               model, round, workspace.getReleaseBuffer(), schedule.trainingCutoff());
       return new SiteEvent.Trained(round);
     } catch (ExecutionException failure) {
-      PlatformTask.run(workspace::replaceArrays);
+      PlatformTask.run(
+          () -> {
+            workspace.replaceArrays();
+            Release.encodeFailure(workspace.getReleaseBuffer(), draw.spec().getCalibration());
+          });
       var event =
           new SiteEvent.TrainingFailed(
               round, Objects.requireNonNullElse(failure.getCause(), failure));

@@ -194,6 +194,12 @@ public final class SiteStateMachine {
       throw new RefusedException(
           Reason.INVALID_SPEC, "the spec's model_hash is not that of the downloaded model");
     }
+    if (spec.getMessage().getMechanism() != RoundSpec.CURRENT_MECHANISM) {
+      throw new RefusedException(
+          Reason.INVALID_SPEC,
+          "the spec has mechanism %d, expected %d"
+              .formatted(spec.getMessage().getMechanism(), RoundSpec.CURRENT_MECHANISM));
+    }
     Calibration calibration = spec.getCalibration();
     if (calibration.floor() < minSites) {
       throw new RefusedException(

@@ -73,7 +73,12 @@ public final class GroupTransitions {
       case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
       case SEAL -> sealRound(tier, state, round);
       case CONFIRM_DELIVERY -> confirmDelivery(state, round);
-      case SAVE -> saveVersion(state, round, command.getSave());
+      case SAVE -> {
+        GroupState saved = saveVersion(state, round, command.getSave());
+        yield command.hasFailureCount()
+            ? TrainerFailures.recordCount(saved, command.getFailureCount())
+            : saved;
+      }
       case REFUSE -> refuseRound(tier, state, round, command.getRefuse());
       case BAR_SITE -> barSite(state, command.getBarSite());
       case SUSPEND_SITE -> Suspensions.suspendSite(state, round, command.getSuspendSite());

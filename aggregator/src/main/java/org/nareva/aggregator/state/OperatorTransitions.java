@@ -24,6 +24,9 @@ final class OperatorTransitions {
           if (state.getFormatVersion() > 1) {
             next.setRetryAfterRound(state.getRound().getNumber());
           }
+          if (TrainerFailures.getEvidence(state) >= 1) {
+            next.clearFailureStatistics();
+          }
           if (!state.getPauseCause().isEmpty()) {
             next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
           }

@@ -79,7 +79,7 @@ record MaskingCheck(HistoryIndex history, Findings findings) {
   /** Decodes the 16 interleaved bit streams, leaving out whatever follows the vector. */
   private static long[] unpackValues(PayloadSampled sample, SpecInfo spec) {
     int width = Integer.SIZE - Integer.numberOfLeadingZeros(spec.modulus());
-    long paddedLength = (long) Math.ceilDiv(spec.dimension(), BLOCK_LENGTH) * BLOCK_LENGTH;
+    long paddedLength = (long) Math.ceilDiv(spec.dimension() + 1, BLOCK_LENGTH) * BLOCK_LENGTH;
     long firstStreamBit = Math.ceilDiv(sample.offset(), STREAM_COUNT * Integer.BYTES) * 32;
     long firstIndex = Math.ceilDiv(firstStreamBit, width) * STREAM_COUNT;
     BitSet bits = BitSet.valueOf(Base64.getDecoder().decode(sample.bytes()));

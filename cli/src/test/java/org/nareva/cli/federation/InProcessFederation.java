@@ -68,6 +68,8 @@ final class InProcessFederation implements AutoCloseable {
   volatile BiConsumer<String, AggregatorEvent> aggregatorListener = (_, _) -> {};
   volatile BiConsumer<String, KeyHolderEvent> keyHolderListener = (_, _) -> {};
 
+  volatile boolean trainersCrash;
+
   /** API calls between two nodes fail while this holds for them in either order. */
   volatile BiPredicate<Member, Member> isLinkCut = (_, _) -> false;
 
@@ -242,6 +244,9 @@ final class InProcessFederation implements AutoCloseable {
     var upstream = new RegionClient(config);
     Trainer trainer =
         (model, round) -> {
+          if (trainersCrash) {
+            throw new IOException("the trainer crashed");
+          }
           float[] update = new float[model.length];
           update[Math.floorMod(id.hashCode() + round, model.length)] = 1;
           return update;

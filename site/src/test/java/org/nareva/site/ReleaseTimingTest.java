@@ -1,0 +1,191 @@
+package org.nareva.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.nareva.model.Trainer;
+import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Spec;
+
+/** Asserts only lower bounds on time, which no load on the machine can break. */
+@Timeout(60)
+class ReleaseTimingTest {
+  private static final int DIMENSION = 3000;
+  private static final Duration DURATION = Duration.ofSeconds(1);
+
+  private final Semaphore trainerStarts = new Semaphore(0);
+  private SiteFixture site;
+
+  @BeforeEach
+  void createSite(@TempDir Path directory) {
+    site = new SiteFixture(directory.resolve("federation"), DIMENSION, Duration.ofMinutes(15));
+    site.trainingDuration = DURATION;
+  }
+
+  @AfterEach
+  void stopSite() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SUCCEEDED", "FAILED", "OVERRAN"})
+  void buildsAndSendsOnScheduleAndMarksTheLedger(TrainingOutcome outcome) throws Exception {
+    site.trainer = createTrainer(outcome);
+    site.startSite();
+    long startNanos = System.nanoTime();
+    site.publishView(1, Phase.PHASE_COLLECTING);
+
+    site.awaitEvent(SiteEvent.ReleaseDrawn.class);
+    assertThat(getElapsed(startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(750));
+    site.awaitEvent(SiteEvent.Delivered.class);
+    assertThat(getElapsed(startNanos)).isGreaterThanOrEqualTo(DURATION);
+    assertThat(site.readLedger().getFirst().training()).isEqualTo(outcome);
+  }
+
+  @Test
+  void declinesAfterTrainingOnlyAtTheEndOfTheDuration() throws Exception {
+    site.startSite();
+    Files.createDirectory(site.getPayloadPath(1));
+    long startNanos = System.nanoTime();
+    site.publishView(1, Phase.PHASE_COLLECTING);
+
+    assertThat(site.region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
+    assertThat(getElapsed(startNanos)).isGreaterThanOrEqualTo(DURATION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, 2", "0, 0"})
+  void neverTrainsForTooLittleNoiseOrAnOldMechanism(int sigmaChange, int mechanism)
+      throws Exception {
+    site.trainer = createTrainer(TrainingOutcome.SUCCEEDED);
+    site.startSite();
+    RoundView view = site.federation.createView(1, Phase.PHASE_COLLECTING);
+    Spec spec = Spec.parseFrom(view.getSpec());
+    ByteString invalid =
+        spec.toBuilder()
+            .setSigma(spec.getSigma() + sigmaChange)
+            .setMechanism(mechanism)
+            .build()
+            .toByteString();
+    site.region.publishView(view.toBuilder().setSpec(invalid).build(), site.federation.model);
+
+    assertThat(site.region.awaitDecline(1)).isEqualTo(Reason.INVALID_SPEC);
+    assertThat(trainerStarts.availablePermits()).isZero();
+  }
+
+  @Test
+  void stopsTrainingForARegionThatClosesEveryRoundEarly() throws Exception {
+    site.trainer = createTrainer(TrainingOutcome.SUCCEEDED);
+    site.trainingDuration = Duration.ofMinutes(5);
+    site.startSite();
+    for (int round = 1; round <= UnpaidTrainingLimit.CAPACITY; round++) {
+      site.publishView(round, Phase.PHASE_COLLECTING);
+      trainerStarts.acquire();
+    }
+    int nextRound = UnpaidTrainingLimit.CAPACITY + 1;
+    site.publishView(nextRound, Phase.PHASE_COLLECTING);
+
+    assertThat(site.region.awaitDecline(nextRound)).isEqualTo(Reason.POLICY_VIOLATION);
+    assertThat(trainerStarts.availablePermits()).isZero();
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  void limitAllowsAnyPaidTrainingAndOneUnpaidInEachPeriod() {
+    Duration period = Duration.ofMinutes(20);
+    var limit = new UnpaidTrainingLimit(period, 0);
+    for (int count = 0; count < 100 + UnpaidTrainingLimit.CAPACITY; count++) {
+      assertThat(limit.allowsTraining(0)).isTrue();
+      limit.recordTraining();
+      if (count < 100) {
+        limit.recordPayment();
+      }
+    }
+    assertThat(limit.allowsTraining(period.toNanos() / 2)).isFalse();
+    assertThat(limit.allowsTraining(period.toNanos())).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "333, 1", "334, 4", "1333, 4", "1334, 16", "60000, 256"})
+  void defaultDurationIsTheSmallestStepOfThreeTimesTheTrial(int trialMillis, int expectedSeconds) {
+    assertThat(TrainerTrial.selectDuration(Duration.ofMillis(trialMillis), DURATION))
+        .hasSeconds(expectedSeconds);
+  }
+
+  @Test
+  void policySetsTheDurationUnlessTheTrialOverrunsIt() throws Exception {
+    Path policy = site.federation.site.getFile().resolveSibling("policy.toml");
+    Files.writeString(policy, "training_duration = '300ms'\n", StandardOpenOption.APPEND);
+    NodeConfig config = site.federation.nodes.loadNode(TestFederation.SITE_ID);
+    Trainer slowTrainer =
+        (model, _) -> {
+          Thread.sleep(250);
+          return model;
+        };
+
+    assertThatThrownBy(() -> TrainerTrial.run(config, slowTrainer, /* sharesCores= */ false))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContainingAll("after 210 ms", "raise training_duration");
+    assertThat(TrainerTrial.run(config, site.trainer, /* sharesCores= */ true).duration())
+        .hasMillis(300);
+  }
+
+  @Test
+  void cutsOffABusyTrainerThatSharesItsCore() throws Exception {
+    var stopped = new CountDownLatch(1);
+    assertThatThrownBy(
+            () ->
+                TimedTask.run(
+                    () -> {
+                      while (!Thread.interrupted()) {
+                        Thread.onSpinWait();
+                      }
+                      stopped.countDown();
+                      return true;
+                    },
+                    Duration.ofMillis(50),
+                    /* excludesCoreWaits= */ true))
+        .isInstanceOf(ExecutionException.class)
+        .hasCauseInstanceOf(TimeoutException.class);
+    stopped.await();
+  }
+
+  private Trainer createTrainer(TrainingOutcome outcome) {
+    return (model, _) -> {
+      trainerStarts.release();
+      if (outcome == TrainingOutcome.FAILED) {
+        throw new IOException("the trainer crashed");
+      }
+      if (outcome == TrainingOutcome.OVERRAN) {
+        new CountDownLatch(1).await();
+      }
+      return new float[model.length];
+    };
+  }
+
+  private static Duration getElapsed(long startNanos) {
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+}
