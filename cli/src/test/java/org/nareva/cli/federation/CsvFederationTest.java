@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -198,16 +198,6 @@ class CsvFederationTest {
           .anyMatch(line -> line.matches(pattern));
     } catch (IOException _) {
       return false; // The process does not listen yet.
-    }
-  }
-
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.call()) {
-      assertThat(System.nanoTime() - endNanos)
-          .as(Files.readString(directory.resolve("sites.log")))
-          .isNegative();
-      Thread.sleep(200);
     }
   }
 }
