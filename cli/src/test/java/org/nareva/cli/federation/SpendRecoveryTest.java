@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -101,9 +102,11 @@ class SpendRecoveryTest {
       }
     }
 
+    Map<String, int[]> firstReleases = Map.copyOf(federation.releases.getOrDefault(1L, Map.of()));
     replaceData(Stream.concat(runningIds.stream(), Stream.of(REPLICA_ID)).toList(), "absent");
 
     assertThat(federation.awaitResult(1).hasRefusal()).isTrue();
+    assertThat(federation.releases.get(1L)).hasSize(8).isEqualTo(firstReleases);
     federation.startNode(siteIds.getFirst());
     assertThat(federation.awaitResult(3).getRefusal().getReason())
         .isEqualTo(Reason.BUDGET_EXHAUSTED);
@@ -128,6 +131,34 @@ class SpendRecoveryTest {
     for (String id : siteIds) {
       assertExactSpend(id);
     }
+  }
+
+  @Test
+  void roundsThatEveryTierLostAreAssumedSpent() throws Exception {
+    provisionFederation(List.of(8, 8), LARGE_ROUND_COUNT, TIMEOUT);
+    List<String> otherIds = List.of("region-1-site-0");
+    federation.startNodes();
+    trainAndPause(siteIds);
+    backUpData(List.of(NATIONAL_ID), "backup");
+    trainAndPause(siteIds);
+
+    replaceData(
+        Stream.of(regionNodeIds, otherIds, List.of(NATIONAL_ID)).flatMap(List::stream).toList(),
+        "backup");
+    // The recovery restores the pause, so training resumes only after it.
+    waitUntil(() -> readLedger(siteIds.getFirst()).totalSpent() > 0);
+    trainAndPause(siteIds);
+
+    // Every forgotten round had a release, so the upper bound is also the true spend.
+    for (String id : siteIds) {
+      assertExactSpend(id);
+    }
+    assertExactSpend(otherIds.getFirst());
+    Path node = getNode(siteIds.getFirst());
+    assertThat(runSuccessfully("ledger", node)).contains("of the rho spent is assumed");
+    assertThat(runSuccessfully("ledger", node, "--csv")).contains(",assumed,");
+    assertThat(runSuccessfully("privacy", "report", node)).contains("of the rho spent is assumed");
+    assertThat(runSuccessfully("ledger", getNode(otherIds.getFirst()))).doesNotContain("assumed");
   }
 
   @Test
