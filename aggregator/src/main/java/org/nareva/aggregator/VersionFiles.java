@@ -1,10 +1,8 @@
 package org.nareva.aggregator;
 
-import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -19,6 +17,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.replication.Payloads;
 import org.nareva.storage.DurableFiles;
+import org.nareva.storage.TaskFailures;
 
 /** Hashes, writes and fsyncs the files of one version concurrently. Used by one thread. */
 final class VersionFiles implements AutoCloseable {
@@ -58,10 +57,7 @@ final class VersionFiles implements AutoCloseable {
       }
       return version.setRiskCalibration(riskCalibration.getLabel());
     } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(cause);
+      throw TaskFailures.unwrapCause(e);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.serving;
 
-import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.TaskFailures;
 
 /**
  * Lets concurrent callers with the same key share one call. Thread-safe.
@@ -62,10 +62,7 @@ public final class CallBatcher<K, V> implements AutoCloseable {
     } catch (TimeoutException | CancellationException _) {
       throw new RefusedException(Reason.BUSY, "the " + name + " did not finish in time");
     } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(cause);
+      throw TaskFailures.unwrapCause(e);
     }
   }
 

@@ -1,0 +1,19 @@
+package org.nareva.storage;
+
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+
+/** Passes the failure of an I/O task to the thread that waits for it. */
+public final class TaskFailures {
+  private TaskFailures() {}
+
+  /** Throws an unchecked cause of {@code failure}, and returns any other as an IOException. */
+  public static IOException unwrapCause(ExecutionException failure) {
+    return switch (failure.getCause()) {
+      case IOException cause -> cause;
+      case RuntimeException cause -> throw cause;
+      case Error cause -> throw cause;
+      case null, default -> new IOException(failure.getCause());
+    };
+  }
+}
