@@ -34,6 +34,7 @@ record FederationStatus(
     boolean paused,
     String pauseCause,
     @Nullable String finishCause,
+    @Nullable String recoveryProgress,
     List<String> barredSites,
     List<Group> groups,
     List<Holder> keyHolders,
@@ -115,10 +116,14 @@ record FederationStatus(
     return new FederationStatus(
         roster.getFederation(),
         roster.getVersion(),
-        newest.map(ReplicaStatus::getLatestVersion).orElse(null),
+        newest
+            .filter(status -> status.getRecoveryProgress().isEmpty())
+            .map(ReplicaStatus::getLatestVersion)
+            .orElse(null),
         national.getPaused(),
         national.getPauseCause(),
         national.getFinishCause().isEmpty() ? null : national.getFinishCause(),
+        national.getRecoveryProgress().isEmpty() ? null : national.getRecoveryProgress(),
         national.getView().getBarredSitesList(),
         Stream.concat(Stream.of(Roster.NATIONAL_GROUP), roster.getRegionIds().stream())
             .map(id -> createGroup(id, roster.getReplicas(id), replies))

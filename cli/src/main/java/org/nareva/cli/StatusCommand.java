@@ -51,6 +51,9 @@ final class StatusCommand implements Callable<Integer> {
         status.rosterVersion(),
         Objects.toString(status.latestVersion(), "unknown"),
         status.paused() ? ", paused (" + Output.toSingleLine(status.pauseCause()) + ")" : "");
+    if (status.recoveryProgress() != null) {
+      out.println("Not serving: " + Output.toSingleLine(status.recoveryProgress()) + ".");
+    }
     if (status.finishCause() != null) {
       out.println("Training has finished: " + status.finishCause() + ".");
     }

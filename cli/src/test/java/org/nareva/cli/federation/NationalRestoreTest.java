@@ -91,6 +91,8 @@ class NationalRestoreTest {
       assertThat(fetchResource(replica.id(), "latest").statusCode()).isEqualTo(503);
     }
     assertThat(fetchResource(NATIONAL_ID, "3").statusCode()).isEqualTo(503);
+    waitUntil(() -> runStatus().contains("no answer from [region-0]"));
+    assertThat(runStatus()).contains("latest version unknown");
     federation.isLinkCut = (_, _) -> false;
 
     assertThat(readChain()).isEqualTo(served);
@@ -325,6 +327,10 @@ class NationalRestoreTest {
     URI uri = federation.getHttpUri(replicaId).resolve("/v1/models/" + path);
     return httpClient.send(
         HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private String runStatus() {
+    return CommandResult.runCommand("status", federation.directory.path()).out();
   }
 
   private CommandResult runAudit(String stateName) {
