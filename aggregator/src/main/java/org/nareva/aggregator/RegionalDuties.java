@@ -181,7 +181,8 @@ final class RegionalDuties implements TierDuties {
       case Action.Report report -> sendReport(report.request());
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
-      case Action.CopyVersionFiles _ -> new VersionFileCopier(replica, national).copyFiles();
+      case Action.CopyVersionFiles _ ->
+          new VersionFileCopier(replica, national, () -> nationalView).copyFiles();
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round());
     }
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.v1.FileList;
@@ -16,6 +17,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
@@ -30,10 +32,12 @@ final class VersionFileCopier {
 
   private final Replica replica;
   private final GroupClient national;
+  private final Supplier<RoundView> nationalView;
 
-  VersionFileCopier(Replica replica, GroupClient national) {
+  VersionFileCopier(Replica replica, GroupClient national, Supplier<RoundView> nationalView) {
     this.replica = replica;
     this.national = national;
+    this.nationalView = nationalView;
   }
 
   /** Runs until the thread is interrupted. */
@@ -69,7 +73,8 @@ final class VersionFileCopier {
       viewChanged.waitUntil(() -> getPhase() != Phase.PHASE_OPEN, CHECK_IN_TIMEOUT);
     }
     try {
-      for (BlobRef file : absentFiles) {
+      // The model comes last, since the next round may download it meanwhile.
+      for (BlobRef file : absentFiles.reversed()) {
         copyFile(file);
       }
       return true;
@@ -83,12 +88,28 @@ final class VersionFileCopier {
 
   private void copyFile(BlobRef file) throws IOException, InterruptedException {
     BlobId id = Blobs.toId(file);
-    try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
-      national.download(file, writer.getOffset(), writer::write, Witnesses.CALL_TIMEOUT);
-      writer.finish();
-      replica.commit(
-          Commands.createWitness(WitnessCommand.newBuilder().setAddFile(file)), List.of(id));
+    // A second writer would cancel the round's own download.
+    replica.applied.stateChanged.waitUntil(() -> !isOpeningWithModel(file), IDLE_TIMEOUT);
+    if (!replica.getPayloads().contains(id)) {
+      try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
+        national.download(file, writer.getOffset(), writer::write, Witnesses.CALL_TIMEOUT);
+        writer.finish();
+        commitFile(file);
+      }
+    } else {
+      commitFile(file);
     }
+  }
+
+  private void commitFile(BlobRef file) throws InterruptedException {
+    replica.commit(
+        Commands.createWitness(WitnessCommand.newBuilder().setAddFile(file)),
+        List.of(Blobs.toId(file)));
+  }
+
+  private boolean isOpeningWithModel(BlobRef file) {
+    RoundView view = nationalView.get();
+    return view.getRound() > replica.getRound().getNumber() && view.getModel().equals(file);
   }
 
   private void removeOtherFiles(List<List<BlobRef>> versions) throws InterruptedException {
