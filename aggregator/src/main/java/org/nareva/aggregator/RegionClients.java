@@ -3,6 +3,7 @@ package org.nareva.aggregator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
@@ -24,7 +25,7 @@ final class RegionClients implements AutoCloseable {
     }
     for (String knownId : List.copyOf(clientsByRegion.keySet())) {
       if (!config.getRoster().getRegionIds().contains(knownId)) {
-        clientsByRegion.remove(knownId).close();
+        Objects.requireNonNull(clientsByRegion.remove(knownId)).close();
       }
     }
     return clientsByRegion.computeIfAbsent(regionId, id -> new GroupClient(config, id, List.of()));
