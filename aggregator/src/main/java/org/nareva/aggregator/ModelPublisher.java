@@ -171,7 +171,7 @@ final class ModelPublisher {
         .setRepublishedVersion(earlier.getNumber());
   }
 
-  /** A layout that the sites' trainers do not expect would spend their budgets on noise alone. */
+  /** Sites decline a layout that their trainers do not expect, which stops training. */
   private void checkLayout(GroupState state, PublishRequest request, TensorLayout layout)
       throws IOException {
     if (layout.getValueCount() != getDimension()) {
