@@ -1,6 +1,8 @@
+import json
 import re
 import sqlite3
 import threading
+import zipfile
 from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
@@ -274,3 +276,15 @@ def test_field_numbers_match_the_proto_files() -> None:
         for declaration in declarations:
             # An enum is read as an int32.
             assert f" {declaration.removeprefix('int32 ')};" in bodies[message_name]
+
+
+def test_verifies_and_describes_responses_of_a_real_replica(
+    replica: FakeReplica, state_file: Path
+) -> None:
+    """The archive has each response under its path, with a dot for each slash."""
+    with zipfile.ZipFile(Path(__file__).with_name("replica-responses.zip")) as archive:
+        replica.files = {name.replace(".", "/"): archive.read(name) for name in archive.namelist()}
+    root_key = replica.files["root_public_key"].decode()
+    reader = nareva.ModelReader(replica.url, state_file, root_public_key=root_key)
+    for number in (7, 0, 3, 4, 6):
+        assert reader.get_version(number).description == json.loads(replica.files[str(number)])

@@ -65,6 +65,12 @@ final class RecordValidator {
       // Format 1 has no operator's signature. The state machine accepts no further such record.
       validateModelSource(version, earlier, readRoster(state, version));
     }
+    if (version.getOrigin() == Version.Origin.RESTORED
+        && version.getRepublishedVersion() >= state.getRecovery().getRecoveredCount()) {
+      // No operator vouches for the original, which may be committed but invalid.
+      validateRecord(
+          state, Rounds.parseVersion(earlier.get((int) version.getRepublishedVersion())));
+    }
   }
 
   private void validateRound(Version version, List<ByteString> earlier, Roster roster)
@@ -87,10 +93,9 @@ final class RecordValidator {
                 == version.getSiteCount(),
         "its roster, round or site_count differs from its manifest's");
     long previousRound =
-        earlier.reversed().stream()
+        earlier.stream()
             .mapToLong(record -> Rounds.parseVersion(record).getRound())
-            .filter(round -> round != 0)
-            .findFirst()
+            .max()
             .orElse(0);
     BlobRef baseModel = Versions.getTrainingModel(Rounds.parseVersion(earlier.getLast()));
     require(

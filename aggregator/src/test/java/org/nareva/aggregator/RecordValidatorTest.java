@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Budget;
@@ -60,7 +61,7 @@ class RecordValidatorTest {
         .addRostersBuilder()
         .setVersion(1)
         .setFile(putFile(operator.getRoster().toBytes()::writeTo));
-    initial = createRecord(ServerOptimizer.createInitial(DIMENSION)).build();
+    initial = createRecord(operator.getRoster().getSettings().createBuiltInModel()).build();
     assertValidAndSave(initial.toBuilder());
   }
 
@@ -98,12 +99,25 @@ class RecordValidatorTest {
   void earlierModelReturnsOnlyWithAnApprovalOrAfterALoss() throws IOException {
     Version.Builder supplied = addApproval(createSupplied());
     assertValidAndSave(supplied);
-    Version.Builder copy = createRecord(ServerOptimizer.createInitial(DIMENSION));
+    Version.Builder copy = createRecord(operator.getRoster().getSettings().createBuiltInModel());
     assertInvalid(copy.setOrigin(Origin.RESTORED), "not lost");
     assertInvalid(copy.setOrigin(Origin.REPUBLISHED).setOperatorId("operator"), "signature");
     addApproval(copy);
     assertInvalid(copy.clone().setOptimizerState(supplied.getOptimizerState()), "not those of");
     assertValidAndSave(copy);
+  }
+
+  @Test
+  void invalidCommittedRecordAuthorizesNoLaterOne() throws IOException {
+    Version.Builder round = createRound(2, 0, 1, 2, 3, 4);
+    assertValidAndSave(round);
+    state.addVersions(createRound(1).build().toByteString());
+    assertInvalid(round.setNumber(3), "trained from the previous version");
+
+    state.addVersions(createSupplied().build().toByteString());
+    assertInvalid(
+        createSupplied().setOrigin(Origin.RESTORED).setRepublishedVersion(3),
+        "signature of operator is invalid");
   }
 
   @Test
@@ -127,7 +141,7 @@ class RecordValidatorTest {
           ManifestApprovals.sign(
               nodes.loadNode("keyholder-" + index).getIdentity(), manifest.getHash()));
     }
-    return createRecord(ServerOptimizer.createInitial(DIMENSION))
+    return createRecord(operator.getRoster().getSettings().createBuiltInModel())
         .setRound(round)
         .setManifest(manifest)
         .setApprovals(putFile(approvals.build()::writeTo));
@@ -150,6 +164,7 @@ class RecordValidatorTest {
     return Version.newBuilder()
         .setFormatVersion(Versions.FORMAT_VERSION)
         .setNumber(earlier.size())
+        .setRiskCalibration(RiskCalibration.fromWeights(model.weights()).getLabel())
         .setPreviousHash(earlier.isEmpty() ? ByteString.EMPTY : Hashes.compute(earlier.getLast()))
         .setRoster(state.getRosters(0).getFile())
         .setWeights(putFile(output -> Safetensors.writeFloats(output, model.weights())))
