@@ -63,7 +63,6 @@ final class CompilerOptions {
           "java/util/concurrent/*",
           "java/util/stream/*",
           "jdk/internal/classfile/*",
-          "kotlin/*",
           "org/apache/*",
           "org/eclipse/*",
           "org/nareva/aggregator/*",
