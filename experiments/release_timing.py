@@ -36,7 +36,7 @@ TRAINER_SCRIPT = """\
   1) exit 1 ;;
   2) while :; do :; done ;;
 esac
-timeout 0.7 sh -c 'while :; do :; done'
+timeout 0.4 sh -c 'while :; do :; done'
 cp "$NAREVA_MODEL" "$NAREVA_OUTPUT"
 """
 
@@ -126,10 +126,17 @@ async def relay_connection(
     writer.close()
 
 
-async def wait_for_log(up: asyncio.subprocess.Process, log: Path, pattern: str) -> None:
-    while not (log.exists() and re.search(pattern, log.read_text())):
-        if up.returncode is not None:
-            raise RuntimeError(f"up exited with status {up.returncode}")
+def start_node(nareva: str, node: Path, logs: Path) -> subprocess.Popen[bytes]:
+    command = next((role for role in ("site", "keyholder") if role in node.name), "aggregator")
+    with (logs / f"{node.name}.log").open("w") as log:
+        return subprocess.Popen([nareva, command, node], stdout=log, stderr=log)
+
+
+async def wait_for_log(nodes: list[subprocess.Popen[bytes]], log: Path, pattern: str) -> None:
+    while not re.search(pattern, log.read_text()):
+        for node in nodes:
+            if node.poll() is not None:
+                raise subprocess.CalledProcessError(node.returncode, node.args)
         await asyncio.sleep(1)
 
 
@@ -142,18 +149,20 @@ async def run_federation(options: argparse.Namespace, federation: Path) -> list[
         )
         port = relay.sockets[0].getsockname()[1]
         add_setting(federation, index, f'dial.api.north-replica-0 = "127.0.0.1:{port}"')
-    up = await asyncio.create_subprocess_exec(options.nareva, "up", "--site-processes", federation)
+    logs = federation / "logs"
+    logs.mkdir()
+    nodes = [start_node(options.nareva, node, logs) for node in (federation / "nodes").iterdir()]
     try:
         for index in range(SITE_COUNT):
-            await wait_for_log(up, federation / f"logs/north-site-{index}.log", "started in region")
-        await wait_for_log(up, federation / "logs/national-0.log", "leader in term")
+            await wait_for_log(nodes, logs / f"north-site-{index}.log", "started in region")
+        await wait_for_log(nodes, logs / "national-0.log", "leader in term")
         await asyncio.to_thread(subprocess.run, [options.nareva, "resume", federation], check=True)
         last_round_end = f"round {options.rounds}: (saved|refused)"
-        await wait_for_log(up, federation / "logs/national-0.log", last_round_end)
+        await wait_for_log(nodes, logs / "national-0.log", last_round_end)
     finally:
-        with suppress(ProcessLookupError):
-            up.terminate()
-        await up.wait()
+        for node in nodes:
+            node.kill()
+            node.wait()
     return packets_by_site
 
 

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
@@ -52,10 +51,11 @@ final class NodeProcesses implements AutoCloseable {
     }
     Role role = members.getFirst().role();
     List<String> arguments =
-        Stream.concat(
-                Stream.of(NodeCommand.getCommandName(role), NodeCommand.EXIT_WITH_PARENT),
-                members.stream().map(member -> federation.getNodeFile(member.id()).toString()))
-            .toList();
+        new ArrayList<>(List.of(NodeCommand.getCommandName(role), NodeCommand.EXIT_WITH_PARENT));
+    if (role == Role.SITE) {
+      arguments.add(SiteCommand.SHARED_CORES);
+    }
+    members.forEach(member -> arguments.add(federation.getNodeFile(member.id()).toString()));
     Path logFile = Files.createDirectories(getLogDirectory()).resolve(name + ".log");
     Process process =
         new ProcessBuilder(

@@ -10,11 +10,18 @@ import org.nareva.site.SiteNode;
 import org.nareva.site.TrainerTrial;
 import org.nareva.site.TrainingPlan;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "site", description = "Run a hospital's node.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class SiteCommand extends NodeCommand {
+  static final String SHARED_CORES = "--shared-cores";
+
+  /** Set by {@code up}, whose sites share one machine even if each has its own process. */
+  @Option(names = SHARED_CORES, hidden = true)
+  boolean sharedCores;
+
   @Parameters(
       paramLabel = "NODE",
       arity = "1..*",
@@ -26,7 +33,9 @@ final class SiteCommand extends NodeCommand {
     List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
     // No site starts, and so none spends, unless every trainer has passed its trial.
     List<TrainingPlan> plans =
-        configs.parallelStream().map(config -> runTrial(config, configs.size() > 1)).toList();
+        configs.parallelStream()
+            .map(config -> runTrial(config, sharedCores || configs.size() > 1))
+            .toList();
     for (int index = 0; index < configs.size(); index++) {
       NodeConfig config = configs.get(index);
       String id = config.getSelf().id();
