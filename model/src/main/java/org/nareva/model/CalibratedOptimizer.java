@@ -111,10 +111,10 @@ public final class CalibratedOptimizer {
     Map<Integer, Float> previousWeights = new HashMap<>();
     numericIndices.forEach(
         index -> previousWeights.put(index, previous.computeWeight(sums[index])));
-    step.addTo(sums, Math.sqrt(1 - query.share()));
+    step.addTo(sums, Math.sqrt(query.getFeatureShare()));
     sums[0] = 0;
     double updateNorm = clipNorm * turnout.listedWeight() / step.rosterWeight();
-    FeatureProgress next = addRound(previous, 1 - query.share(), updateNorm, noiseDeviation);
+    FeatureProgress next = addRound(previous, query.getFeatureShare(), updateNorm, noiseDeviation);
     filter.applyWeightChange(
         index ->
             next.computeWeight(sums[index]) - Objects.requireNonNull(previousWeights.get(index)),
@@ -140,6 +140,7 @@ public final class CalibratedOptimizer {
     long stepCount = Math.min(roundCount, MAX_FORECAST_ROUNDS);
     double roundsPerStep = (double) roundCount / stepCount;
     double stepNoise = noiseDeviation / Math.sqrt(roundsPerStep);
+    // The filter resolves about half of this variance during a run.
     double numericVariance = numericIndices.size() * InterceptFilter.NUMERIC_PRIOR_VARIANCE * 0.5;
     FeatureProgress features = FeatureProgress.INITIAL;
     double variance = InterceptFilter.PRIOR_VARIANCE;
@@ -158,7 +159,7 @@ public final class CalibratedOptimizer {
                   stepCount - step,
                   Math.round(plannedRounds / roundsPerStep));
       variance = schedule.predictVariance(query);
-      features = addRound(features, roundsPerStep * (1 - query.share()), clipNorm, noiseDeviation);
+      features = addRound(features, roundsPerStep * query.getFeatureShare(), clipNorm, noiseDeviation);
     }
     return RiskCalibration.assessVersion(variance, features);
   }

@@ -47,6 +47,14 @@ public record InterceptQuery(double share, double scale) {
     return Map.of(SHARE, Double.toString(share), SCALE, Double.toString(scale));
   }
 
+  /**
+   * Returns the typical fraction of the squared clip norm that remains for the features. A response
+   * uses less of its share at a larger scale. At share 1, sites send no features.
+   */
+  double getFeatureShare() {
+    return share == 1 ? 0 : 1 - share / (1 + scale * scale);
+  }
+
   /** Returns the response, in clip norms, of a site whose log-odds are {@code error} too low. */
   double computeResponse(double error) {
     return Math.sqrt(share) * StrictMath.tanh(error / scale);

@@ -12,7 +12,7 @@ package org.nareva.model;
  * @param noiseDeviation of each coordinate of a round's mean update, in clip norms
  */
 record InterceptSchedule(double variance, double featureVariance, double noiseDeviation) {
-  static final InterceptQuery FIRST_QUERY = new InterceptQuery(0.4, 1);
+  static final InterceptQuery FIRST_QUERY = new InterceptQuery(0.8, 1);
 
   private static final double TRACKING_VARIANCE = 0.06 * 0.06;
   private static final double FINAL_VARIANCE = 0.11 * 0.11;
@@ -23,7 +23,7 @@ record InterceptSchedule(double variance, double featureVariance, double noiseDe
 
   private static final double MIN_SCALE = 0.1;
   private static final double MIN_SHARE = 0.02;
-  private static final double MAX_TRACKING_SHARE = 0.6;
+  private static final double MAX_TRACKING_SHARE = 0.8;
   private static final double SHARE_INCREMENT = 1.0 / 64;
 
   /** The fraction of the planned rounds that tracking may use ahead of time. */
@@ -65,7 +65,7 @@ record InterceptSchedule(double variance, double featureVariance, double noiseDe
 
   /** Returns the variance that is expected after a round with {@code query}. */
   double predictVariance(InterceptQuery query) {
-    return 1 / (1 / variance + computePrecision(query)) + (1 - query.share()) * featureVariance;
+    return 1 / (1 / variance + computePrecision(query)) + query.getFeatureShare() * featureVariance;
   }
 
   /** Returns the precision of the responses, linearized over the intercept's distribution. */

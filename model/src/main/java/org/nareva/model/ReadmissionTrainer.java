@@ -10,10 +10,10 @@ import org.nareva.model.LogisticObjective.Point;
 /** Trains logistic regression on one site's records. Deterministic and thread-safe. */
 public final class ReadmissionTrainer implements Trainer {
   /** A prior precision on the update, so that a small site spends its norm on frequent features. */
-  private static final double PRIOR_PRECISION = 30;
+  private static final double PRIOR_PRECISION = 12;
 
   /** A feature's change is halved when its squared z-score on the site's records is this. */
-  private static final double SHRINKAGE_SQUARED_SCORE = 2;
+  private static final double SHRINKAGE_SQUARED_SCORE = 1;
 
   private final RecordSource records;
   private final TrainingSettings settings;
