@@ -59,7 +59,9 @@ def format_federation(site_count: int, planned_rounds: int) -> str:
     ]
     region_count = max(1, site_count // SITES_PER_REGION)
     for region in range(region_count):
-        sites = (f'{{ csv = "site-{site}.csv" }}' for site in range(region, site_count, region_count))
+        sites = (
+            f'{{ csv = "site-{site}.csv" }}' for site in range(region, site_count, region_count)
+        )
         lines.append(f'[[regions]]\nid = "region{region}"\nsites = [{", ".join(sites)}]')
     return "\n".join(lines) + "\n"
 
@@ -75,7 +77,7 @@ def main() -> None:
         "--case-mix",
         type=float,
         default=0,
-        help="log-normal deviation of a site's affinity for each age, source, specialty and history",
+        help="log-normal deviation of a site's affinity for each kind of patient",
     )
     arguments = parser.parse_args()
     if arguments.sites < MIN_SITE_COUNT:

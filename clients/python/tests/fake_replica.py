@@ -57,6 +57,7 @@ class FakeReplica(ThreadingHTTPServer):
         latest_number: int,
         fork_number: int | None = None,
         key_names: Sequence[str] = ("a1", "b1"),
+        risk_calibration: str = "",
     ) -> None:
         """The records from fork_number on differ from those of the default history."""
         records: list[bytes] = []
@@ -71,6 +72,7 @@ class FakeReplica(ThreadingHTTPServer):
                 federation="test",
                 number=number,
                 round=number,
+                risk_calibration=risk_calibration,
                 site_count=9 if number == fork_number else 8,
                 previous_hash=hashlib.sha256(records[0]).digest() if records else b"",
                 weights=create_blob_ref(weights),

@@ -166,6 +166,7 @@ final class ModelPublisher {
     }
     return version
         .setWeights(earlier.getWeights())
+        .setRiskCalibration(earlier.getRiskCalibration())
         .setOptimizerState(earlier.getOptimizerState())
         .setOrigin(Version.Origin.REPUBLISHED)
         .setRepublishedVersion(earlier.getNumber());

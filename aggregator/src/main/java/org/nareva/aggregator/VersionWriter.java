@@ -111,11 +111,6 @@ final class VersionWriter {
   /** Commits an operator's version after the latest version of {@code state}. */
   void savePublished(GroupState state, Version.Builder model)
       throws IOException, InterruptedException {
-    if (model.getOrigin() == Version.Origin.REPUBLISHED) {
-      model.setRiskCalibration(
-          Rounds.parseVersion(state.getVersions((int) model.getRepublishedVersion()))
-              .getRiskCalibration());
-    }
     Version version =
         model
             .setNumber(state.getVersionsCount())

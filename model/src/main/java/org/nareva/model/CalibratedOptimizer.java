@@ -159,7 +159,8 @@ public final class CalibratedOptimizer {
                   stepCount - step,
                   Math.round(plannedRounds / roundsPerStep));
       variance = schedule.predictVariance(query);
-      features = addRound(features, roundsPerStep * query.getFeatureShare(), clipNorm, noiseDeviation);
+      features =
+          addRound(features, roundsPerStep * query.getFeatureShare(), clipNorm, noiseDeviation);
     }
     return RiskCalibration.assessVersion(variance, features);
   }

@@ -95,7 +95,9 @@ public final class TrainingCopy {
       readBytes(input, buffer, magic.length).get(magic);
       boolean hasQuery = Arrays.equals(magic, QUERY_MAGIC);
       if (!hasQuery && !Arrays.equals(magic, MAGIC)) {
-        return Safetensors.readFloats(file);
+        FloatTensors model = Safetensors.readFloats(file);
+        var _ = InterceptQuery.findIn(model); // A failure during training would cost budget.
+        return model;
       }
       long size = fileSize - (hasQuery ? QUERY_SIZE : 0);
       int wordCount = Math.ceilDiv(dimension, Long.SIZE);

@@ -27,6 +27,17 @@ class EvaluationTest {
   }
 
   @Test
+  void brierScoreIsTheMeanSquaredError() {
+    double logit = Math.log(3);
+    Evaluation.Report report =
+        Evaluation.summarizeLogits(new double[] {logit}, new double[] {-logit, 0, logit});
+
+    assertThat(report.meanPrediction()).isCloseTo(2.25 / 4, within(1e-12));
+    assertThat(report.brierScore()).isCloseTo((1 + 1 + 4 + 9) / 64.0, within(1e-12));
+    assertThat(report.constantBrierScore()).isEqualTo(0.25 * 0.75);
+  }
+
+  @Test
   void aucIsUndefinedForOneClass() {
     assertThat(Evaluation.summarizeLogits(new double[] {1}, new double[0]).auc()).isNaN();
   }

@@ -1,0 +1,186 @@
+package org.nareva.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.model.CalibratedOptimizer.Turnout;
+import org.nareva.model.ServerOptimizer.Step;
+
+class CalibratedOptimizerTest {
+  private static final int DIMENSION = 500;
+  private static final double CLIP_NORM = 0.3;
+
+  /** The aggregate's value for a mean update of one clip norm. */
+  private static final int FULL_SCALE = 10_000;
+
+  private static final RecordSchema SCHEMA =
+      RecordSchema.create("label", null, null, List.of("ward"), List.of("age", "stay"), null);
+
+  private Checkpoint checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
+
+  /**
+   * Saved versions are audited against this step, so another hash needs a new mechanism version.
+   */
+  @Test
+  void stepIsReproducibleBitForBit() throws Exception {
+    var random = new Random(1);
+    var digest = MessageDigest.getInstance("SHA-256");
+    var output = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
+    for (double noise : new double[] {0.02, 0.5}) {
+      checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
+      for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
+        applyStep(drawNoise(random, noise), noise, remainingRounds);
+        Safetensors.writeFloats(output, checkpoint.weights());
+        Safetensors.writeFloats(output, checkpoint.optimizerState());
+      }
+    }
+    assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo("HASH");
+  }
+
+  @Test
+  void highNoiseFixesTheFeaturesInTheLastRoundsOnly() throws IOException {
+    var random = new Random(2);
+    applyStep(drawNoise(random, 0.5), 0.5, 19);
+    assertThat(InterceptQuery.readFrom(checkpoint.weights()).share()).isLessThan(1);
+    applyStep(drawNoise(random, 0.5), 0.5, 1);
+    float[] before = checkpoint.weights().values();
+
+    applyStep(drawNoise(random, 0.5), 0.5, 0);
+
+    float[] after = checkpoint.weights().values();
+    assertThat(IntStream.range(0, DIMENSION).filter(index -> before[index] != after[index]))
+        .containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Integer.MIN_VALUE, -FULL_SCALE, 0, 2 * FULL_SCALE, Integer.MAX_VALUE})
+  void anyRepeatedAggregateGivesAValidState(int value) throws IOException {
+    int[] aggregate = new int[DIMENSION];
+    Arrays.fill(aggregate, value);
+    for (int round = 0; round < 200; round++) {
+      applyStep(aggregate, round < 100 ? 1e-4 : 3, Math.max(0, 20 - round));
+      assertThat(InterceptFilter.readFrom(checkpoint.optimizerState(), List.of(1, 2)).getVariance())
+          .isPositive();
+    }
+  }
+
+  @Test
+  void filterLearnsTheMeanOfANumericColumn() {
+    var filter = new InterceptFilter(List.of(7));
+    var query = new InterceptQuery(0.5, 0.5);
+    double intercept = -3;
+    for (int round = 0; round < 40; round++) {
+      double response = query.addVariance(0.06).computeResponse(intercept - filter.getIntercept());
+      filter.observeResponse(query, response, 0.1);
+      filter.applyWeightChange(_ -> 0.1, 1e-4);
+      intercept -= 0.1 * 4.2;
+    }
+    // The last change of 0.42 was never observed.
+    assertThat(filter.getIntercept()).isCloseTo(intercept, within(0.02));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mechanism,3", "intercept_share,2", "filter_mean,1", "rate,NaN", "step_count,-1"})
+  void invalidStateIsRefusedWithItsKey(String key, String value) throws IOException {
+    applyStep(new int[DIMENSION], 0.1, 5);
+    FloatTensors state = checkpoint.optimizerState();
+    Map<String, String> metadata = new HashMap<>(state.metadata());
+    metadata.put(key, value);
+    checkpoint =
+        new Checkpoint(
+            checkpoint.weights(), new FloatTensors(state.layout(), state.values(), metadata));
+
+    assertThatThrownBy(() -> applyStep(new int[DIMENSION], 0.1, 4))
+        .isInstanceOf(InvalidTensorFileException.class)
+        .hasMessageContaining(key);
+  }
+
+  @Test
+  void trainingCopyKeepsTheQuery(@TempDir Path directory) throws IOException {
+    applyStep(drawNoise(new Random(3), 0.1), 0.1, 5);
+    byte[] copy = TrainingCopy.encode(checkpoint.weights()).orElseThrow();
+    Path file = Files.write(directory.resolve("copy"), copy);
+
+    assertThat(InterceptQuery.findIn(TrainingCopy.read(file, DIMENSION)))
+        .contains(InterceptQuery.readFrom(checkpoint.weights()));
+
+    Arrays.fill(copy, 12, 20, (byte) -1);
+    Files.write(file, copy);
+    assertThatThrownBy(() -> TrainingCopy.read(file, DIMENSION))
+        .isInstanceOf(InvalidTensorFileException.class);
+  }
+
+  @Test
+  void denseModelWithAnInvalidQueryIsRefusedBeforeTraining(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("weights");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Safetensors.writeFloats(
+          output,
+          new FloatTensors(
+              ModelFile.createLayout(1), new float[1], Map.of("intercept_share", "2")));
+    }
+    assertThatThrownBy(() -> TrainingCopy.read(file, 1))
+        .isInstanceOf(InvalidTensorFileException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.02,5000,-6", "0.8,5000,1", "1,5000,-6", "0.5,1,200", "0.5,50,-200"})
+  void responseOpposesTheErrorAndSurvivesClipping(double share, int recordCount, float intercept)
+      throws IOException {
+    float[] weights = new float[DIMENSION];
+    weights[0] = intercept / 4;
+    var model =
+        new FloatTensors(
+            ModelFile.createLayout(DIMENSION),
+            weights,
+            new InterceptQuery(share, 0.1).toMetadata());
+    var records = new SyntheticRecords(0, 0, recordCount, DIMENSION);
+
+    float[] update =
+        new ReadmissionTrainer(records, TrainingSettings.DEFAULT, () -> CLIP_NORM)
+            .computeUpdate(model, 1);
+
+    assertThat((double) update[0])
+        .isCloseTo(Math.copySign(CLIP_NORM * Math.sqrt(share), -intercept), within(1e-4));
+    assertThat(IntStream.range(0, DIMENSION).mapToDouble(i -> update[i] * update[i]).sum())
+        .isLessThan(CLIP_NORM * CLIP_NORM + 1e-6);
+  }
+
+  private static int[] drawNoise(Random random, double deviation) {
+    return IntStream.generate(() -> (int) (random.nextGaussian() * deviation * FULL_SCALE))
+        .limit(DIMENSION)
+        .toArray();
+  }
+
+  private void applyStep(int[] aggregate, double noiseDeviation, long remainingRounds)
+      throws IOException {
+    assertThat(CalibratedOptimizer.ownsState(checkpoint.optimizerState())).isTrue();
+    checkpoint =
+        new CalibratedOptimizer(DIMENSION, 0.5, CLIP_NORM, 20, SCHEMA)
+            .applyStep(
+                checkpoint.optimizerState(),
+                new Step(
+                    aggregate, DIMENSION, CLIP_NORM / FULL_SCALE, 1, noiseDeviation * FULL_SCALE),
+                new Turnout(1, remainingRounds));
+  }
+}
