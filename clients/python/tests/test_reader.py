@@ -47,6 +47,15 @@ def test_reads_weights_and_old_versions(replica: FakeReplica, state_file: Path) 
         reader.get_version(3)
 
 
+def test_warns_of_unreliable_risks(replica: FakeReplica, state_file: Path) -> None:
+    replica.publish_versions(2, risk_calibration="unreliable")
+    reader = nareva.ModelReader(replica.url, state_file)
+    version = reader.get_latest_version()
+    assert version.risk_calibration == version.description["risk_calibration"] == "unreliable"
+    with pytest.warns(UserWarning, match="version 2 has risk_calibration 'unreliable'"):
+        reader.load_weights(version)
+
+
 def test_refuses_an_older_latest_version_after_a_restart(
     replica: FakeReplica, other_replica: FakeReplica, state_file: Path
 ) -> None:

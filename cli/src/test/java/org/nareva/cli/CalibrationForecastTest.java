@@ -40,7 +40,7 @@ class CalibrationForecastTest {
 
   @Test
   void ownTrainersAreAveragedAndNotAssessed() throws IOException {
-    assertNoWarning(8, "trainer.command = ['/bin/true']");
+    assertNoWarning(8, "trainer = { command = ['/bin/true'], directory = '/usr' }");
     assertNoWarning(8, "model.optimizer = 'averaging'");
     assertThat(runInit(8, "model.optimizer = 'adam'").err())
         .contains("model.optimizer", "averaging");

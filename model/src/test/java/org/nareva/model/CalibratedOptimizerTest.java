@@ -53,7 +53,8 @@ class CalibratedOptimizerTest {
         Safetensors.writeFloats(output, checkpoint.optimizerState());
       }
     }
-    assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo("HASH");
+    assertThat(HexFormat.of().formatHex(digest.digest()))
+        .isEqualTo("f754d99cfbb07472a9767bacc8b8875edbd10f2589f45acd89e66458630b485e");
   }
 
   @Test

@@ -10,6 +10,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Header;
@@ -20,6 +21,9 @@ import org.nareva.protocol.v1.Header;
  * keeps the one that it started with.
  */
 public final class ServerStep {
+  private static final double FAILURE_DEVIATIONS = 3;
+  private static final double MIN_TRAINED_FRACTION = 1e-6;
+
   private final Settings settings;
   private final ServerOptimizer.Step step;
   private final Turnout turnout;
@@ -32,7 +36,10 @@ public final class ServerStep {
       int siteCount,
       Turnout turnout) {
     this.settings = settings;
-    this.turnout = turnout;
+    this.turnout =
+        new Turnout(
+            turnout.listedWeight() * estimateTrainedFraction(calibration, aggregate, siteCount),
+            turnout.remainingRounds());
     step =
         new ServerOptimizer.Step(
             aggregate,
@@ -91,6 +98,23 @@ public final class ServerStep {
             .createCalibratedOptimizer(settings.budget().plannedRounds())
             .applyStep(previousState, step, turnout)
         : new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
+  }
+
+  /**
+   * Returns a lower bound if the failure count is significant, and otherwise 1. A failed site's
+   * zero must not count as evidence that the intercept is right.
+   */
+  private static double estimateTrainedFraction(
+      Calibration calibration, int[] aggregate, int siteCount) {
+    if (aggregate.length <= calibration.dimension()) {
+      return 1; // Format 1 has no failure coordinate.
+    }
+    double failureCount = Release.estimateFailureCount(aggregate, calibration);
+    double margin =
+        FAILURE_DEVIATIONS * calibration.getStandardDeviation(siteCount) * calibration.getUnit();
+    return failureCount <= margin
+        ? 1
+        : Math.max(MIN_TRAINED_FRACTION, 1 - (failureCount + margin) / siteCount);
   }
 
   /**

@@ -6,17 +6,23 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.InterceptQuery;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.testing.TestFederation;
+import org.nareva.protocol.v1.Header;
 
 class ServerStepTest {
   private static final int DIMENSION = 4096;
@@ -55,5 +61,47 @@ class ServerStepTest {
     // The threshold is one standard deviation, which 68.3% of the noise is within.
     double zeroCount = (double) IntStream.range(0, DIMENSION).filter(i -> weights[i] == 0).count();
     assertThat(zeroCount / DIMENSION).isCloseTo(0.683, within(0.03));
+  }
+
+  @Test
+  void failedTrainingsAreNoEvidenceOfCalibration(@TempDir Path directory) throws IOException {
+    Settings settings =
+        new TestFederation(directory, DIMENSION, SITE_COUNT, List.of(SITE_COUNT))
+            .getRoster()
+            .getSettings();
+    var calibration = new Calibration(DIMENSION, SITE_COUNT, SITE_COUNT, 77, 9, 12_289);
+    int[] aggregate = new int[Release.getLength(DIMENSION)];
+    for (int failureCount : new int[] {0, SITE_COUNT}) {
+      aggregate[DIMENSION] = (int) (failureCount / calibration.getUnit());
+      Checkpoint next =
+          ServerStep.createUnweighted(settings, calibration, aggregate, SITE_COUNT, 5)
+              .apply(settings.createBuiltInModel().optimizerState());
+
+      assertThat(RiskCalibration.fromWeights(next.weights()))
+          .isEqualTo(failureCount == 0 ? RiskCalibration.EXPECTED : RiskCalibration.UNRELIABLE);
+    }
+  }
+
+  @Test
+  void finalPhaseFollowsTheSpendAndNotTheRoundNumber(@TempDir Path directory) throws IOException {
+    var federation = new TestFederation(directory, DIMENSION, SITE_COUNT, List.of(SITE_COUNT));
+    Roster roster = federation.getRoster();
+    RoundSpec spec =
+        federation.createSpec(1, TestFederation.MODEL_HASH, federation.createRoundKeys(1));
+    long cap = roster.getSettings().budget().getCap();
+    List<Boolean> areFinal = new ArrayList<>();
+    for (long totalSpent : new long[] {spec.getCost(), cap - spec.getCost()}) {
+      List<Header> headers =
+          roster.getSites().stream()
+              .map(
+                  site ->
+                      Header.newBuilder().setSiteId(site.id()).setTotalSpent(totalSpent).build())
+              .toList();
+      Checkpoint next =
+          ServerStep.create(roster, spec, new int[spec.getPaddedLength()], headers)
+              .apply(roster.getSettings().createBuiltInModel().optimizerState());
+      areFinal.add(InterceptQuery.findIn(next.weights()).orElseThrow().share() == 1);
+    }
+    assertThat(areFinal).containsExactly(false, true);
   }
 }

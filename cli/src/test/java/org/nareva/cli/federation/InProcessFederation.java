@@ -70,6 +70,9 @@ final class InProcessFederation implements AutoCloseable {
 
   volatile boolean trainersCrash;
 
+  /** Whether sites that start from now on train on their records. */
+  volatile boolean usesBuiltInTrainer;
+
   /** API calls between two nodes fail while this holds for them in either order. */
   volatile BiPredicate<Member, Member> isLinkCut = (_, _) -> false;
 
@@ -242,7 +245,7 @@ final class InProcessFederation implements AutoCloseable {
   private AutoCloseable startSite(NodeConfig config) throws IOException {
     String id = config.getSelf().id();
     var upstream = new RegionClient(config);
-    Trainer trainer =
+    Trainer stub =
         (model, round) -> {
           if (trainersCrash) {
             throw new IOException("the trainer crashed");
@@ -251,11 +254,13 @@ final class InProcessFederation implements AutoCloseable {
           update[Math.floorMod(id.hashCode() + round, model.length)] = 1;
           return update;
         };
+    Trainer trainer = usesBuiltInTrainer ? SiteNode.createTrainer(config) : stub;
+    Duration duration = usesBuiltInTrainer ? Duration.ofSeconds(1) : TRAINING_DURATION;
     TensorLayout layout = TrainerTrial.run(config, trainer, /* sharesCores= */ true).layout();
     SiteNode site =
         SiteNode.start(
             config,
-            new TrainingPlan(trainer, layout, TRAINING_DURATION, /* sharesCores= */ true),
+            new TrainingPlan(trainer, layout, duration, /* sharesCores= */ true),
             upstream,
             event -> {
               if (event instanceof SiteEvent.ReleaseDrawn drawn) {

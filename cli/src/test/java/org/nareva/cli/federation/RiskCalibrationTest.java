@@ -48,6 +48,7 @@ class RiskCalibrationTest {
     Path nodes = directory.resolve("federation");
     Path model = directory.resolve("model");
     try (var federation = new InProcessFederation(Provisioner.create(file, nodes))) {
+      federation.usesBuiltInTrainer = true;
       federation.startNodes();
       federation.resumeTraining();
       federation.awaitRoundEnd(4);

@@ -43,7 +43,9 @@ public final class SimulationMain implements Callable<Integer> {
 
   @Spec CommandSpec spec;
 
-  @Parameters(arity = "1..*", description = "With CSV records, held-out.csv must be beside each.")
+  @Parameters(
+      arity = "1..*",
+      description = "CSV records need held-out.csv beside the first site's file.")
   List<Path> files;
 
   @Option(names = "--runs", description = "Runs of each file.")
@@ -100,10 +102,13 @@ public final class SimulationMain implements Callable<Integer> {
         sources.add(openRecords(config, settings));
       }
       sources.add(
-          configs.getFirst() instanceof RecordsConfig.Synthetic synthetic
-              ? SyntheticRecords.createValidationSet(
-                  synthetic.seed(), VALIDATION_RECORD_COUNT, settings.dimension())
-              : openRecords(new RecordsConfig.Csv(file.resolveSibling("held-out.csv")), settings));
+          switch (configs.getFirst()) {
+            case RecordsConfig.Synthetic synthetic ->
+                SyntheticRecords.createValidationSet(
+                    synthetic.seed(), VALIDATION_RECORD_COUNT, settings.dimension());
+            case RecordsConfig.Csv(Path path) ->
+                openRecords(new RecordsConfig.Csv(path.resolveSibling("held-out.csv")), settings);
+          });
       int siteCount = configs.size();
       Calibration calibration =
           Calibration.compute(

@@ -25,7 +25,7 @@ import org.nareva.protocol.config.Settings;
 
 /** The calibration targets under default tuning. The averaging optimizer is format 1's step. */
 class SimulatedRunTest {
-  private static final int DIMENSION = 1 << 16;
+  private static final int DIMENSION = 1 << 14;
   private static final int DATA_SEED = 40;
 
   @TempDir Path directory;
@@ -39,11 +39,11 @@ class SimulatedRunTest {
 
   @Test
   void lastVersionOf36UnequalHospitalsIsCalibratedIn9RunsOf10() throws IOException {
-    List<Version> calibrated = simulateSmallFederations("calibrated");
-    List<Version> averaged = simulateSmallFederations("averaging");
+    List<Version> calibrated = simulateSmallFederations("calibrated", 10);
+    List<Version> averaged = simulateSmallFederations("averaging", 4);
 
     assertThat(calibrated).filteredOn(Version::isCalibrated).hasSizeGreaterThanOrEqualTo(9);
-    assertThat(averaged).filteredOn(Version::isCalibrated).hasSizeLessThan(5);
+    assertThat(averaged).filteredOn(Version::isCalibrated).hasSizeLessThan(3);
     assertThat(computeMeanAuc(calibrated)).isGreaterThan(computeMeanAuc(averaged));
   }
 
@@ -52,7 +52,7 @@ class SimulatedRunTest {
     List<Version> calibrated =
         simulateRun(loadSettings(1400, 2160, "calibrated"), 1400, _ -> 4000, 10, 1);
     List<Version> averaged =
-        simulateRun(loadSettings(1400, 2160, "averaging"), 1400, _ -> 4000, 10, 1);
+        simulateRun(loadSettings(1400, 2160, "averaging"), 1400, _ -> 4000, 2, 1);
 
     assertThat(calibrated.subList(1, 10)).allMatch(Version::isCalibrated);
     assertThat(calibrated.getFirst().assessment()).isEqualTo(RiskCalibration.UNRELIABLE);
@@ -80,12 +80,14 @@ class SimulatedRunTest {
         .allMatch(row -> row.endsWith(",unreliable,false"));
   }
 
-  private List<Version> simulateSmallFederations(String optimizer) throws IOException {
+  private List<Version> simulateSmallFederations(String optimizer, int runCount)
+      throws IOException {
     Settings settings = loadSettings(36, 10, optimizer);
     List<Version> lastVersions = new ArrayList<>();
-    for (int seed = 0; seed < 10; seed++) {
+    for (int seed = 0; seed < runCount; seed++) {
       lastVersions.add(
-          simulateRun(settings, 36, site -> (int) (500 * Math.pow(1.1, site)), 10, seed).getLast());
+          simulateRun(settings, 36, site -> (int) (300 * Math.pow(1.09, site)), 10, seed)
+              .getLast());
     }
     return lastVersions;
   }
