@@ -70,6 +70,19 @@ class EnrolmentInputTest {
   }
 
   @Test
+  void installAppliesTheRulesOfSigning(@TempDir Path directory) throws IOException {
+    var forked = new Consortium(directory);
+    Path node = forked.getNode("north-site-0");
+    Consortium.runSuccessfully(
+        "enrol", "install", node, forked.signRoster("--revoke", "north-replica-0"));
+    forked.rosterFile = forked.signRoster("--revoke", "north-replica-1");
+    Path fork = forked.signRoster();
+
+    assertThat(runCommand("enrol", "install", node, fork).err())
+        .contains("2 replicas of group north change");
+  }
+
+  @Test
   void installWritesNoPolicyBesideALedgerThatWasMovedHere() throws IOException {
     Path request = requestElsewhere("moved", consortium.rootPublicKey, "north");
     Path node = request.getParent();
