@@ -214,6 +214,8 @@ class PayloadsTest {
 
       corruptSilently(leader.getPayloadFile(ID));
       Node wiped = cluster.getOthers(leader).getFirst();
+      // A fetch uses the first peer that answers, so the corrupt copy must be the only source.
+      TestCluster.setCut(wiped, cluster.getOthers(leader).getLast(), true);
       wiped.wipeDisk();
       wiped.start();
       wiped.awaitCommand(USE_COMMAND);
