@@ -80,7 +80,7 @@ final class SimulatedSite {
     ledger = LedgerState.EMPTY;
     getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
     if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
-      ledger = new LedgerState(ledger.totalSpent(), null);
+      ledger = new LedgerState(ledger.totalSpent(), null, 0);
     }
     pollRegion();
   }

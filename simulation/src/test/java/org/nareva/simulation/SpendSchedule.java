@@ -230,9 +230,11 @@ final class SpendSchedule {
     LedgerEntry lastEntry = site.ledger.getState().lastEntry();
     if (!site.reconciled) {
       reconcileLedger(site, region.getState());
-    } else if (round.getNumber() > site.ledger.getState().getLastRound()) {
+    } else if (round.getNumber() > site.ledger.getState().getCoveredRound()) {
       if (round.getPhase() == Phase.PHASE_COLLECTING) {
         drawRelease(site, round.getNumber());
+      } else if (round.getPhase() == Phase.PHASE_ENDED) {
+        site.ledger.setState(site.ledger.getState().withClosedRound(round.getNumber()));
       }
     } else if (lastEntry != null && lastEntry.origin() == Origin.DRAWN) {
       deliverRelease(site, region, lastEntry.createOffer());
@@ -250,7 +252,7 @@ final class SpendSchedule {
       case null, default -> {}
     }
     SpendRecord merged = SpendRecords.mergeRegional(witness.build(), site.id, record.build());
-    var reconciler = new SpendReconciler(site.id, federation.roster, CAP);
+    var reconciler = new SpendReconciler(site.id, federation.roster, CAP, COST);
     for (LedgerEntry entry : reconciler.computeEntries(site.ledger.getState(), merged, "")) {
       site.ledger.setState(site.ledger.getState().withEntry(entry));
       incrementCounter(entry.origin().name());

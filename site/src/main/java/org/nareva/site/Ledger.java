@@ -81,7 +81,7 @@ public final class Ledger implements AutoCloseable {
     Path file = dataDirectory.resolve(FILE_NAME);
     LedgerContents contents =
         mark.isPresent() && Files.notExists(file)
-            ? new LedgerContents(mark.get().getHeader().getSiteId(), List.of(), List.of(), null)
+            ? new LedgerContents(mark.get().getHeader().getSiteId(), List.of(), List.of(), null, 0)
             : new LedgerLoader(file).loadContents();
     return mark.isPresent() && isBehindMark(dataDirectory, contents, mark.get())
         ? contents.withEntry(mark.get())
@@ -139,6 +139,22 @@ public final class Ledger implements AutoCloseable {
   /** Returns whether {@link #recordReconciliation} has succeeded since the ledger was opened. */
   synchronized boolean isReconciled() {
     return reconciled;
+  }
+
+  /**
+   * Commits that the total includes every release up to {@code round}, which has closed. Requires
+   * {@link #isReconciled}. The value may fall, so that a region's false round has no lasting
+   * effect.
+   */
+  synchronized void recordClosedRound(long round) throws IOException {
+    LedgerState previous = getState();
+    LedgerState nextState = previous.withClosedRound(round);
+    if (nextState.getCoveredRound() != previous.getCoveredRound()) {
+      state = null;
+      LedgerSchema.updateClosedRound(database, round);
+      state = nextState;
+      database.checkpointLog(/* waitForReaders= */ false);
+    }
   }
 
   synchronized void recordReceipt(LedgerEntry entry, Receipt receipt) throws IOException {

@@ -9,15 +9,17 @@ import org.nareva.site.LedgerEntry.Origin;
  * A verified ledger at one time. Both lists are in order of insertion.
  *
  * @param reconciledAt the ISO 8601 instant of the last comparison with the aggregators' records
+ * @param closedRound as in {@link LedgerState}
  */
 public record LedgerContents(
     String siteId,
     List<LedgerEntry> entries,
     List<LedgerNote> notes,
-    @Nullable String reconciledAt) {
+    @Nullable String reconciledAt,
+    long closedRound) {
 
   public LedgerState computeState() {
-    LedgerState state = LedgerState.EMPTY;
+    LedgerState state = LedgerState.EMPTY.withClosedRound(closedRound);
     for (LedgerEntry entry : entries) {
       state = state.withEntry(entry);
     }
@@ -34,6 +36,10 @@ public record LedgerContents(
 
   LedgerContents withEntry(LedgerEntry entry) {
     return new LedgerContents(
-        siteId, Stream.concat(entries.stream(), Stream.of(entry)).toList(), notes, reconciledAt);
+        siteId,
+        Stream.concat(entries.stream(), Stream.of(entry)).toList(),
+        notes,
+        reconciledAt,
+        closedRound);
   }
 }

@@ -82,7 +82,7 @@ record LedgerLoader(Path file) {
                   + " FROM releases ORDER BY id",
               this::parseEntry);
       if (isFormat1) {
-        return new LedgerContents(siteId, entries, List.of(), null);
+        return new LedgerContents(siteId, entries, List.of(), null, 0);
       }
       String digest = "";
       for (LedgerEntry entry : entries) {
@@ -97,7 +97,8 @@ record LedgerLoader(Path file) {
           entries,
           database.selectRows(
               "SELECT round, kind, recorded_at FROM notes ORDER BY rowid", LedgerLoader::parseNote),
-          reconciledAt.isEmpty() ? null : reconciledAt);
+          reconciledAt.isEmpty() ? null : reconciledAt,
+          Long.parseLong(database.selectValue("SELECT closed_round FROM site")));
     } catch (InvalidProtocolBufferException | RefusedException | IllegalArgumentException e) {
       throw new CorruptLedgerException(file, "a row cannot be parsed: " + e.getMessage());
     }

@@ -8,7 +8,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Receipt;
 
-/** The ledger's tables, as in {@code docs/site.md}, and every statement that writes them. */
+/** The ledger's tables, as in {@code docs/ledger.md}, and every statement that writes them. */
 final class LedgerSchema {
   static final int FORMAT_VERSION = 2;
 
@@ -16,7 +16,13 @@ final class LedgerSchema {
       List.of(
           "DROP TABLE IF EXISTS site",
           "DROP TABLE IF EXISTS releases",
-          "CREATE TABLE site (site_id TEXT NOT NULL, digest TEXT NOT NULL, reconciled_at TEXT) STRICT",
+          """
+          CREATE TABLE site (
+            site_id TEXT NOT NULL,
+            digest TEXT NOT NULL,
+            reconciled_at TEXT,
+            closed_round INTEGER NOT NULL
+          ) STRICT""",
           """
           CREATE TABLE releases (
             id INTEGER PRIMARY KEY,
@@ -49,7 +55,7 @@ final class LedgerSchema {
           for (String statement : CREATE_STATEMENTS) {
             database.executeUpdate(statement);
           }
-          database.executeUpdate("INSERT INTO site VALUES (?, '', NULL)", siteId);
+          database.executeUpdate("INSERT INTO site VALUES (?, '', NULL, 0)", siteId);
           for (LedgerEntry entry : entries) {
             insertRow(database, entry);
           }
@@ -79,6 +85,10 @@ final class LedgerSchema {
 
   static void updateReconciledAt(SqlConnection database, String instant) throws IOException {
     database.executeUpdate("UPDATE site SET reconciled_at = ?", instant);
+  }
+
+  static void updateClosedRound(SqlConnection database, long round) throws IOException {
+    database.executeUpdate("UPDATE site SET closed_round = ?", round);
   }
 
   /** Returns the next value of the hash chain over the entries. It starts as an empty string. */

@@ -8,13 +8,19 @@ import org.nareva.protocol.v1.Header;
  *
  * @param totalSpent the highest total of any entry, in units of 1e-12 rho
  * @param lastEntry the newest entry of the highest round
+ * @param closedRound the last round that closed without a release after a reconciliation, or 0
  */
-public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry) {
-  public static final LedgerState EMPTY = new LedgerState(0, null);
+public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry, long closedRound) {
+  public static final LedgerState EMPTY = new LedgerState(0, null, 0);
 
   /** Returns the highest round with a release, or 0. */
   public long getLastRound() {
     return lastEntry == null ? 0 : lastEntry.getHeader().getRound();
+  }
+
+  /** Returns the round up to which {@code totalSpent} includes every release, or 0. */
+  public long getCoveredRound() {
+    return Math.max(getLastRound(), closedRound);
   }
 
   /** Returns whether {@code header} shows a spend or a round beyond this ledger. */
@@ -24,7 +30,7 @@ public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry) {
 
   /** Returns whether a new release with {@code header} continues this ledger within {@code cap}. */
   public boolean canRecord(Header header, long cap) {
-    return header.getRound() > getLastRound()
+    return header.getRound() > getCoveredRound()
         && header.getCost() > 0
         && header.getCost() <= cap - totalSpent
         && header.getTotalSpent() == totalSpent + header.getCost();
@@ -35,6 +41,11 @@ public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry) {
     Header header = entry.getHeader();
     return new LedgerState(
         Math.max(totalSpent, header.getTotalSpent()),
-        header.getRound() >= getLastRound() ? entry : lastEntry);
+        header.getRound() >= getLastRound() ? entry : lastEntry,
+        closedRound);
+  }
+
+  public LedgerState withClosedRound(long round) {
+    return new LedgerState(totalSpent, lastEntry, round);
   }
 }

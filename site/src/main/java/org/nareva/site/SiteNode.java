@@ -162,6 +162,7 @@ public final class SiteNode implements AutoCloseable {
     long closedRound = 0;
     try {
       while (true) {
+        reconcileBetweenRounds(closedRound);
         long previousRound = closedRound;
         RoundView view = site.heartbeat().awaitView(next -> next.getRound() > previousRound);
         closedRound = view.getRound();
@@ -170,7 +171,6 @@ public final class SiteNode implements AutoCloseable {
           runRound(view.getRound());
         }
         deletePayloads(closedRound);
-        reconcileBetweenRounds(closedRound);
       }
     } catch (InterruptedException _) {
       LOGGER.debug("{} stopped", siteId);
@@ -192,12 +192,15 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /** Training may be paused or finished, and the ledger must still show the whole spend. */
-  private void reconcileBetweenRounds(long round) throws InterruptedException {
+  private void reconcileBetweenRounds(long closedRound) throws InterruptedException {
     try {
-      SpendRecovery.reconcileLedger(site, round);
+      SpendRecovery.reconcileLedger(site, closedRound);
+      if (closedRound > 0) {
+        PlatformTask.run(() -> site.ledger().recordClosedRound(closedRound));
+      }
     } catch (IOException | RuntimeException failure) {
       LOGGER.warn(
-          "{} cannot recover its spend until the next round: {}", siteId, failure.toString());
+          "{} cannot update its ledger until the next round: {}", siteId, failure.toString());
     }
   }
 

@@ -144,11 +144,11 @@ public final class SiteStateMachine {
   }
 
   private void checkEligibility(LedgerState ledger, RoundView view) {
-    if (view.getRound() <= ledger.getLastRound()) {
+    if (view.getRound() <= ledger.getCoveredRound()) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION,
           "round %d is not above the recorded round %d"
-              .formatted(view.getRound(), ledger.getLastRound()));
+              .formatted(view.getRound(), ledger.getCoveredRound()));
     }
     if (view.getBarredSitesList().contains(siteId)) {
       throw new RefusedException(Reason.SITE_BARRED, siteId + " is barred");

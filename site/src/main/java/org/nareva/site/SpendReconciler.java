@@ -15,10 +15,12 @@ import org.nareva.site.LedgerEntry.Origin;
 
 /**
  * Raises a ledger of any age to an upper bound on the site's true spend, as a pure function of the
- * aggregators' record. The bound is exact unless both tiers have missed a round after the site's
- * last known release.
+ * aggregators' record. The bound is exact unless both tiers have missed a round that the ledger
+ * does not cover.
+ *
+ * @param allowance the most that the site's own policy lets a release cost
  */
-public record SpendReconciler(String siteId, Roster roster, long cap) {
+public record SpendReconciler(String siteId, Roster roster, long cap, long allowance) {
 
   /**
    * Returns the entries that {@code ledger} lacks, in order.
@@ -35,16 +37,16 @@ public record SpendReconciler(String siteId, Roster roster, long cap) {
         state = state.withEntry(entries.getLast());
       }
     }
-    // An entry's total includes every release up to its round.
-    long lastRound = state.getLastRound();
+    long lastRound = state.getCoveredRound();
     long total = state.totalSpent();
     for (UnrecordedRounds rounds : record.getUnrecordedList()) {
       long firstRound = Math.max(rounds.getFirstRound(), LongMath.saturatedAdd(lastRound, 1));
       if (firstRound <= rounds.getLastRound() && rounds.getMaxCost() > 0) {
         lastRound = rounds.getLastRound();
+        long maxCost = Math.max(rounds.getMaxCost(), record.getLacksRosters() ? allowance : 0);
         total =
             LongMath.saturatedAdd(
-                total, LongMath.saturatedMultiply(lastRound - firstRound + 1, rounds.getMaxCost()));
+                total, LongMath.saturatedMultiply(lastRound - firstRound + 1, maxCost));
       }
     }
     if (Math.min(total, cap) > state.totalSpent()) {

@@ -3,6 +3,7 @@ package org.nareva.site;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.SpendRecord;
 
@@ -19,9 +20,10 @@ final class SpendRecovery {
     }
     SpendRecord record = site.upstream().getSpend();
     NodeConfig config = site.config();
+    Budget budget = config.getPolicy().budget();
     List<LedgerEntry> entries =
         new SpendReconciler(
-                config.getSelf().id(), config.getRoster(), config.getPolicy().budget().getCap())
+                config.getSelf().id(), config.getRoster(), budget.getCap(), budget.getAllowance())
             .computeEntries(ledger.getState(), record, Instant.now().toString());
     PlatformTask.run(() -> ledger.recordReconciliation(entries));
     for (LedgerEntry entry : entries) {

@@ -87,6 +87,12 @@ class SiteStateMachineTest {
   }
 
   @Test
+  void declinesRoundThatItsLedgerRecordsAsClosed() {
+    ledger = ledger.withClosedRound(5);
+    assertDeclined(Reason.POLICY_VIOLATION);
+  }
+
+  @Test
   void declinesTooLittleNoise() throws IOException {
     editSpec(spec -> spec.setSigma(spec.getSigma() - 1));
     assertDeclined(Reason.INVALID_SPEC);

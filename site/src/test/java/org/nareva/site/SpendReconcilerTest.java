@@ -18,6 +18,7 @@ import org.nareva.site.LedgerEntry.Origin;
 
 class SpendReconcilerTest {
   private static final long CAP = 1000;
+  private static final long ALLOWANCE = 50;
   private static TestFederation federation;
 
   private final SpendRecord.Builder record = SpendRecord.newBuilder();
@@ -39,6 +40,15 @@ class SpendReconcilerTest {
     assertThat(ledger.totalSpent()).isEqualTo(40 + 2 * 11 + 100);
     assertThat(ledger.getLastRound()).isEqualTo(10);
     assertThat(reconcileLedger()).isEmpty();
+  }
+
+  @Test
+  void chargesNoRoundThatClosedAfterAReconciliation() {
+    ledger = ledger.withClosedRound(8);
+    addUnrecorded(1, 9, 10);
+
+    assertThat(reconcileLedger()).containsExactly(Origin.ASSUMED);
+    assertThat(ledger.totalSpent()).isEqualTo(10);
   }
 
   @Test
@@ -68,7 +78,7 @@ class SpendReconcilerTest {
 
   private List<Origin> reconcileLedger() {
     List<LedgerEntry> entries =
-        new SpendReconciler(SITE_ID, federation.roster, CAP)
+        new SpendReconciler(SITE_ID, federation.roster, CAP, ALLOWANCE)
             .computeEntries(ledger, record.build(), "");
     entries.forEach(entry -> ledger = ledger.withEntry(entry));
     return entries.stream().map(LedgerEntry::origin).toList();

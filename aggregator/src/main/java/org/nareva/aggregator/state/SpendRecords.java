@@ -37,8 +37,11 @@ public final class SpendRecords {
         maxCosts.put(createRange(missed.getFirstRound(), missed.getLastRound()), maxCost);
       }
     }
-    return buildRecord(
-        SpendRecord.newBuilder().setRound(state.getRound().getNumber()), state, siteId, maxCosts);
+    SpendRecord.Builder record =
+        SpendRecord.newBuilder()
+            .setRound(state.getRound().getNumber())
+            .setLacksRosters(state.getRostersCount() < Rosters.getLast(state).getVersion());
+    return buildRecord(record, state, siteId, maxCosts);
   }
 
   /** Returns the reply to {@code batch}, from a state that has applied it. */

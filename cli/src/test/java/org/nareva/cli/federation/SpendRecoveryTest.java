@@ -222,21 +222,48 @@ class SpendRecoveryTest {
     }
   }
 
+  /** No round includes a region of 2 sites, and the new region has no record of earlier rounds. */
+  @Test
+  void intactLedgerAssumesNothingWhenSiteMovesAfterNationalRestore() throws Exception {
+    provisionFederation(List.of(8, 2), LARGE_ROUND_COUNT, TIMEOUT);
+    String movedId = "region-1-site-0";
+    federation.startNodes();
+    trainAndPause(siteIds);
+    long lastRound = federation.awaitRoundEnd(1).getView().getRound();
+    waitUntil(() -> readLedger(movedId).getCoveredRound() == lastRound);
+    replaceData(List.of(NATIONAL_ID), "absent");
+
+    publishRoster("--move", movedId + "=region-0");
+    federation.stopNode(movedId);
+    runSuccessfully("enrol", "install", getNode(movedId), rosterFile);
+    federation.startNode(movedId);
+    trainAndPause(List.of(movedId));
+
+    assertExactSpend(movedId);
+  }
+
+  /** Training stays paused, so neither empty tier has a round when the sites recover. */
+  @Test
+  void assumedSpendCoversTheHigherAllowanceOfALostRoster() throws Exception {
+    provisionFederation(List.of(8, 8), LARGE_ROUND_COUNT, TIMEOUT);
+    federation.startNodes();
+    trainAndPause(siteIds);
+    installBudget(8, 10 * LARGE_ROUND_COUNT);
+
+    replaceData(Stream.concat(regionNodeIds.stream(), Stream.of(NATIONAL_ID)).toList(), "absent");
+
+    for (String id : siteIds) {
+      waitUntil(() -> readLedger(id).totalSpent() > 0);
+      assertExactSpend(id);
+    }
+  }
+
   /** No version has the first roster, and the auditor is given only the second. */
   @Test
   void auditAcceptsTotalsAboveALoweredEpsilon() throws Exception {
     provisionFederation(List.of(8), 3, TIMEOUT);
     federation.startNodes();
-    String settings =
-        """
-        name = "%s"
-        model.dimension = %d
-        privacy = { epsilon = 2, planned_rounds = 1, min_sites = 8 }
-        schedule.period = "1ms"
-        """
-            .formatted(federation.roster.getFederation(), DIMENSION);
-    publishRoster("--settings", Files.writeString(directory.resolve("lowered.toml"), settings));
-    runSuccessfully("enrol", "install", getNode(NATIONAL_ID), rosterFile);
+    installBudget(2, 1);
 
     trainAndPause(siteIds);
     trainAndPause(siteIds);
@@ -292,6 +319,20 @@ class SpendRecoveryTest {
         .as(id)
         .isPositive()
         .isBetween(upperBound - upperBound / 100, upperBound);
+  }
+
+  /** Publishes a roster with this budget, and makes it the configured one. */
+  private void installBudget(int epsilon, int plannedRounds) throws IOException {
+    String settings =
+        """
+        name = "%s"
+        model.dimension = %d
+        privacy = { epsilon = %d, planned_rounds = %d, min_sites = 8 }
+        schedule.period = "1ms"
+        """
+            .formatted(federation.roster.getFederation(), DIMENSION, epsilon, plannedRounds);
+    publishRoster("--settings", Files.writeString(directory.resolve("budget.toml"), settings));
+    runSuccessfully("enrol", "install", getNode(NATIONAL_ID), rosterFile);
   }
 
   private void publishRoster(Object... changes) {
