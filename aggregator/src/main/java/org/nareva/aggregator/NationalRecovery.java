@@ -3,6 +3,7 @@ package org.nareva.aggregator;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -124,7 +125,7 @@ final class NationalRecovery {
     GroupClient region = regions.getClient(regionId);
     WitnessedPrefix witnessed = state.getRecovery().getWitnessed();
     ChainPage page = fetchPage(region, witnessed.getCount());
-    if (!RecoveryPlanner.isPlausible(state, page.getStatus())) {
+    if (!RecoveryPlanner.isPlausible(state, page.getStatus(), Instant.now())) {
       throw new IOException("region " + regionId + " states an impossible round or generation");
     }
     ChainPage.Builder answer = page.toBuilder().clearRecords();

@@ -4,13 +4,16 @@ import static org.nareva.aggregator.AggregatorService.sendReply;
 
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.WitnessTransitions;
 import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.aggregator.v1.WitnessState;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ChainPage;
@@ -18,6 +21,7 @@ import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
 import org.nareva.protocol.v1.GenerationClaim;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.protocol.v1.WitnessStatus;
 import org.nareva.storage.BlobId;
@@ -44,6 +48,7 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
   @Override
   public void claimGeneration(GenerationClaim claim, StreamObserver<WitnessStatus> response) {
     requireNationalAtLeader();
+    requirePlausibleGeneration(claim.getGeneration());
     sendReply(
         response,
         () -> {
@@ -57,6 +62,7 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
   @Override
   public void storeChain(ChainUpdate update, StreamObserver<ChainUpdateReply> response) {
     requireNationalAtLeader();
+    requirePlausibleGeneration(update.getGeneration());
     sendReply(
         response,
         () -> {
@@ -79,6 +85,13 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
     replica.commit(
         Commands.createWitness(WitnessCommand.newBuilder().setStoreChain(update)),
         List.of(rosterFile));
+  }
+
+  private static void requirePlausibleGeneration(long generation) {
+    if (!RecoveryPlanner.isPlausibleGeneration(generation, Instant.now())) {
+      throw new RefusedException(
+          Reason.MALFORMED, "generation " + generation + " exceeds the Unix time in milliseconds");
+    }
   }
 
   private void requireNationalAtLeader() {

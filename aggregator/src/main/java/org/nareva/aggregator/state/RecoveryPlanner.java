@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -37,15 +38,23 @@ public final class RecoveryPlanner {
     }
   }
 
-  /** Bounds an unsigned round or generation, so that no answer can make either overflow. */
+  /** Bounds an unsigned round, so that no answer can make it overflow. */
   private static final long MAX_ADVANCE = 1L << 32;
 
   private RecoveryPlanner() {}
 
-  public static boolean isPlausible(GroupState state, WitnessStatus status) {
+  public static boolean isPlausible(GroupState state, WitnessStatus status, Instant now) {
     return isPlausibleRound(state, status.getRound())
         && status.getGeneration() <= status.getClaimedGeneration()
-        && status.getClaimedGeneration() <= state.getRecovery().getGeneration() + MAX_ADVANCE;
+        && isPlausibleGeneration(status.getClaimedGeneration(), now);
+  }
+
+  /**
+   * Keeps an unsigned generation from overflowing. The successor of a false generation must become
+   * plausible, so the bound has to grow, and a restore must not lower it.
+   */
+  public static boolean isPlausibleGeneration(long generation, Instant now) {
+    return generation <= now.toEpochMilli();
   }
 
   /** Returns whether a region knows of more than {@code state}, which was read after its reply. */

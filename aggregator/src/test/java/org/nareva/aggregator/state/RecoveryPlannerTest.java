@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,8 +76,27 @@ class RecoveryPlannerTest {
         .extracting(FinishRecovery::getUsedRound, FinishRecovery::getPauseCause)
         .containsExactly(5L, "");
     assertThat(planFinish(status, 8L, 8L, 8L).getPauseCause()).contains("round 8", "after 4");
-    assertThat(RecoveryPlanner.isPlausible(group.state, status.setRound(Long.MAX_VALUE).build()))
+    assertThat(
+            RecoveryPlanner.isPlausible(
+                group.state, status.setRound(Long.MAX_VALUE).build(), Instant.EPOCH))
         .isFalse();
+  }
+
+  @Test
+  void falseGenerationDoesNotMakeHonestRegionsImplausibleAfterRestore() {
+    Instant now = Instant.parse("2027-01-01T00:00:00Z");
+    for (long falseGeneration : List.of(1L << 32, now.toEpochMilli())) {
+      WitnessStatus.Builder status =
+          WitnessStatus.newBuilder().setClaimedGeneration(falseGeneration);
+      assertThat(RecoveryPlanner.isPlausible(group.state, status.build(), now)).isTrue();
+      var answer = new Answer("c0", ChainPage.newBuilder().setStatus(status).build());
+
+      status.setClaimedGeneration(RecoveryPlanner.computeGeneration(group.state, List.of(answer)));
+
+      assertThat(RecoveryPlanner.isPlausible(group.state, status.build(), now.plusSeconds(1)))
+          .isTrue();
+    }
+    assertThat(RecoveryPlanner.isPlausibleGeneration(Long.MAX_VALUE, now)).isFalse();
   }
 
   @Test

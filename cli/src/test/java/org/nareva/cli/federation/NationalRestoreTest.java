@@ -37,6 +37,7 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.GenerationClaim;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.RoundResult;
@@ -223,6 +224,29 @@ class NationalRestoreTest {
           .isInstanceOf(UnavailableException.class);
     }
     assertThat(readChain()).hasSize(2);
+  }
+
+  @Test
+  void inflatedGenerationDoesNotPreventRecovery() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0");
+    List<Version> served = readChain();
+    claimGeneration((1L << 32) + 1);
+
+    restoreNationalGroup();
+
+    assertThat(readChain()).isEqualTo(served);
+    assertThatThrownBy(() -> claimGeneration(Long.MAX_VALUE)).hasMessageContaining("generation");
+  }
+
+  private void claimGeneration(long generation) throws InterruptedException {
+    try (var region =
+        new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-0", List.of())) {
+      region.callLeader(
+          WitnessGrpc.getClaimGenerationMethod(),
+          GenerationClaim.newBuilder().setGeneration(generation).build(),
+          InProcessFederation.TIMEOUT);
+    }
   }
 
   private void publishModel(float weight) throws IOException {
