@@ -288,7 +288,9 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
   @Override
   public void getRoster(RosterRequest request, StreamObserver<RosterFile> response) {
-    if (!isPeer(Callers.getCaller())) {
+    // A restored national group may need a region's roster before it can authenticate.
+    Member caller = Callers.getCaller();
+    if (!isPeer(caller) && caller.role() != Role.NATIONAL) {
       requireReader();
     }
     Roster roster = replica.getRoster();

@@ -49,7 +49,9 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
           if (self.role() == Role.NATIONAL) {
             attempts.add(Executors.callable(() -> sendRoster(server, identity)));
           }
-        } else if (server.role() == Role.NATIONAL || server.group().equals(self.group())) {
+        } else if (self.role() == Role.NATIONAL
+            || server.role() == Role.NATIONAL
+            || server.group().equals(self.group())) {
           attempts.add(Executors.callable(() -> fetchRoster(server, identity)));
         }
       }

@@ -64,7 +64,13 @@ class AuthorizationTest {
             List.of(REGION_ID, REGION_ID), Set.of("GetRoster", "GetReachability"),
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID),
-                Set.of("GetStatus", "Download", "ReadChain", "ClaimGeneration", "StoreChain"),
+                Set.of(
+                    "GetStatus",
+                    "GetRoster",
+                    "Download",
+                    "ReadChain",
+                    "ClaimGeneration",
+                    "StoreChain"),
             List.of("national-0", "national-0"),
                 Set.of(
                     "GetStatus", "GetRoster", "GetReachability", "GetConfirmedTerm", "SignVersion"),
