@@ -56,6 +56,10 @@ final class ChainHeads {
     if (!roster.getFederation().equals(replica.getRoster().getFederation())) {
       throw new RefusedException(Reason.INVALID_SIGNATURE, "the roster is of another federation");
     }
+    if (roster.getVersion() != head.getVersion().getRosterVersion()) {
+      throw new RefusedException(
+          Reason.MALFORMED, "the head's roster_version is not " + roster.getVersion());
+    }
     VersionSignatures.verify(head.getVersion(), roster);
     return roster;
   }

@@ -68,7 +68,7 @@ final class NationalRecovery {
     awaitRosterCommit();
     long generation = RecoveryPlanner.computeGeneration(before, answers);
     witnesses.claimGeneration(generation);
-    Optional<Answer> source = RecoveryPlanner.selectChain(before, answers);
+    Optional<Answer> source = RecoveryPlanner.selectChain(before, replica.getRoster(), answers);
     if (source.isPresent()) {
       restoreRecords(source.get().page());
     }
@@ -109,7 +109,8 @@ final class NationalRecovery {
         }
         survey.waitUntil(
             _ -> survey.getUnansweredIds().isEmpty(),
-            RecoveryPlanner.selectChain(state, survey.getReplies().values()).isPresent()
+            RecoveryPlanner.selectChain(state, replica.getRoster(), survey.getReplies().values())
+                    .isPresent()
                 ? STRAGGLER_TIMEOUT_WHEN_BEHIND
                 : STRAGGLER_TIMEOUT);
         answers = List.copyOf(survey.getReplies().values());
@@ -134,10 +135,8 @@ final class NationalRecovery {
       rostersByFile.put(page.getHead().getRoster(), roster);
       replica.config.adoptRoster(roster.toBytes(), DurableFiles::write);
       List<ByteString> records = fetchRecords(region, page, witnessed.getCount());
-      // Revoked keys add no record: every later one was witnessed under at least this roster.
-      if (roster.getVersion() >= witnessed.getRosterVersion()
-          && RecordChains.isContinuation(
-              state.getVersionsList().subList(0, (int) witnessed.getCount()), records)) {
+      if (RecordChains.isContinuation(
+          state.getVersionsList().subList(0, (int) witnessed.getCount()), records)) {
         answer.addAllRecords(records);
       }
     }

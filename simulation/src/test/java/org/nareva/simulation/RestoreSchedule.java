@@ -185,7 +185,10 @@ final class RestoreSchedule {
     List<ByteString> page = RecordChains.getPage(national.getVersionsList(), number);
     ChainHead head =
         ChainHead.newBuilder()
-            .setVersion(SignedVersion.newBuilder().setRecord(page.getLast()))
+            .setVersion(
+                SignedVersion.newBuilder()
+                    .setRecord(page.getLast())
+                    .setRosterVersion(roster.getVersion()))
             .build();
     messages.add(
         new Message(
@@ -236,7 +239,7 @@ final class RestoreSchedule {
       }
     } else if (!leadership.hasRestoredRecords) {
       leadership.hasRestoredRecords = true;
-      RecoveryPlanner.selectChain(national, answers).ifPresent(this::restoreRecords);
+      RecoveryPlanner.selectChain(national, roster, answers).ifPresent(this::restoreRecords);
     } else {
       finishRecovery(answers);
     }

@@ -36,6 +36,10 @@ public final class RecoveryPlanner {
     WitnessStatus getStatus() {
       return page.getStatus();
     }
+
+    long getRosterVersion() {
+      return page.getHead().getVersion().getRosterVersion();
+    }
   }
 
   /** Bounds an unsigned round, so that no answer can make it overflow. */
@@ -91,15 +95,18 @@ public final class RecoveryPlanner {
    * <p>Chains are taken in descending order of generation, and each replaces the selected one only
    * if it extends it. The group's own chain follows those of its last witnessed generation.
    */
-  public static Optional<Answer> selectChain(GroupState state, Collection<Answer> answers) {
+  public static Optional<Answer> selectChain(
+      GroupState state, Roster roster, Collection<Answer> answers) {
     record Candidate(long generation, List<ByteString> records, Optional<Answer> answer) {}
     List<Candidate> candidates = new ArrayList<>();
     for (Answer answer : answers) {
-      candidates.add(
-          new Candidate(
-              answer.getStatus().getGeneration(),
-              answer.page().getRecordsList(),
-              Optional.of(answer)));
+      if (!hasSupersededRoster(state, roster, answers, answer)) {
+        candidates.add(
+            new Candidate(
+                answer.getStatus().getGeneration(),
+                answer.page().getRecordsList(),
+                Optional.of(answer)));
+      }
     }
     var witnessed = state.getRecovery().getWitnessed();
     candidates.add(
@@ -117,6 +124,20 @@ public final class RecoveryPlanner {
       }
     }
     return selected.answer();
+  }
+
+  /**
+   * Revoked keys must add no record. Once a write quorum has the whole chain under a newer roster,
+   * every later record is signed under at least that one, so {@code answer} has none to add.
+   */
+  private static boolean hasSupersededRoster(
+      GroupState state, Roster roster, Collection<Answer> answers, Answer answer) {
+    Stream<Answer> newerAnswers =
+        answers.stream()
+            .filter(other -> other.page().getHead().getIsLatest())
+            .filter(other -> other.getRosterVersion() > answer.getRosterVersion());
+    return answer.getRosterVersion() < state.getRecovery().getWitnessed().getRosterVersion()
+        || WitnessQuorum.create(state, roster).isWriteQuorum(getRegionIds(newerAnswers));
   }
 
   /**

@@ -34,7 +34,8 @@ public final class WitnessPolicy {
     return ChainUpdate.newBuilder()
         .setGeneration(recovery.getGeneration())
         .addAllEarlierRecords(page.subList(0, page.size() - 1))
-        .setHead(head)
+        .setHead(
+            head.toBuilder().setIsLatest(page.getLast().equals(state.getVersionsList().getLast())))
         .setWitnessedCount(recovery.getWitnessed().getCount())
         .setControls(
             ControlState.newBuilder()

@@ -43,7 +43,7 @@ public final class WitnessTransitions {
 
   /**
    * Returns {@code witness} after {@code update}. An update changes nothing if it is of an earlier
-   * generation, does not attach to the stored chain, or would discard a witnessed record.
+   * generation or roster, does not attach to the stored chain, or would discard a witnessed record.
    *
    * <p>The first update of a generation discards the records after its head, which were never
    * served. The stored chain is therefore always a prefix of its generation's chain.
@@ -52,7 +52,10 @@ public final class WitnessTransitions {
     List<ByteString> stored = witness.getRecordsList();
     List<ByteString> records = new ArrayList<>(update.getEarlierRecordsList());
     records.add(update.getHead().getVersion().getRecord());
+    long rosterVersion = update.getHead().getVersion().getRosterVersion();
+    long storedRosterVersion = witness.getHead().getVersion().getRosterVersion();
     if (update.getGeneration() < witness.getGeneration()
+        || rosterVersion < storedRosterVersion
         || !RecordChains.isAttached(stored, records)) {
       return witness;
     }
@@ -73,10 +76,7 @@ public final class WitnessTransitions {
             .setWitnessedCount(
                 Math.clamp(
                     update.getWitnessedCount(), witness.getWitnessedCount(), records.size()));
-    if (isNewGeneration
-        || records.size() > stored.size()
-        || update.getHead().getVersion().getRosterVersion()
-            > witness.getHead().getVersion().getRosterVersion()) {
+    if (isNewGeneration || records.size() > stored.size() || rosterVersion > storedRosterVersion) {
       next.setHead(update.getHead());
     }
     if (isNewGeneration

@@ -7,6 +7,7 @@ import static org.nareva.cli.federation.InProcessFederation.copyDirectory;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import com.google.protobuf.ByteString;
+import io.grpc.MethodDescriptor;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -16,26 +17,33 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RosterWatcher;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.GenerationClaim;
 import org.nareva.protocol.v1.Phase;
@@ -124,12 +132,7 @@ class NationalRestoreTest {
     federation = new InProcessFederation(directory, List.of(8, 8, 9), 1, 1);
     startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
     publishModel(1);
-    Path rosterFile = directory.resolve("roster-2");
-    runSuccessfully(
-        List.of("roster", "sign", "--remove", "region-2-site-8", "-o", rosterFile),
-        List.of("--root-key", federation.directory.getRootKeyFile()),
-        List.of("--from", federation.directory.getRosterFile()));
-    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile);
+    publishRoster("--remove", "region-2-site-8");
     publishModel(2);
     List<Version> served = readChain();
     awaitCopies(served, "region-0", "region-1");
@@ -239,13 +242,93 @@ class NationalRestoreTest {
     assertThatThrownBy(() -> claimGeneration(Long.MAX_VALUE)).hasMessageContaining("generation");
   }
 
+  @Test
+  void emptyGroupGetsTheRosterOfItsRenewedKeysFromARegion() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0");
+    assertThat(readChain()).hasSize(1);
+    renewNationalKeys("region-0-replica-0");
+    publishModel(1);
+    List<Version> served = readChain();
+    awaitCopies(served, "region-0");
+
+    restoreNationalGroup();
+
+    try (var _ = startRosterWatcher(NATIONAL_ID)) {
+      assertThat(readChain()).isEqualTo(served);
+    }
+  }
+
+  @Test
+  void regionCannotAddARecordThatReplacedKeysSigned() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8, 8), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
+    awaitCopies(readChain(), "region-1");
+    NodeConfig replacedNode = federation.directory.loadNode(NATIONAL_ID);
+    federation.stopNode("region-1-replica-0");
+    renewNationalKeys("region-0-replica-0");
+    publishModel(1);
+    List<Version> served = readChain();
+    awaitCopies(served, "region-0");
+    stopNationalGroup();
+    startNodes("region-1-replica-0");
+    ByteString forged = served.getLast().toBuilder().setOperatorId("nobody").build().toByteString();
+    ChainUpdate.Builder update = ChainUpdate.newBuilder().setGeneration(100);
+    update
+        .getHeadBuilder()
+        .setRoster(served.getFirst().getRoster())
+        .getVersionBuilder()
+        .setRecord(forged)
+        .setRosterVersion(1)
+        .addSignatures(VersionSignatures.sign(replacedNode.getIdentity(), forged));
+    var reply =
+        callRegion(replacedNode, "region-1", WitnessGrpc.getStoreChainMethod(), update.build());
+    assertThat(reply.getStored()).isTrue();
+
+    restoreData(NATIONAL_ID);
+    runSuccessfully("enrol", "install", replacedNode.getFile(), directory.resolve("roster-2"));
+    startNationalGroup();
+
+    assertThat(readChain()).isEqualTo(served);
+  }
+
+  private void renewNationalKeys(String regionalReplicaId) throws Exception {
+    Path request =
+        NodeDirectory.open(federation.directory.getNodeFile(NATIONAL_ID))
+            .renewKeys(Instant.now().plus(Duration.ofDays(365)));
+    publishRoster("--replace", request);
+    try (var _ = startRosterWatcher(regionalReplicaId)) {
+      waitUntil(() -> federation.getStartedConfig(regionalReplicaId).getRoster().getVersion() == 2);
+    }
+  }
+
+  private RosterWatcher startRosterWatcher(String id) {
+    return RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty);
+  }
+
+  private void publishRoster(Object... changes) {
+    Path rosterFile = directory.resolve("roster-2");
+    runSuccessfully(
+        List.of("roster", "sign", "-o", rosterFile),
+        List.of("--root-key", federation.directory.getRootKeyFile()),
+        List.of("--from", federation.directory.getRosterFile()),
+        List.of(changes));
+    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile, "--timeout=120");
+  }
+
   private void claimGeneration(long generation) throws InterruptedException {
-    try (var region =
-        new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-0", List.of())) {
-      region.callLeader(
-          WitnessGrpc.getClaimGenerationMethod(),
-          GenerationClaim.newBuilder().setGeneration(generation).build(),
-          InProcessFederation.TIMEOUT);
+    callRegion(
+        federation.directory.loadNode(NATIONAL_ID),
+        "region-0",
+        WitnessGrpc.getClaimGenerationMethod(),
+        GenerationClaim.newBuilder().setGeneration(generation).build());
+  }
+
+  private static <Q, R> R callRegion(
+      NodeConfig caller, String regionId, MethodDescriptor<Q, R> method, Q request)
+      throws InterruptedException {
+    try (var region = new GroupClient(caller, regionId, List.of())) {
+      return region.callLeader(method, request, InProcessFederation.TIMEOUT);
     }
   }
 
@@ -310,16 +393,13 @@ class NationalRestoreTest {
         () -> {
           List<BlobRef> files = new ArrayList<>();
           for (String regionId : regionIds) {
-            try (var region =
-                new GroupClient(federation.directory.loadNode(NATIONAL_ID), regionId, List.of())) {
-              files.addAll(
-                  region
-                      .callLeader(
-                          WitnessGrpc.getReadChainMethod(),
-                          ChainPageRequest.getDefaultInstance(),
-                          InProcessFederation.TIMEOUT)
-                      .getFilesList());
-            }
+            files.addAll(
+                callRegion(
+                        federation.directory.loadNode(NATIONAL_ID),
+                        regionId,
+                        WitnessGrpc.getReadChainMethod(),
+                        ChainPageRequest.getDefaultInstance())
+                    .getFilesList());
           }
           return files.containsAll(expectedFiles);
         });
