@@ -289,7 +289,9 @@ class NationalRestoreTest {
     runSuccessfully("enrol", "install", replacedNode.getFile(), directory.resolve("roster-2"));
     startNationalGroup();
 
-    assertThat(readChain()).isEqualTo(served);
+    try (var _ = startRosterWatcher("region-1-replica-0")) {
+      assertThat(readChain()).isEqualTo(served);
+    }
   }
 
   private void renewNationalKeys(String regionalReplicaId) throws Exception {
