@@ -8,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
@@ -111,9 +112,12 @@ final class AppliedState implements ReplicatedState {
 
   @Override
   public Set<BlobId> getPayloadsInUse() {
-    Round round = current.state().getRound();
+    GroupState state = current.state();
+    Round round = state.getRound();
     Set<BlobId> inUse = new HashSet<>(versionArtifacts);
-    if (round.hasModel()) {
+    Derivations.listPendingFiles(state).forEach(file -> inUse.remove(Blobs.toId(file)));
+    Derivations.listTemporaryFiles(state).forEach(file -> inUse.add(Blobs.toId(file)));
+    if (tier == Tier.REGIONAL && round.hasModel()) {
       inUse.add(Blobs.toId(round.getModel()));
     }
     if (round.getPhase() != Phase.PHASE_ENDED) {
@@ -126,6 +130,7 @@ final class AppliedState implements ReplicatedState {
   public Set<BlobId> getPayloadsReserved() {
     Round round = current.state().getRound();
     Set<BlobId> reserved = new HashSet<>();
+    Derivations.listPendingFiles(current.state()).forEach(file -> reserved.add(Blobs.toId(file)));
     if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
       round.getChildrenList().stream()
           .filter(child -> child.hasOffer() && Rounds.isUndecided(child))

@@ -64,6 +64,7 @@ final class Downloads {
       throw new RefusedException(
           Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + id.size() + "]");
     }
+    readerFiles.awaitDerivation(request.getBlob());
     FileLease lease =
         request.getForRound()
             ? leaseRoundFile(callerId, id, request.getOffset())

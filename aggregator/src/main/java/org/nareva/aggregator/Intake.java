@@ -51,7 +51,7 @@ final class Intake {
     Round round = replica.getRound();
     Optional<Receipt> receipt =
         findReceipt(round, offer.getRound(), childId)
-            .filter(_ -> Rounds.getChild(round, childId).getOffer().equals(offer));
+            .filter(_ -> Rounds.hasReserved(Rounds.getChild(round, childId), offer));
     if (receipt.isPresent()) {
       return Reservation.newBuilder()
           .setOffset(offer.getPayload().getSize())
@@ -60,7 +60,7 @@ final class Intake {
     }
     Rounds.requireCollecting(round, offer.getRound());
     Child child = Rounds.getChild(round, childId);
-    boolean repeated = child.getOffer().equals(offer) && !child.hasRefusal();
+    boolean repeated = Rounds.hasReserved(child, offer) && !child.hasRefusal();
     // Only a repeated reservation can have bytes; the upload's first chunk corrects a wrong guess.
     long offset = repeated ? replica.getPayloads().getResumeOffset(getPayloadId(offer)) : 0;
     if (!repeated) {

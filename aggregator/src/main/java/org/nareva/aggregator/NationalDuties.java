@@ -17,8 +17,10 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ShareVerdict;
 import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.Summary;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
@@ -54,6 +56,8 @@ final class NationalDuties implements TierDuties {
   private final KeyHolders keyHolders;
   private final VersionWriter versionWriter;
   private final ModelPublisher publisher;
+  private final VersionDeriver deriver;
+  private final DerivationScheduler derivationScheduler;
   private final VersionSigner signer;
   private final SignatureCollector signatures;
   private final RegionClients regions;
@@ -66,7 +70,10 @@ final class NationalDuties implements TierDuties {
     this.sum = sum;
     keyHolders = new KeyHolders(replica.config);
     versionWriter = new VersionWriter(replica);
-    signer = new VersionSigner(replica);
+    var summaryVerifier = new SummaryVerifier(replica.getPayloads());
+    deriver = new VersionDeriver(replica, summaryVerifier);
+    derivationScheduler = new DerivationScheduler(replica, summaryVerifier, deriver);
+    signer = new VersionSigner(replica, deriver);
     signatures = new SignatureCollector(replica, signer);
     regions = new RegionClients(replica.config);
     witnesses = new Witnesses(replica, regions, signatures);
@@ -93,6 +100,13 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    Summary summary =
+        Summary.newBuilder()
+            .setRegionId(childId)
+            .setPayload(offer.getPayload())
+            .setSignature(offer.getSignature())
+            .build();
+    SummarySignatures.verifySummary(summary, spec, replica.getRoster());
     return verifyHeaders(childId, offer.getHeadersList(), spec);
   }
 
@@ -277,7 +291,7 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public FileSource openFileSource() {
-    return new StoredFiles(replica);
+    return new StoredFiles(replica, deriver);
   }
 
   @Override
@@ -292,6 +306,7 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public void close() {
+    derivationScheduler.close();
     continuity.close();
     regions.close();
     signatures.close();
@@ -315,6 +330,13 @@ final class NationalDuties implements TierDuties {
     GroupState state = replica.getState();
     Round round = state.getRound();
     Rounds.requireSealed(round, number);
+    if (!Rounds.getAcceptedChildren(round).stream().allMatch(Child::hasOfferSignature)) {
+      // No replica would sign the version of a round that was in progress during the upgrade.
+      replica.commit(
+          Commands.createRefusal(
+              number, Reason.INVALID_SIGNATURE, "a summary of format 1 has no signature"));
+      return;
+    }
     ManifestUnmasking.Outcome outcome;
     try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
       int[] maskedTotal = sum.getTotal(round);
@@ -327,6 +349,6 @@ final class NationalDuties implements TierDuties {
         return;
       }
     }
-    versionWriter.saveNext(state, outcome);
+    versionWriter.saveNext(state, outcome, deriver);
   }
 }

@@ -44,6 +44,7 @@ import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
@@ -309,12 +310,16 @@ final class RegionalDuties implements TierDuties {
     Round round = replica.getRound();
     Rounds.requireSealed(round, number);
     BlobId summary = writeSummary(round);
+    ReplicaSignature signature =
+        SummarySignatures.signSummary(
+            replica.config.getIdentity(), Blobs.toRef(summary), replica.getSpec(round.getSpec()));
     Command.Builder outcome = Commands.forRound(number);
     try {
       national.deliver(
           Offer.newBuilder()
               .setRound(number)
               .setPayload(Blobs.toRef(summary))
+              .setSignature(signature)
               .addAllHeaders(Rounds.getAcceptedHeaders(round))
               .build(),
           replica.getPayloads().getFile(summary));

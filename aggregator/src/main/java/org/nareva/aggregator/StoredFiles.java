@@ -13,11 +13,18 @@ import org.nareva.storage.BlobId;
 /** The published files of a national replica. Concurrent readers share one hash check. */
 final class StoredFiles implements FileSource {
   private final Replica replica;
+  private final VersionDeriver deriver;
   private final CallBatcher<BlobId, Path> checks =
       new CallBatcher<>("hash check", 4, Duration.ofMinutes(1));
 
-  StoredFiles(Replica replica) {
+  StoredFiles(Replica replica, VersionDeriver deriver) {
     this.replica = replica;
+    this.deriver = deriver;
+  }
+
+  @Override
+  public void awaitDerivation(BlobRef file) throws InterruptedException {
+    deriver.awaitFile(file);
   }
 
   @Override

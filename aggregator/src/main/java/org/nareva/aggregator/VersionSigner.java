@@ -4,17 +4,19 @@ import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
-import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.RecoveryState;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.Versions;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
@@ -23,6 +25,10 @@ import org.nareva.protocol.v1.Version;
 /**
  * Makes this national replica's signatures. It signs only a record that it has applied, so a
  * failover cannot yield two signed versions with one number. Thread-safe.
+ *
+ * <p>A signature also asserts that every earlier record of format 2 is valid. A majority's
+ * signatures on one record therefore let a replica sign all earlier ones without their summaries or
+ * files.
  */
 final class VersionSigner {
   /** A peer's request can overtake the leader's announcement of the commit. */
@@ -30,14 +36,17 @@ final class VersionSigner {
 
   private final Replica replica;
   private final RecordValidator validator;
+  private final VersionDeriver deriver;
+  private final Set<ByteString> refusedHashes = ConcurrentHashMap.newKeySet();
   private final Set<ByteString> validatedHashes = ConcurrentHashMap.newKeySet();
 
   /** All replicas ask for a new record at once, and it is validated once. */
   private final Striped<Lock> validationLocks = Striped.lock(64);
 
-  private volatile @Nullable ChainHead verifiedHead;
+  private final ResultCache<ChainHead, Roster> verifiedHeads = new ResultCache<>(2);
 
-  VersionSigner(Replica replica) {
+  VersionSigner(Replica replica, VersionDeriver deriver) {
+    this.deriver = deriver;
     this.replica = replica;
     validator = RecordValidator.create(replica);
   }
@@ -49,39 +58,61 @@ final class VersionSigner {
       replica.confirmation.awaitConfirmed();
     }
     GroupState state = awaitApplied(record, version.getNumber());
+    long signedCount = countSignedRecords(state);
+    // No record of format 1 can be added, so an invalid one must not block its successors.
+    for (long number = signedCount; number <= version.getNumber(); number++) {
+      ByteString unsigned = state.getVersions((int) number);
+      if (number < state.getRecovery().getRecoveredCount()) {
+        throw new RefusedException(
+            Reason.INVALID_SIGNATURE, "no signed record follows recovered version " + number);
+      }
+      if (number == version.getNumber() || Versions.parse(unsigned).getFormatVersion() != 1) {
+        validateOnce(state, unsigned);
+      }
+    }
+    return VersionSignatures.sign(replica.config.getIdentity(), record);
+  }
+
+  private void validateOnce(GroupState state, ByteString record)
+      throws IOException, InterruptedException {
+    Version version = Versions.parse(record);
     ByteString hash = Hashes.compute(record);
     Lock lock = validationLocks.get(hash);
     lock.lockInterruptibly();
     try {
       if (!validatedHashes.contains(hash)) {
-        long recoveredCount = state.getRecovery().getRecoveredCount();
-        if (recoveredCount > 0) {
-          validateRecovered(state, Math.min(version.getNumber(), recoveredCount - 1));
-        }
-        if (version.getNumber() >= recoveredCount) {
-          validator.validateRecord(state, version);
+        validator.validateRecord(state, version);
+        if (version.hasManifest() && version.getFormatVersion() != 1) {
+          deriver.verifyVersion(state, version);
         }
         validatedHashes.add(hash);
       }
+    } catch (RefusedException e) {
+      if (refusedHashes.add(hash)) {
+        replica.listener.accept(new AggregatorEvent.StepFailed("ValidateVersion", e));
+      }
+      throw e;
     } finally {
       lock.unlock();
     }
-    return VersionSignatures.sign(replica.config.getIdentity(), record);
   }
 
-  /** A recovered record may lack its files, but a majority has signed it or a later one. */
-  private void validateRecovered(GroupState state, long number) throws IOException {
-    ChainHead head = state.getRecovery().getRecoveredHead();
-    if (!head.equals(verifiedHead)) {
-      ChainHeads.verifyStoredHead(replica, head);
-      verifiedHead = head;
+  /**
+   * Returns the length of the longest prefix whose last record a majority is known to have signed.
+   */
+  private long countSignedRecords(GroupState state) throws IOException {
+    RecoveryState recovery = state.getRecovery();
+    long signedCount = 0;
+    for (ChainHead head : List.of(recovery.getWitnessed().getHead(), recovery.getRecoveredHead())) {
+      ByteString record = head.getVersion().getRecord();
+      if (!record.isEmpty()
+          && Versions.parse(record).getNumber() >= signedCount
+          && RecordChains.containsRecord(state.getVersionsList(), record)) {
+        var _ = verifiedHeads.getOrCompute(head, () -> ChainHeads.verifyStoredHead(replica, head));
+        signedCount = Versions.parse(record).getNumber() + 1;
+      }
     }
-    ByteString headRecord = head.getVersion().getRecord();
-    if (number > Versions.parse(headRecord).getNumber()
-        || !RecordChains.containsRecord(state.getVersionsList(), headRecord)) {
-      throw new RefusedException(
-          Reason.INVALID_SIGNATURE, "no signed record follows recovered version " + number);
-    }
+    return signedCount;
   }
 
   /** A format-1 state still accepts records without an operator's signature, so it signs none. */

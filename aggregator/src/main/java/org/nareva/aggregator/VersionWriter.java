@@ -1,7 +1,11 @@
 package org.nareva.aggregator;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.TrainerFailures;
@@ -18,16 +22,16 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ModelDescriptions;
+import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RoundSpec;
-import org.nareva.protocol.ServerStep;
-import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
 
-/** Writes a version's files, and commits the version once a majority holds them all. */
+/** Writes a version's files, and commits the version once a majority holds or can derive them. */
 final class VersionWriter {
 
   private final Replica replica;
@@ -57,55 +61,58 @@ final class VersionWriter {
     commitVersion(Commands.forRound(0).setInitialize(initialize).build(), version);
   }
 
-  /** Applies the server step to the latest version of {@code state}, whose round is sealed. */
-  void saveNext(GroupState state, ManifestUnmasking.Outcome outcome)
+  /** Saves the version of the sealed round of {@code state}. Only its inputs are replicated. */
+  void saveNext(GroupState state, ManifestUnmasking.Outcome outcome, VersionDeriver deriver)
       throws IOException, InterruptedException {
     Round round = state.getRound();
-    int siteCount = Rounds.countAcceptedSites(round);
-    int[] aggregate = outcome.result().aggregate();
     Roster roster = replica.getRoster();
-    BlobRef rosterFile = Rosters.getActive(state).getFile();
-    if (!Hashes.compute(roster.toBytes()).equals(rosterFile.getHash())) {
+    if (!Hashes.compute(roster.toBytes()).equals(Rosters.getActive(state).getFile().getHash())) {
       throw new IOException("roster " + roster.getVersion() + " is not the round's committed one");
     }
-    ServerStep step =
-        ServerStep.create(
-            roster,
-            replica.getSpec(round.getSpec()),
-            aggregate,
-            SiteHeader.parseAll(Rounds.getAcceptedHeaders(round)));
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    Version inputs = putInputs(state, spec, outcome);
+    var derivation = new FutureTask<>(() -> deriver.deriveVersion(state, inputs));
+    Thread.ofPlatform().daemon().name("leader-derivation").start(derivation);
+    List<BlobId> inputFiles = Derivations.getInputFiles(inputs).stream().map(Blobs::toId).toList();
+    replica.commit(
+        Commands.forRound(round.getNumber()).setSetVersionInputs(inputs).build(), inputFiles);
     Version version;
+    try {
+      version = derivation.get();
+    } catch (ExecutionException e) {
+      throw TaskFailures.unwrapCause(e);
+    }
+    Command.Builder save = Commands.forRound(round.getNumber()).setSave(version.toByteString());
+    if (spec.hasFailureCoordinate()) {
+      save.setFailureCount(
+          TrainerFailures.readCount(
+              outcome.result().aggregate(),
+              version.getSiteCount(),
+              spec.getCalibration(),
+              roster.getSettings().budget()));
+    }
+    replica.commit(save.build(), inputFiles);
+  }
+
+  /** Stores the input files of the sealed round's version, and returns its incomplete record. */
+  Version putInputs(GroupState state, RoundSpec spec, ManifestUnmasking.Outcome outcome)
+      throws IOException, InterruptedException {
     try (var files = new VersionFiles(replica.getPayloads())) {
       files.startWrite(
-          Version.Builder::setAggregate,
-          output -> Safetensors.writeInts(output, "aggregate", aggregate));
+          Version.Builder::setPackedAggregate,
+          output -> PayloadFormat.writeAggregate(output, spec, outcome.result().aggregate()));
       files.startWrite(
           Version.Builder::setKeySum,
           output -> Safetensors.writeInts(output, "key_sum", outcome.result().keySum()));
       files.startWrite(Version.Builder::setManifest, outcome.manifest()::writeTo);
       files.startWrite(Version.Builder::setApprovals, outcome.approvals()::writeTo);
-      BlobRef previousState = Rounds.getLatestVersion(state).getOptimizerState();
-      files.startModelWrites(
-          step.apply(replica.getPayloads().getVerified(Blobs.toId(previousState)))
-              .withDescription(ModelDescriptions.create(roster, Privacy.NOISED)));
-      version =
-          files
-              .awaitWrites(createVersion())
-              .setNumber(state.getVersionsCount())
-              .setRound(round.getNumber())
-              .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
-              .setSiteCount(siteCount)
-              .setRoster(rosterFile)
-              .build();
+      return files
+          .awaitWrites(createVersion())
+          .setNumber(state.getVersionsCount())
+          .setRound(spec.getRound())
+          .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+          .build();
     }
-    Command.Builder save = Commands.forRound(round.getNumber()).setSave(version.toByteString());
-    RoundSpec spec = replica.getSpec(round.getSpec());
-    if (spec.hasFailureCoordinate()) {
-      save.setFailureCount(
-          TrainerFailures.readCount(
-              aggregate, siteCount, spec.getCalibration(), roster.getSettings().budget()));
-    }
-    commitVersion(save.build(), version);
   }
 
   /** Commits an operator's version after the latest version of {@code state}. */

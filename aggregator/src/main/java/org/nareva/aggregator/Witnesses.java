@@ -15,7 +15,9 @@ import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.state.WitnessPolicy.Acknowledgement;
 import org.nareva.aggregator.state.WitnessQuorum;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
@@ -43,6 +45,9 @@ final class Witnesses {
   private final SignatureCollector signatures;
   private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
 
+  /** The first head that was sent for each acknowledgement. */
+  private final Map<Acknowledgement, ChainHead> heads = new ConcurrentHashMap<>();
+
   /** The last term in which each region caused a recovery. */
   private final Map<String, Long> recoveryTerms = new ConcurrentHashMap<>();
 
@@ -58,9 +63,20 @@ final class Witnesses {
     if (state.getVersionsCount() > 0) {
       replica.getRoster().getRegionIds().forEach(id -> actions.add(new Action.UpdateWitness(id)));
       WitnessPolicy.decideWitnessed(state, replica.getRoster(), Map.copyOf(acknowledgements))
-          .ifPresent(command -> actions.add(new Action.Propose(command)));
+          .ifPresent(command -> actions.add(new Action.Propose(attachHead(command))));
+      long witnessedCount = state.getRecovery().getWitnessed().getCount();
+      heads.keySet().removeIf(acknowledgement -> acknowledgement.recordCount() < witnessedCount);
     }
     return actions;
+  }
+
+  private Command attachHead(Command setWitnessed) {
+    Command.Builder command = setWitnessed.toBuilder();
+    WitnessedPrefix.Builder prefix = command.getRecoveryBuilder().getSetWitnessedBuilder();
+    var acknowledgement =
+        new Acknowledgement(prefix.getGeneration(), prefix.getCount(), prefix.getRosterVersion());
+    prefix.setHead(Objects.requireNonNull(heads.get(acknowledgement)));
+    return command.build();
   }
 
   /** Keeps one region's chain current, until the thread is interrupted. */
@@ -127,8 +143,9 @@ final class Witnesses {
       if (reply.getStored()) {
         number += page.size();
         long rosterVersion = update.getHead().getVersion().getRosterVersion();
-        acknowledgements.put(
-            regionId, new Acknowledgement(update.getGeneration(), number, rosterVersion));
+        var acknowledgement = new Acknowledgement(update.getGeneration(), number, rosterVersion);
+        heads.putIfAbsent(acknowledgement, update.getHead());
+        acknowledgements.put(regionId, acknowledgement);
         replica.applied.stateChanged.raise();
       } else {
         number =

@@ -2,13 +2,11 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.VerifiedVersion.Kind;
@@ -22,9 +20,8 @@ import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
-import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
-import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.Unmasking;
 import org.nareva.protocol.VersionModels;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
@@ -281,34 +278,10 @@ final class VersionVerifier {
     require(isEqual, number, Rule.RECORD, "the JSON contributions differ from the manifest");
   }
 
-  /** Masks the aggregate again, which must give the sum of the sites' masked vectors. */
   private int[] verifyAggregate(RoundManifest manifest) throws IOException {
-    RoundSpec spec = manifest.getSpec();
     int[] aggregate = Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate");
-    require(
-        spec.getCalibration().isWithinNormBound(aggregate, manifest.getHeaders().size()),
-        number,
-        Rule.AGGREGATE,
-        "its norm exceeds the bound for %d releases",
-        manifest.getHeaders().size());
-    // A fingerprint cannot distinguish values that differ by a multiple of the modulus.
-    int maxMagnitude = spec.getModulus().getValue() / 2;
-    require(
-        Ints.min(aggregate) >= -maxMagnitude && Ints.max(aggregate) <= maxMagnitude,
-        number,
-        Rule.AGGREGATE,
-        "a value exceeds half the modulus, %d",
-        maxMagnitude);
-    int[] masked = aggregate.clone();
-    spec.createMask().apply(masked, Safetensors.readInts(getFile(Artifact.KEY_SUM), "key_sum"));
-    require(
-        Arrays.equals(
-            spec.createFingerprint().compute(masked),
-            SiteHeader.sumFingerprints(manifest.getHeaders(), spec)),
-        number,
-        Rule.AGGREGATE,
-        "masked with key_sum, it does not match the sum of the %d signed fingerprints",
-        manifest.getHeaders().size());
+    int[] keySum = Safetensors.readInts(getFile(Artifact.KEY_SUM), "key_sum");
+    var _ = Unmasking.verifyAggregate(aggregate, keySum, manifest);
     return aggregate;
   }
 

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Mask;
+import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
@@ -104,6 +105,53 @@ public final class PayloadFormat {
           spec,
           (values, offset, count) -> Vectors.add(spec.getModulus(), sum, offset, values, 0, count));
     }
+  }
+
+  /** Returns {@code fingerprint} of the payload's vector. */
+  public static int[] computeFingerprint(Path file, RoundSpec spec, Fingerprint fingerprint)
+      throws IOException {
+    int[] sum = new int[Fingerprint.LENGTH];
+    try (FileChannel channel = FileChannel.open(file)) {
+      readVector(
+          channel,
+          spec,
+          (values, offset, count) ->
+              fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE));
+    }
+    return sum;
+  }
+
+  /** Writes the residues of {@code aggregate}, whose values are centered, with no trailer. */
+  public static void writeAggregate(OutputStream output, RoundSpec spec, int[] aggregate)
+      throws IOException {
+    int modulus = spec.getModulus().getValue();
+    writeVector(
+        output,
+        spec,
+        aggregate,
+        (values, _, count) -> {
+          for (int index = 0; index < count; index++) {
+            values[index] += (values[index] >> 31) & modulus;
+          }
+        });
+  }
+
+  /** Reads a file of {@link #writeAggregate}. */
+  public static int[] readAggregate(Path file, RoundSpec spec) throws IOException {
+    Modulus modulus = spec.getModulus();
+    int[] aggregate = new int[spec.getPaddedLength()];
+    try (FileChannel channel = FileChannel.open(file)) {
+      Documents.requireSize(channel.size(), spec.getVectorSize(), "packed aggregate");
+      readVector(
+          channel,
+          spec,
+          (values, offset, count) -> {
+            for (int index = 0; index < count; index++) {
+              aggregate[offset + index] = modulus.center(values[index]);
+            }
+          });
+    }
+    return aggregate;
   }
 
   /** Reads the trailer of a payload that was verified earlier. */

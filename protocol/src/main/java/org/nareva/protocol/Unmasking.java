@@ -2,6 +2,7 @@ package org.nareva.protocol;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import org.nareva.masking.Ring;
 import org.nareva.masking.Shamir;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Reason;
 
 /**
  * Recovers the sum of the releases from the masked total and the key holders' share sums.
@@ -56,6 +58,39 @@ public final class Unmasking {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Checks a published aggregate against the fingerprints that the sites signed, and returns the
+   * masked total that it implies.
+   *
+   * @throws RefusedException with INTEGRITY_FAILURE
+   */
+  public static int[] verifyAggregate(int[] aggregate, int[] keySum, RoundManifest manifest) {
+    RoundSpec spec = manifest.getSpec();
+    List<Header> headers = manifest.getHeaders();
+    Documents.require(
+        spec.getCalibration().isWithinNormBound(aggregate, headers.size()),
+        Reason.INTEGRITY_FAILURE,
+        "the aggregate's norm exceeds the bound for %d releases",
+        headers.size());
+    // A fingerprint cannot distinguish values that differ by a multiple of the modulus.
+    int maxMagnitude = spec.getModulus().getValue() / 2;
+    IntSummaryStatistics range = Arrays.stream(aggregate).summaryStatistics();
+    Documents.require(
+        range.getMin() >= -maxMagnitude && range.getMax() <= maxMagnitude,
+        Reason.INTEGRITY_FAILURE,
+        "a value exceeds half the modulus, %d",
+        maxMagnitude);
+    int[] masked = aggregate.clone();
+    spec.createMask().apply(masked, keySum);
+    Documents.require(
+        Arrays.equals(
+            spec.createFingerprint().compute(masked), SiteHeader.sumFingerprints(headers, spec)),
+        Reason.INTEGRITY_FAILURE,
+        "masked with key_sum, the aggregate does not match the sum of the %d signed fingerprints",
+        headers.size());
+    return masked;
   }
 
   /** Returns the distinct key sums of all sets of 5: just one if every share sum is correct. */

@@ -14,6 +14,9 @@ public interface FileSource extends AutoCloseable {
     return leaseFile(file);
   }
 
+  /** Waits for a limited time if this replica is computing {@code file}. */
+  default void awaitDerivation(BlobRef file) throws InterruptedException {}
+
   @Override
   void close();
 }

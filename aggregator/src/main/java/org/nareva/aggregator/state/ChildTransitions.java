@@ -61,7 +61,7 @@ final class ChildTransitions {
     Child child = Rounds.getChild(round, command.getChildId());
     requireNotRefused(child);
     if (child.hasOffer()) {
-      if (!child.getOffer().equals(offer)) {
+      if (!Rounds.hasReserved(child, offer)) {
         throw new RefusedException(
             Reason.CONFLICTING_HEADER,
             child.getId() + " reserved a different offer in round " + round.getNumber());
@@ -73,7 +73,11 @@ final class ChildTransitions {
           Reason.REGION_TOO_SMALL,
           child.getId() + " offered a sum of " + offer.getHeadersCount() + " sites");
     }
-    GroupState next = replaceChild(state, child.toBuilder().setOffer(offer).setAnswered(true));
+    Child.Builder reserved = child.toBuilder().setOffer(offer.toBuilder().clearSignature());
+    if (offer.hasSignature()) {
+      reserved.setOfferSignature(offer.getSignature());
+    }
+    GroupState next = replaceChild(state, reserved.setAnswered(true));
     return tier == Tier.REGIONAL
         ? raiseHighestHeader(next, child, offer.getHeaders(0))
         : SpendTransitions.recordSummary(next, offer);

@@ -73,6 +73,7 @@ public final class GroupTransitions {
       case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
       case SEAL -> sealRound(tier, state, round);
       case CONFIRM_DELIVERY -> confirmDelivery(state, round);
+      case SET_VERSION_INPUTS -> Derivations.setInputs(state, round, command.getSetVersionInputs());
       case SAVE -> {
         GroupState saved = saveVersion(state, round, command.getSave());
         yield command.hasFailureCount()
@@ -213,7 +214,9 @@ public final class GroupTransitions {
       throw new RefusedException(
           Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
     }
-    return endRound(state.toBuilder().addVersions(bytes).build(), version.getNumber(), null);
+    GroupState saved =
+        Derivations.addPending(state.toBuilder().addVersions(bytes).build(), version);
+    return endRound(saved, version.getNumber(), null);
   }
 
   private static GroupState refuseRound(Tier tier, GroupState state, long number, Refusal refusal) {
@@ -250,7 +253,8 @@ public final class GroupTransitions {
   }
 
   static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
-    Round.Builder round = state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED);
+    Round.Builder round =
+        state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED).clearVersionInputs();
     RoundResult.Builder result =
         RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);
     if (refusal == null) {

@@ -55,7 +55,13 @@ public final class RecoveryTransitions {
             && prefix.getCount() <= state.getVersionsCount()
             && prefix.getRosterVersion() >= recovery.getWitnessed().getRosterVersion(),
         "the witnessed prefix is outdated");
-    return setRecovery(state, recovery.toBuilder().setWitnessed(prefix));
+    // An older roster may list revoked keys.
+    requireCurrent(
+        !prefix.hasHead() || Rosters.isActiveOrNewer(state, prefix.getHead().getRoster()),
+        "the head is signed under an outdated roster");
+    return setRecovery(
+        Derivations.retainPending(state, prefix.getCount(), state.getVersionsCount()),
+        recovery.toBuilder().setWitnessed(prefix));
   }
 
   /**
@@ -80,7 +86,7 @@ public final class RecoveryTransitions {
         firstNumber >= recovery.getWitnessed().getCount()
             && RecordChains.isAttached(chain, records),
         "the recovered records do not continue the witnessed ones");
-    return state.toBuilder()
+    return Derivations.retainPending(state, 0, firstNumber).toBuilder()
         .clearVersions()
         .addAllVersions(chain.subList(0, (int) firstNumber))
         .addAllVersions(records)

@@ -3,6 +3,7 @@ package org.nareva.aggregator.state;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 
 /**
@@ -30,6 +31,12 @@ public final class Rosters {
         .filter(roster -> roster.getVersion() == state.getRound().getRosterVersion())
         .findFirst()
         .orElse(CommittedRoster.getDefaultInstance());
+  }
+
+  static boolean isActiveOrNewer(GroupState state, BlobRef file) {
+    long activeVersion = getActive(state).getVersion();
+    return state.getRostersList().stream()
+        .anyMatch(roster -> roster.getFile().equals(file) && roster.getVersion() >= activeVersion);
   }
 
   static GroupState addRoster(GroupState state, CommittedRoster roster) {

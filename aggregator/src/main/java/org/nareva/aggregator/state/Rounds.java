@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
@@ -16,6 +17,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
+import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -123,6 +125,11 @@ public final class Rounds {
     return round.getChildren(getChildIndex(round, childId));
   }
 
+  /** Returns whether {@code child} has reserved {@code offer}, under any signature. */
+  public static boolean hasReserved(Child child, Offer offer) {
+    return child.getOffer().equals(offer.toBuilder().clearSignature().build());
+  }
+
   /** Returns whether the child has neither delivered nor dropped out of the round. */
   public static boolean isUndecided(Child child) {
     return !child.getAccepted() && !child.hasRefusal();
@@ -193,16 +200,9 @@ public final class Rounds {
 
   /** Returns the files that {@code version} has. */
   public static List<BlobRef> getArtifacts(Version version) {
-    return List.of(
-            version.getWeights(),
-            version.getTrainingCopy(),
-            version.getOptimizerState(),
-            version.getAggregate(),
-            version.getKeySum(),
-            version.getManifest(),
-            version.getApprovals())
-        .stream()
-        .filter(artifact -> !artifact.getHash().isEmpty())
+    return Stream.concat(
+            Derivations.getOutputFiles(version).stream(),
+            Derivations.getInputFiles(version).stream())
         .toList();
   }
 

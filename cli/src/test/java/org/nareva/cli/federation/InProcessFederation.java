@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -47,6 +48,7 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.Version;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 import org.nareva.site.TrainerTrial;
@@ -151,6 +153,14 @@ final class InProcessFederation implements AutoCloseable {
 
   NodeConfig getStartedConfig(String id) {
     return startedConfigs.get(id);
+  }
+
+  AggregatorNode getAggregator(String id) {
+    return (AggregatorNode) nodes.get(id);
+  }
+
+  Version getLatestVersion() throws Exception {
+    return Version.parseFrom(operator.getVersion(OptionalLong.empty(), TIMEOUT));
   }
 
   void stopNode(String id) throws Exception {

@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.ManagedChannel;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.AggregatorEvent;
-import org.nareva.client.GroupClient;
 import org.nareva.client.ModelReader;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
-import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
@@ -44,7 +41,7 @@ class SignedVersionsTest {
         assertThatThrownBy(reader::getLatestVersion).hasMessageContaining("HTTP status 503");
       }
       federation.isLinkCut = (_, _) -> false;
-      assertThat(getLatestVersion(federation).getNumber()).isEqualTo(1);
+      assertThat(federation.getLatestVersion().getNumber()).isEqualTo(1);
     }
   }
 
@@ -53,7 +50,7 @@ class SignedVersionsTest {
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
       federation.startNode("national-0");
       federation.startNode("region-0-replica-0");
-      Version saved = getLatestVersion(federation);
+      Version saved = federation.getLatestVersion();
       NodeConfig peer = federation.directory.loadNode("national-0");
       ManagedChannel channel = Channels.open(peer, peer.getSelf());
       try {
@@ -74,13 +71,5 @@ class SignedVersionsTest {
 
   private static SignatureRequest createRequest(Version version) {
     return SignatureRequest.newBuilder().setRecord(version.toByteString()).build();
-  }
-
-  private static Version getLatestVersion(InProcessFederation federation) throws Exception {
-    try (var client =
-        new GroupClient(federation.directory.loadOperator(), Roster.NATIONAL_GROUP, List.of())) {
-      return Version.parseFrom(
-          client.getVersion(OptionalLong.empty(), InProcessFederation.TIMEOUT));
-    }
   }
 }

@@ -1,0 +1,183 @@
+package org.nareva.aggregator;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.masking.Fingerprint;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.OperatorApprovals;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.Unmasking;
+import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.Version;
+
+/** Commits a test's commands through a running national leader, with that leader's keys. */
+public final class ScriptedLeader {
+  /** What the leader changes in a round's version. */
+  public enum Forgery {
+    NONE,
+    WEIGHTS,
+    OPTIMIZER_STATE,
+    AGGREGATE,
+    AGGREGATE_WITH_EQUAL_FINGERPRINT
+  }
+
+  private final Replica replica;
+  private final VersionWriter writer;
+
+  public ScriptedLeader(AggregatorNode node) throws ReflectiveOperationException {
+    replica = getReplica(node);
+    writer = new VersionWriter(replica);
+  }
+
+  public GroupState getState() {
+    return replica.getState();
+  }
+
+  public void commitCommand(Command command) throws InterruptedException {
+    replica.commit(command);
+  }
+
+  /** Unmasks the sealed round, and commits its version after pushing every file to a majority. */
+  public Version saveRound(Forgery forgery) throws Exception {
+    GroupState state = getState();
+    Round round = state.getRound();
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    ManifestUnmasking.Outcome outcome;
+    try (var holders = new KeyHolders(replica.config);
+        var unmasking = new ManifestUnmasking(replica, holders, round)) {
+      outcome = unmasking.unmask(new RunningSum(replica).getTotal(round));
+    }
+    int[] aggregate = outcome.result().aggregate();
+    if (forgery == Forgery.AGGREGATE_WITH_EQUAL_FINGERPRINT) {
+      aggregate =
+          IntStream.of(addKernelVector(aggregate, spec)).map(spec.getModulus()::center).toArray();
+    }
+    var result = new Unmasking.Result(aggregate, outcome.result().keySum());
+    Version inputs =
+        writer.putInputs(
+            state,
+            spec,
+            new ManifestUnmasking.Outcome(outcome.manifest(), outcome.approvals(), result));
+    Version.Builder version =
+        new VersionDeriver(replica, new SummaryVerifier(replica.getPayloads()))
+            .deriveVersion(state, inputs).toBuilder();
+    if (forgery == Forgery.WEIGHTS) {
+      version.setWeights(putChangedTensors(version.getWeights()));
+    } else if (forgery == Forgery.OPTIMIZER_STATE) {
+      version.setOptimizerState(putChangedTensors(version.getOptimizerState()));
+    } else if (forgery == Forgery.AGGREGATE) {
+      aggregate[0]++;
+      version.setPackedAggregate(writer.putInputs(state, spec, outcome).getPackedAggregate());
+    }
+    replica.commit(
+        Commands.forRound(round.getNumber()).setSave(version.build().toByteString()).build(),
+        Rounds.getArtifacts(version.build()).stream().map(Blobs::toId).toList());
+    return version.build();
+  }
+
+  /** Accepts a changed summary of the round that {@code regionalNode} has sealed. */
+  public void acceptForgedSummary(AggregatorNode regionalNode) throws Exception {
+    Replica region = getReplica(regionalNode);
+    Round round = region.readLinearizable().getRound();
+    RoundSpec spec = region.getSpec(round.getSpec());
+    ShareBundle.Builder shares = ShareBundle.newBuilder();
+    for (Child site : Rounds.getAcceptedChildren(round)) {
+      shares.mergeFrom(region.readShares(site, spec));
+    }
+    int[] total = new RunningSum(region).getTotal(round);
+    BlobRef original = putSummary(total, shares.build(), spec);
+    BlobRef forged = putSummary(addKernelVector(total, spec), shares.build(), spec);
+    Offer.Builder offer =
+        Offer.newBuilder()
+            .setRound(round.getNumber())
+            .setPayload(forged)
+            .addAllHeaders(Rounds.getAcceptedHeaders(round))
+            .setSignature(
+                SummarySignatures.signSummary(region.config.getIdentity(), original, spec));
+    Command.Builder command = Commands.forChild(round.getNumber(), region.config.getSelf().group());
+    replica.commit(command.setReserve(offer).build());
+    replica.commit(command.setAccept(forged).build(), List.of(Blobs.toId(forged)));
+  }
+
+  /** Commits a valid republication of version 0. */
+  public Version republishInitial(Identity operator) throws InterruptedException {
+    GroupState state = getState();
+    Version.Builder version =
+        Rounds.parseVersion(state.getVersions(0)).toBuilder()
+            .setNumber(state.getVersionsCount())
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .setOrigin(Version.Origin.REPUBLISHED)
+            .setOperatorId(operator.getId())
+            .setRequestId(ByteString.copyFromUtf8("%016d".formatted(state.getVersionsCount())));
+    version.setOperatorApproval(OperatorApprovals.sign(operator, version));
+    replica.commit(Commands.forRound(0).setPublishModel(version.build().toByteString()).build());
+    return version.build();
+  }
+
+  private BlobRef putSummary(int[] total, ShareBundle shares, RoundSpec spec) throws IOException {
+    return Blobs.toRef(
+        replica.getPayloads().put(output -> PayloadFormat.write(output, spec, total, shares)));
+  }
+
+  private BlobRef putChangedTensors(BlobRef file) throws IOException {
+    FloatTensors tensors = Safetensors.readFloats(replica.getPayloads().getFile(Blobs.toId(file)));
+    tensors.values()[1] += 1;
+    return Blobs.toRef(
+        replica.getPayloads().put(output -> Safetensors.writeFloats(output, tensors)));
+  }
+
+  /** Adds a nonzero vector whose public fingerprint is zero, found by Gaussian elimination. */
+  private static int[] addKernelVector(int[] values, RoundSpec spec) {
+    Fingerprint fingerprint = spec.createFingerprint();
+    List<int[]> basis = new ArrayList<>();
+    for (int index = 0; index <= Fingerprint.LENGTH; index++) {
+      basis.add(new int[values.length]);
+      basis.getLast()[index] = 1;
+    }
+    for (int form : IntStream.range(0, Fingerprint.LENGTH).toArray()) {
+      int[] pivot =
+          basis.stream()
+              .filter(vector -> fingerprint.compute(vector)[form] != 0)
+              .findFirst()
+              .orElseThrow();
+      basis.remove(pivot);
+      long pivotValue = fingerprint.compute(pivot)[form];
+      basis.replaceAll(
+          vector ->
+              combineVectors(pivotValue, vector, -fingerprint.compute(vector)[form], pivot, spec));
+    }
+    return combineVectors(1, values, 1, basis.getFirst(), spec);
+  }
+
+  private static int[] combineVectors(
+      long leftFactor, int[] left, long rightFactor, int[] right, RoundSpec spec) {
+    return IntStream.range(0, left.length)
+        .map(
+            index ->
+                spec.getModulus().reduce(leftFactor * left[index] + rightFactor * right[index]))
+        .toArray();
+  }
+
+  private static Replica getReplica(AggregatorNode node) throws ReflectiveOperationException {
+    Field field = AggregatorNode.class.getDeclaredField("replica");
+    field.setAccessible(true);
+    return (Replica) field.get(node);
+  }
+}

@@ -1,0 +1,245 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import io.grpc.ManagedChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.ScriptedLeader;
+import org.nareva.aggregator.ScriptedLeader.Forgery;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Derivations;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.client.ModelReader;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.SignatureRequest;
+import org.nareva.protocol.v1.Version;
+import org.nareva.transport.Channels;
+
+/** Three national replicas derive a round's version, under a scripted leader and after crashes. */
+@SuppressWarnings("NullAway.Init")
+class DerivedVersionsTest {
+  private static final List<String> NATIONAL_IDS =
+      List.of("national-0", "national-1", "national-2");
+
+  private final CompletableFuture<Boolean> leaderResumed = new CompletableFuture<>();
+  @TempDir Path directory;
+  private InProcessFederation federation;
+
+  @BeforeEach
+  void startFederation() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 3, 1);
+    federation.startNodes();
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
+  @AfterEach
+  void stopFederation() {
+    leaderResumed.complete(true);
+    federation.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OPTIMIZER_STATE, differs from the one that this replica derived",
+    "AGGREGATE, signed fingerprints",
+    "AGGREGATE_WITH_EQUAL_FINGERPRINT, is not the sum of the regions"
+  })
+  void noReplicaSignsAForgedVersion(Forgery forgery, String expectedMessage) throws Exception {
+    assertNoReplicaSigns(suspendLeaderAtUnmasking().saveRound(forgery), expectedMessage);
+  }
+
+  @Test
+  void forgedWeightsAreNotSignedThroughALaterRecordOrAForgedHead() throws Exception {
+    ScriptedLeader leader = suspendLeaderAtUnmasking();
+    Version forged = leader.saveRound(Forgery.WEIGHTS);
+    assertNoReplicaSigns(forged, "differs from the one that this replica derived");
+    assertNoReplicaSigns(
+        leader.republishInitial(getOperator()), "differs from the one that this replica derived");
+
+    WitnessedPrefix.Builder prefix =
+        leader.getState().getRecovery().getWitnessed().toBuilder().setCount(2);
+    Identity signer = federation.getStartedConfig("national-0").getIdentity();
+    prefix
+        .getHeadBuilder()
+        .getVersionBuilder()
+        .setRecord(forged.toByteString())
+        .setSignatures(0, VersionSignatures.sign(signer, forged.toByteString()));
+    leader.commitCommand(
+        Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix)));
+    for (String id : NATIONAL_IDS) {
+      waitUntil(() -> getRefusalMessage(id, forged).contains("valid signatures of 1 national"));
+    }
+  }
+
+  @Test
+  void noReplicaSignsTheResultOfAForgedSummary() throws Exception {
+    var regionalLeaderId = new CompletableFuture<String>();
+    federation.aggregatorListener =
+        (id, event) -> {
+          if (event instanceof AggregatorEvent.Sealed) {
+            federation.isMethodBlocked = "Reserve"::equals;
+            regionalLeaderId.complete(id);
+          }
+        };
+    federation.resumeTraining();
+    var region = federation.getAggregator(awaitId(regionalLeaderId));
+    ScriptedLeader leader = findLeader();
+    leader.acceptForgedSummary(region);
+    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
+
+    assertNoReplicaSigns(Rounds.getLatestVersion(leader.getState()), "signed its summary");
+  }
+
+  @Test
+  void versionSurvivesTheLossOfEveryCopyOfItsDerivedFiles() throws Exception {
+    ScriptedLeader leader = suspendLeaderAtUnmasking();
+    federation.isMethodBlocked = "SignVersion"::equals;
+    Version version = leader.saveRound(Forgery.NONE);
+    BlobRef summary = Derivations.getSummaries(leader.getState(), 1).getFirst().getPayload();
+    restartWithoutDerivedFiles(version);
+    federation.isMethodBlocked = _ -> false;
+    assertThat(federation.getLatestVersion()).isEqualTo(version);
+
+    // The version is now witnessed, so it is signed and derived again without its summary.
+    waitUntil(() -> NATIONAL_IDS.stream().noneMatch(id -> Files.exists(getFile(id, summary))));
+    restartWithoutDerivedFiles(version);
+    assertThat(federation.getLatestVersion()).isEqualTo(version);
+    assertThat(
+            AuditRunner.runAudit(federation, federation.getHttpUri("national-1"), "audit").status())
+        .isZero();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "nareva.signatures.measure", matches = "true")
+  void restartedReplicaServes2000Versions() throws Exception {
+    int recordCount = 2000;
+    ScriptedLeader leader = findLeader();
+    Identity operator = getOperator();
+    while (leader.getState().getVersionsCount() < recordCount) {
+      leader.republishInitial(operator);
+    }
+    assertThat(federation.getLatestVersion().getNumber()).isEqualTo(recordCount - 1);
+    for (String id : NATIONAL_IDS) {
+      federation.stopNode(id);
+      long startNanos = System.nanoTime();
+      federation.startNode(id);
+      waitUntil(() -> federation.getAggregator(id).getStatus().getReady());
+      printElapsedTime(id + " is ready", startNanos);
+      try (ModelReader reader = Readers.openReader(federation, id)) {
+        for (int number = 0; number < recordCount; number++) {
+          assertThat(reader.getUnlinkedVersion(OptionalLong.of(number)).version().getNumber())
+              .isEqualTo(number);
+          if (number == 0 || number == recordCount - 1) {
+            printElapsedTime(id + " has served versions 0 to " + number, startNanos);
+          }
+        }
+      }
+    }
+  }
+
+  private static void printElapsedTime(String label, long startNanos) {
+    System.out.println(
+        label + " after " + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() + " ms");
+  }
+
+  private ScriptedLeader suspendLeaderAtUnmasking() throws Exception {
+    var leaderId = new CompletableFuture<String>();
+    federation.aggregatorListener =
+        (id, event) -> {
+          if (event instanceof AggregatorEvent.Unmasking && leaderId.complete(id)) {
+            leaderResumed.join();
+          }
+        };
+    federation.resumeTraining();
+    return new ScriptedLeader(federation.getAggregator(awaitId(leaderId)));
+  }
+
+  private ScriptedLeader findLeader() throws Exception {
+    var leaderId = new CompletableFuture<String>();
+    waitUntil(
+        () ->
+            NATIONAL_IDS.stream()
+                .filter(id -> federation.getAggregator(id).getStatus().getLeader())
+                .anyMatch(leaderId::complete));
+    return new ScriptedLeader(federation.getAggregator(leaderId.join()));
+  }
+
+  private static String awaitId(CompletableFuture<String> id) throws Exception {
+    return id.get(InProcessFederation.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  private void restartWithoutDerivedFiles(Version version) throws Exception {
+    List<Path> files =
+        NATIONAL_IDS.stream()
+            .flatMap(
+                id -> Derivations.getDerivedFiles(version).stream().map(file -> getFile(id, file)))
+            .toList();
+    assertThat(files).hasSizeGreaterThanOrEqualTo(9);
+    waitUntil(() -> files.stream().allMatch(Files::exists));
+    for (String id : NATIONAL_IDS) {
+      federation.stopNode(id);
+    }
+    for (Path file : files) {
+      Files.delete(file);
+    }
+    for (String id : NATIONAL_IDS) {
+      federation.startNode(id);
+    }
+    waitUntil(() -> files.stream().allMatch(Files::exists));
+  }
+
+  private Path getFile(String replicaId, BlobRef file) {
+    return federation
+        .getStartedConfig(replicaId)
+        .getDataDirectory()
+        .resolve("payloads", Hashes.toHex(file.getHash()) + "-" + file.getSize());
+  }
+
+  private void assertNoReplicaSigns(Version version, String expectedMessage) throws Exception {
+    for (String id : NATIONAL_IDS) {
+      waitUntil(() -> !getRefusalMessage(id, version).contains("BUSY"));
+      assertThat(getRefusalMessage(id, version)).contains(expectedMessage);
+    }
+  }
+
+  /** Fails if the replica signs {@code version}. */
+  private String getRefusalMessage(String replicaId, Version version) {
+    NodeConfig replica = federation.getStartedConfig(replicaId);
+    var request = SignatureRequest.newBuilder().setRecord(version.toByteString()).build();
+    ManagedChannel channel = Channels.open(replica, replica.getSelf());
+    try {
+      return assertThatThrownBy(() -> AggregatorGrpc.newBlockingStub(channel).signVersion(request))
+          .actual()
+          .toString();
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private Identity getOperator() {
+    return federation.directory.loadOperator().getIdentity();
+  }
+}
