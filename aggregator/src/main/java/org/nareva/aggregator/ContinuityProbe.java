@@ -11,12 +11,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.nareva.aggregator.state.ContinuityRule;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Role;
-import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ConfirmedTerm;
 import org.nareva.protocol.v1.ConfirmedTermRequest;
 import org.nareva.protocol.v1.ContinuityGrpc;
 import org.nareva.transport.Callers;
-import org.nareva.transport.Channels;
 
 /** Confirms each Raft term of a national replica from its peers, and answers their probes. */
 final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase implements AutoCloseable {
@@ -32,11 +30,7 @@ final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase implements
 
   ContinuityProbe(Replica replica) {
     this.replica = replica;
-    peers =
-        replica.getRoster().getReplicas(Roster.NATIONAL_GROUP).stream()
-            .filter(peer -> !peer.id().equals(replica.config.getSelf().id()))
-            .map(peer -> Channels.open(replica.config, peer))
-            .toList();
+    peers = List.copyOf(replica.openPeerChannels().values());
     thread = Thread.ofVirtual().name("continuity").start(this::runProbes);
   }
 

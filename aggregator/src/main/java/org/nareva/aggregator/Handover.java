@@ -9,12 +9,10 @@ import java.util.concurrent.Future;
 import org.nareva.aggregator.state.HandoverPolicy;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.client.NodeProber;
-import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Reachability;
 import org.nareva.protocol.v1.ReachabilityRequest;
-import org.nareva.transport.Channels;
 
 /** Makes a leader step down if a peer reaches the children or the upstream nodes that it cannot. */
 final class Handover implements AutoCloseable {
@@ -31,7 +29,7 @@ final class Handover implements AutoCloseable {
   private final Replica replica;
   private final TierDuties duties;
   private final Presence presence;
-  private final Map<String, ManagedChannel> peers = new HashMap<>();
+  private final Map<String, ManagedChannel> peers;
   private final Thread thread;
   private volatile long upstreamValidUntilNanos = System.nanoTime();
   private volatile boolean foundNoBetterPeer;
@@ -40,12 +38,7 @@ final class Handover implements AutoCloseable {
     this.replica = replica;
     this.duties = duties;
     this.presence = presence;
-    Member self = replica.config.getSelf();
-    for (Member peer : replica.getRoster().getReplicas(self.group())) {
-      if (!peer.id().equals(self.id())) {
-        peers.put(peer.id(), Channels.open(replica.config, peer));
-      }
-    }
+    peers = replica.openPeerChannels();
     // It shares the handlers' carrier threads, so it also stalls when a backlog delays them.
     thread = Thread.ofVirtual().name("handover").start(this::run);
   }

@@ -1,6 +1,7 @@
 package org.nareva.aggregator;
 
 import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -40,6 +42,7 @@ import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.Payloads;
 import org.nareva.replication.ReplicaGroup;
 import org.nareva.storage.BlobId;
+import org.nareva.transport.Channels;
 import org.nareva.transport.Tls;
 
 /** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
@@ -83,6 +86,14 @@ final class Replica implements AutoCloseable {
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
     confirmation = new TermConfirmation(group::getTerm, applied);
+  }
+
+  /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
+  Map<String, ManagedChannel> openPeerChannels() {
+    Member self = config.getSelf();
+    return getRoster().getReplicas(self.group()).stream()
+        .filter(peer -> !peer.id().equals(self.id()))
+        .collect(Collectors.toMap(Member::id, peer -> Channels.open(config, peer)));
   }
 
   Roster getRoster() {

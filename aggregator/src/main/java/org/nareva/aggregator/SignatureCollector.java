@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,14 +15,12 @@ import java.util.concurrent.RejectedExecutionException;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.Versions;
-import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.SignedVersion;
-import org.nareva.transport.Channels;
 
 /**
  * Collects a national majority's signatures on committed records, and caches them. Thread-safe.
@@ -43,18 +40,14 @@ final class SignatureCollector implements AutoCloseable {
 
   private final Replica replica;
   private final VersionSigner signer;
-  private final Map<String, ManagedChannel> peerChannels = new HashMap<>();
+  private final Map<String, ManagedChannel> peerChannels;
   private final Map<ByteString, SignatureSet> setsByRecord = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
   SignatureCollector(Replica replica, VersionSigner signer) {
     this.replica = replica;
     this.signer = signer;
-    for (Member peer : replica.getRoster().getReplicas(Roster.NATIONAL_GROUP)) {
-      if (!peer.id().equals(replica.config.getSelf().id())) {
-        peerChannels.put(peer.id(), Channels.open(replica.config, peer));
-      }
-    }
+    peerChannels = replica.openPeerChannels();
     threads.execute(this::runPrefetchLoop);
   }
 
