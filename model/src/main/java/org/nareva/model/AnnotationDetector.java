@@ -14,13 +14,16 @@ final class AnnotationDetector {
       "(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal";
   private static final Pattern TOTALS_CAPTION =
       Pattern.compile("(?:" + TOTALS_WORDS + ")(?: ?[:(.].*)?", Pattern.CASE_INSENSITIVE);
+  private static final Pattern ALL_CATEGORIES =
+      Pattern.compile(TOTALS_WORDS + "|\\(?all\\)?", Pattern.CASE_INSENSITIVE);
 
   /** Only for a row without categories, since one could be "Average" or "Total hip replacement". */
   private static final Pattern SUMMARY_CAPTION =
       Pattern.compile(
           "(?:"
               + TOTALS_WORDS
-              + "|average|avg|mean|median|count|overall|all)\\b\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?",
+              + "|average|avg|mean|median|count|overall|all)\\b\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?"
+              + "|(?:min|minimum|max|maximum|std|stdev)[.:]?",
           Pattern.CASE_INSENSITIVE);
 
   private static final Pattern SENTENCE = Pattern.compile(": | \\S++ ");
@@ -35,12 +38,15 @@ final class AnnotationDetector {
   private final int firstNamedField;
   private final Set<Integer> textFields;
   private final Set<Integer> numericFields;
+  private final boolean hasIdentifierColumn;
 
   /** The sets hold the field indices of the schema's categories and code lists, and numbers. */
   AnnotationDetector(List<String> header, Set<Integer> textFields, Set<Integer> numericFields) {
     firstNamedField = (int) header.stream().takeWhile(String::isBlank).count();
     this.textFields = textFields;
     this.numericFields = numericFields;
+    hasIdentifierColumn =
+        !textFields.contains(firstNamedField) && !numericFields.contains(firstNamedField);
   }
 
   /** Returns what a row is, unless it is a record. */
@@ -50,27 +56,28 @@ final class AnnotationDetector {
     int firstWordIndex = -1;
     int firstValueIndex = -1;
     int textFeatureCount = 0;
+    boolean hasRowNumber = false;
     for (int index = fields.size() - 1; index >= 0; index--) {
       String field = fields.get(index);
-      if (isPlaceholder(field)) {
-        continue;
-      }
-      firstValueIndex = index;
-      textFeatureCount += textFields.contains(index) ? 1 : 0;
-      if (isNumber(field)) {
-        numberCount++;
-      } else {
-        wordCount++;
-        firstWordIndex = index;
+      boolean isNumber = isNumber(field);
+      if (isNumber && index < firstNamedField) {
+        hasRowNumber = true; // pandas and R number every row, in a column without a name.
+      } else if (isNumber || !isPlaceholder(field)) {
+        firstValueIndex = index;
+        textFeatureCount += textFields.contains(index) ? 1 : 0;
+        if (isNumber) {
+          numberCount++;
+        } else {
+          wordCount++;
+          firstWordIndex = index;
+        }
       }
     }
-    if (firstValueIndex < 0 && fields.size() > 1) {
+    if (firstValueIndex < 0 && fields.size() > 1 && !hasRowNumber) {
       return Optional.of("a row without a value");
     }
     if (wordCount == 0) {
       // Without a caption: the row lacks its identifier and every category.
-      boolean hasIdentifierColumn =
-          !textFields.contains(firstNamedField) && !numericFields.contains(firstNamedField);
       boolean isTotals =
           hasIdentifierColumn
               && firstValueIndex > firstNamedField
@@ -78,14 +85,17 @@ final class AnnotationDetector {
               && !textFields.isEmpty();
       return isTotals ? Optional.of("a row of totals") : Optional.empty();
     }
-    if (wordCount == 1 && firstWordIndex == firstValueIndex) {
+    if (firstWordIndex == firstValueIndex) {
       String caption = fields.get(firstWordIndex).strip();
-      boolean mayBeCategory = textFields.contains(firstWordIndex);
-      if (TOTALS_CAPTION.matcher(caption).matches()
-          || (textFeatureCount == 0 && SUMMARY_CAPTION.matcher(caption).matches())) {
+      if (hasTotalsCaption(fields, firstWordIndex)
+          || (wordCount == 1
+              && textFeatureCount == 0
+              && SUMMARY_CAPTION.matcher(caption).matches())) {
         return Optional.of("a row of totals");
       }
-      if (numberCount == 0
+      boolean mayBeCategory = textFields.contains(firstWordIndex);
+      if (wordCount == 1
+          && numberCount == 0
           && firstWordIndex <= firstNamedField
           && (mayBeCategory ? caption.contains(": ") : SENTENCE.matcher(caption).find())) {
         return Optional.of("a note");
@@ -94,6 +104,25 @@ final class AnnotationDetector {
     return numberCount == 0 && isUnitsRow(fields, wordCount)
         ? Optional.of("a row of units")
         : Optional.empty();
+  }
+
+  /** A caption that replaces the identifier may be followed by the categories of its group. */
+  private boolean hasTotalsCaption(List<String> fields, int captionIndex) {
+    String caption = fields.get(captionIndex).strip();
+    if (!TOTALS_CAPTION.matcher(caption).matches()) {
+      return false;
+    }
+    boolean replacesIdentifier =
+        captionIndex < firstNamedField || (hasIdentifierColumn && captionIndex == firstNamedField);
+    boolean mayBeSurname = caption.equalsIgnoreCase("sum");
+    return (replacesIdentifier && !mayBeSurname)
+        || fields.stream()
+            .skip(captionIndex + 1L)
+            .allMatch(
+                field ->
+                    isNumber(field)
+                        || isPlaceholder(field)
+                        || ALL_CATEGORIES.matcher(field.strip()).matches());
   }
 
   private boolean isUnitsRow(List<String> fields, int wordCount) {
@@ -109,7 +138,12 @@ final class AnnotationDetector {
     return 2 * unitCount > wordCount;
   }
 
+  /** Includes missing values, and the error of a spreadsheet's mean over a column of text. */
   private static boolean isPlaceholder(String field) {
+    String text = CellEncodingV2.foldCase(field.strip());
+    if (CellEncodingV2.isMissing(text) || text.equals("#div/0!")) {
+      return true;
+    }
     for (int index = 0; index < field.length(); index++) {
       if (PLACEHOLDER_CHARACTERS.indexOf(field.charAt(index)) < 0) {
         return false;
@@ -123,7 +157,8 @@ final class AnnotationDetector {
     boolean hasDigit = false;
     for (int index = 0; index < field.length(); index++) {
       char character = field.charAt(index);
-      if (Character.isLetter(character)) {
+      if (Character.isLetter(character)
+          && !(hasDigit && field.regionMatches(/* ignoreCase= */ true, index, "e+", 0, 2))) {
         return false;
       }
       hasDigit |= Character.isDigit(character);

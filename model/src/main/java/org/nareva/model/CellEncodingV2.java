@@ -65,7 +65,11 @@ record CellEncodingV2(@Nullable CodeSystem system) implements CellEncoding {
   }
 
   private static String normalizeCell(String cell) {
-    String text = CellText.normalizeSpacing(cell);
+    return foldCase(CellText.normalizeSpacing(cell));
+  }
+
+  /** Converts to lower case, and R's missing value to the empty string. */
+  static String foldCase(String text) {
     return text.equals(R_MISSING_VALUE) ? "" : text.toLowerCase(Locale.ROOT);
   }
 }

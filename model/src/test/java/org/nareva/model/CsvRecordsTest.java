@@ -194,6 +194,21 @@ class CsvRecordsTest {
           id,ward,lab_value,codes | ,,25.5,                     | false
           id,ward,lab_value,codes | ,text,,code                 | false
           id,ward,lab_value,codes | (4 rows affected)           | false
+          id,ward,lab_value,codes | Total,NA,25.5,NA            | false
+          id,ward,lab_value,codes | NULL,NULL,25.5,NULL         | false
+          id,ward,lab_value,codes | Mean,<NA>,2.5,nan           | false
+          id,ward,lab_value,codes | Max,,9,                     | false
+          id,ward,lab_value,codes | Subtotal,north,25.5,        | false
+          id,ward,lab_value,codes | ,,1.2E+07,                  | false
+          ward,lab_value,codes    | Total,25.5,All              | false
+          ward,lab_value,codes    | Total,25.5,Total            | false
+          ward,lab_value,codes,x  | Total,25.5,,#DIV/0!         | false
+          ,ward,lab_value,codes   | 120,Total,25.5,             | false
+          ,ward,lab_value,codes   | 0,,mg/dL,                   | false
+          ,ward,lab_value,codes   | 120,,,                      | true
+          id,ward,lab_value,codes | P7,NA,25.5,NA               | true
+          id,ward,lab_value,codes | Max,north,9,                | true
+          id,ward,lab_value,codes | Sum,north,9,                | true
           id,ward,lab_value,codes | 7,Total,25.5,               | true
           id,ward,lab_value,codes | P7,,,                       | true
           id,ward,lab_value,codes | P7,Day,,                    | true
