@@ -181,6 +181,9 @@ final class LocalChecks {
         summary.describeSkippedRows().stream()
             .map(message -> "; " + message)
             .collect(Collectors.joining("", summary.getRecordCount() + " valid rows", ""));
+    if (summary.getMinorityClassCount() == 0) {
+      return Diagnosis.warn("records", detail + "; all have the same outcome, so check the label");
+    }
     return summary.getInvalidRowCount() == 0
         ? Diagnosis.pass("records", detail)
         : Diagnosis.warn("records", detail);

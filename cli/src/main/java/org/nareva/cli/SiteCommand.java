@@ -53,7 +53,7 @@ final class SiteCommand extends NodeCommand {
 
   private static TrainingPlan runTrial(NodeConfig config, boolean sharesCores) {
     try {
-      return TrainerTrial.run(config, SiteNode.createTrainer(config), sharesCores);
+      return TrainerTrial.runAtStartUp(config, sharesCores);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

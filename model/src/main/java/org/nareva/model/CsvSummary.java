@@ -33,6 +33,11 @@ public final class CsvSummary {
     return invalidRowCount;
   }
 
+  /** Returns the count of records with the less frequent label. */
+  public long getMinorityClassCount() {
+    return Math.min(positiveCount, recordCount - positiveCount);
+  }
+
   public boolean isLastRowIncomplete() {
     return lastRowIncomplete;
   }
@@ -87,7 +92,7 @@ public final class CsvSummary {
                   MAX_SKIPPED_PERCENT,
                   firstInvalidRow == null ? examples.getFirst() : firstInvalidRow));
     }
-    if (firstInvalidLabel != null && (positiveCount == 0 || positiveCount == recordCount)) {
+    if (firstInvalidLabel != null && getMinorityClassCount() == 0) {
       throw new InvalidRecordsException(
           file, firstInvalidLabel + ", and all valid rows have the same outcome");
     }

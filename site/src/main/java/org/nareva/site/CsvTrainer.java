@@ -15,6 +15,7 @@ import org.nareva.model.EncodedRecords;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidRecordsException;
 import org.nareva.model.Trainer;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.InvalidRecordsException;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.slf4j.Logger;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 final class RecordsMonitor implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordsMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** An outcome with this many records does not disappear from the next export by chance. */
+  private static final int MIN_PERSISTENT_CLASS_COUNT = 20;
 
   /** The heap of a process has room for one reload of the built-in trainer. */
   private static final Semaphore RELOAD_PERMIT = new Semaphore(1, /* fair= */ true);
@@ -95,6 +99,7 @@ final class RecordsMonitor implements Runnable {
 
   /** Discards the result if the file changes meanwhile, which the next poll then detects. */
   private void reloadFile(FileStamp stamp, long nowNanos) throws InterruptedException {
+    long startNanos = System.nanoTime();
     try {
       LineStatistics lines = LineStatistics.read(file);
       Optional<String> truncation = lines.findTruncation(acceptedLines);
@@ -108,6 +113,8 @@ final class RecordsMonitor implements Runnable {
         replaceSnapshot(previous, stamp, lines);
       } else {
         training.replaceTrainer(training.getTrainer());
+        // The region sees when the declines end, and can open rounds at no cost to find out.
+        TimeBuckets.sleepUntilBucketEnd(startNanos, training.getDuration());
         requireStamp(stamp);
         LOGGER.info("{}: the trainer passed its trial on the changed records", siteId);
       }
@@ -130,6 +137,7 @@ final class RecordsMonitor implements Runnable {
       CsvTrainer next = CsvTrainer.loadFile(config, file, stamp, lines);
       try {
         requireStamp(stamp);
+        requireBothOutcomes(previous.getSummary(), next.getSummary());
         training.replaceTrainer(next);
       } catch (IOException | RuntimeException failure) {
         next.close();
@@ -139,6 +147,16 @@ final class RecordsMonitor implements Runnable {
       logSummary(siteId, next.getSummary());
     } finally {
       RELOAD_PERMIT.release();
+    }
+  }
+
+  private void requireBothOutcomes(CsvSummary previous, CsvSummary next)
+      throws InvalidRecordsException {
+    if (next.getMinorityClassCount() == 0
+        && previous.getMinorityClassCount() >= MIN_PERSISTENT_CLASS_COUNT) {
+      throw new InvalidRecordsException(
+          file,
+          "all rows have the same outcome, unlike in the previous file; if that is correct, restart the site");
     }
   }
 

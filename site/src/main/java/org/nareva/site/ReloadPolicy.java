@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import java.time.Duration;
+import org.nareva.protocol.config.FileStamp;
 
 /** Decides from a file's stamps when to read it again. It has no I/O or clock. Not thread-safe. */
 final class ReloadPolicy {

@@ -13,6 +13,7 @@ import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.TrainerConfig;
 
@@ -29,13 +30,37 @@ public final class TrainerTrial {
   /** The start of a process can take seconds longer once its files have left the page cache. */
   private static final Duration MIN_COMMAND_DURATION = Duration.ofSeconds(4);
 
-  private static final int STEP_FACTOR = 4;
+  /** Covers reading a CSV file of several hundred thousand records, and the trial. */
+  private static final Duration MIN_START_UP_TIME = Duration.ofSeconds(8);
+
   private static final int SAFETY_FACTOR = 3;
 
   /** The first runs of an in-process trainer include JIT compilation. */
   private static final int MAX_RUN_COUNT = 5;
 
   private TrainerTrial() {}
+
+  /**
+   * Creates the site's trainer and runs its trial. The region sees how long a restart takes, so a
+   * site with real records and its own cores returns only at the end of a {@link TimeBuckets
+   * bucket}.
+   */
+  public static TrainingPlan runAtStartUp(NodeConfig config, boolean sharesCores)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    TrainingPlan plan = run(config, SiteNode.createTrainer(config), sharesCores);
+    boolean hasRealRecords =
+        config.getTrainer().isPresent() || config.getRecords() instanceof RecordsConfig.Csv;
+    if (hasRealRecords && !sharesCores) {
+      try {
+        TimeBuckets.sleepUntilBucketEnd(
+            startNanos, Comparators.max(MIN_START_UP_TIME, plan.duration()));
+      } catch (InterruptedException _) {
+        throw convertInterrupt();
+      }
+    }
+    return plan;
+  }
 
   /**
    * Returns the plan for {@code trainer}, with the policy's {@code training_duration} if it has
@@ -73,11 +98,7 @@ public final class TrainerTrial {
 
   /** Returns the smallest {@code minimum * 4^k} that is at least 3 times {@code trialTime}. */
   static Duration selectDuration(Duration trialTime, Duration minimum) {
-    Duration duration = minimum;
-    while (duration.compareTo(trialTime.multipliedBy(SAFETY_FACTOR)) < 0) {
-      duration = duration.multipliedBy(STEP_FACTOR);
-    }
-    return duration;
+    return TimeBuckets.roundUp(trialTime.multipliedBy(SAFETY_FACTOR), minimum);
   }
 
   /** Returns the shortest time of the runs, which end once one fits the duration of the plan. */
@@ -110,9 +131,13 @@ public final class TrainerTrial {
                       : "; its output is in " + CommandTrainer.getLogFile(config, ROUND)),
           e);
     } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the trainer's trial was interrupted");
+      throw convertInterrupt();
     }
+  }
+
+  private static InterruptedIOException convertInterrupt() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("the trainer's trial was interrupted");
   }
 
   private static FloatTensors readModel(NodeConfig config) throws IOException {

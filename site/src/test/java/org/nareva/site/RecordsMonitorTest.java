@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
 
@@ -55,6 +56,8 @@ class RecordsMonitorTest {
         HEADER,
         REPLACEMENT.replace("readmitted", "outcome"),
         REPLACEMENT.replace("1,C", "readmitted,C"),
+        REPLACEMENT.replace("1,C", "0,C"),
+        REPLACEMENT.replace("0,D", "1,D"),
         HEADER + "1,C,12\n0,D,34\n".repeat(30),
         REPLACEMENT.substring(0, REPLACEMENT.length() - 2));
   }
@@ -154,6 +157,30 @@ class RecordsMonitorTest {
     assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
     pollAfter(ReloadPolicy.RETRY_DELAY);
     assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+  }
+
+  @Test
+  void ownTrainerIsUnavailableForItsWholeDurationAfterAShortTrial() throws Exception {
+    Files.writeString(file, ORIGINAL);
+    startMonitor((model, _) -> new float[model.length]);
+
+    long startNanos = System.nanoTime();
+    writeAndPoll(REPLACEMENT);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(training.getDuration());
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+  }
+
+  @Test
+  void acceptsTheDisappearanceOfARareOutcome() throws Exception {
+    String negativeRows = HEADER + "0,B,34\n".repeat(100);
+    startMonitor(loadTrainer(negativeRows + "1,A,12\n"));
+
+    writeAndPoll(negativeRows);
+
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+    assertThat(countRecords()).isEqualTo(100);
   }
 
   private static CsvTrainer loadTrainer(String text) throws IOException {
