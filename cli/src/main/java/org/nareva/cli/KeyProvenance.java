@@ -16,7 +16,7 @@ record KeyProvenance(NodeConfig config) {
   private static final int MIN_COLLUDING_HOLDER_COUNT =
       2 * Roster.KEY_THRESHOLD - Roster.KEY_HOLDER_COUNT;
 
-  /** Returns one result for this node, one for the key holders and one for all other members. */
+  /** Returns one result each for this node, the key holders, all other members and the root. */
   List<Diagnosis> checkOrigins() {
     Member self = config.getSelf();
     Roster roster = config.getRoster();
@@ -27,7 +27,8 @@ record KeyProvenance(NodeConfig config) {
     return List.of(
         checkMembers("this node's keys", List.of(self)),
         checkMembers("key holders' keys", roster.getKeyHolders()),
-        checkMembers("other members' keys", others));
+        checkMembers("other members' keys", others),
+        checkRootKey());
   }
 
   /** Returns a section of the privacy report. */
@@ -50,10 +51,27 @@ record KeyProvenance(NodeConfig config) {
             """
 
             Whoever ran `init` can act as each member whose keys it made, so count those members as
-            one party in the table above. It also made the root key. A roster shows which command
-            made a key, not who ran it: the consortium must confirm each request with its sender.
+            one party in the table above. A roster shows which command made a key, not who ran it:
+            the consortium must confirm each request with its sender.
             """)
         .toString();
+  }
+
+  /** A member's keys from {@code init} imply a root key from it, also in format 1. */
+  private Diagnosis checkRootKey() {
+    String subject = "root key";
+    Roster roster = config.getRoster();
+    if (roster.getRootKeyOrigin() == KeyOrigin.ENROLMENT) {
+      return Diagnosis.pass(subject, "from 'nareva roster keygen'");
+    }
+    boolean isFromInit =
+        roster.getRootKeyOrigin() == KeyOrigin.INIT
+            || !listIds(roster.getMembers(), KeyOrigin.INIT).isEmpty();
+    return Diagnosis.warn(
+        subject,
+        isFromInit
+            ? "made by whoever ran 'nareva init', who can replace any member with a copy of it; only a new federation replaces it"
+            : "unknown; ask the consortium whether 'nareva roster keygen' or 'nareva init' made it");
   }
 
   private Diagnosis checkMembers(String subject, List<Member> members) {

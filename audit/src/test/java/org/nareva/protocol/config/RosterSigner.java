@@ -27,11 +27,7 @@ public final class RosterSigner {
 
   private static Roster signVersion(
       FederationDirectory directory, Roster roster, long version, Settings settings) {
-    return Roster.sign(
-        PemFiles.readSigningKey(directory.getRootKeyFile()),
-        roster.getFederation(),
-        version,
-        settings,
-        roster.getMembers());
+    return RootKey.load(directory.getRootKeyFile())
+        .signRoster(roster.getFederation(), version, settings, roster.getMembers());
   }
 }

@@ -30,6 +30,7 @@ import org.nareva.protocol.config.Settings;
 class KeyMetadataTest {
   private static final String SITE_ID = "region-0-site-0";
   private static final String FROM_INIT = "made elsewhere, by whoever ran 'nareva init', for ";
+  private static final String ROOT_FROM_INIT = "made by whoever ran 'nareva init'";
 
   private FederationDirectory directory;
   private RootKey root;
@@ -55,6 +56,36 @@ class KeyMetadataTest {
     assertThat(runReport())
         .contains(FROM_INIT + "keyholder-5, keyholder-6;")
         .doesNotContain("3 or more key holders");
+  }
+
+  @Test
+  void rootKeyFromInitIsReportedAfterEveryNodeKeyIsRenewed() throws IOException {
+    renewKeys(listMemberIds());
+
+    assertThat(runReport())
+        .contains("other members' keys: every key in use", "root key: " + ROOT_FROM_INIT);
+    assertThat(runCommand("doctor", directory.getNodeFile(SITE_ID), "--timeout=1").out())
+        .contains("WARN  root key: " + ROOT_FROM_INIT);
+  }
+
+  @Test
+  void rootKeyFromInitIsReportedInANewFederationThatReusesIt() throws IOException {
+    signFirstRoster();
+
+    assertThat(runReport()).contains("root key: " + ROOT_FROM_INIT);
+  }
+
+  @Test
+  void rootKeyFileWithoutAnOriginKeepsThatOfTheRosterAndIsOtherwiseUnknown() throws IOException {
+    String text = Files.readString(directory.getRootKeyFile());
+    root =
+        RootKey.load(
+            Files.writeString(directory.getRootKeyFile(), text.substring(text.indexOf("-----"))));
+
+    renewKeys(listMemberIds());
+    assertThat(runReport()).contains("root key: " + ROOT_FROM_INIT);
+    signFirstRoster();
+    assertThat(runReport()).contains("root key: unknown");
   }
 
   @Test
@@ -90,7 +121,10 @@ class KeyMetadataTest {
     String siteId = stored.loadOperator().getRoster().getSites().getFirst().id();
 
     assertThat(runSuccessfully("privacy", "report", stored.getNodeFile(siteId)))
-        .contains("this node's keys: " + FROM_INIT + siteId, "the keys of 3 or more key holders");
+        .contains(
+            "root key: " + ROOT_FROM_INIT,
+            "this node's keys: " + FROM_INIT + siteId,
+            "the keys of 3 or more key holders");
   }
 
   private String runReport() {
@@ -99,12 +133,30 @@ class KeyMetadataTest {
 
   private void renewKeys(String... ids) throws IOException {
     var draft = new RosterDraft(root, directory.getRosterFile());
-    Instant expiry = Instant.now().plus(Duration.ofDays(29));
     for (String id : ids) {
-      draft.replaceMember(
-          EnrolmentRequest.read(NodeDirectory.open(directory.getNodeFile(id)).renewKeys(expiry)));
+      draft.replaceMember(requestRenewal(id));
     }
     replaceRoster(draft);
+  }
+
+  private void signFirstRoster() throws IOException {
+    var draft = new RosterDraft(root, null);
+    draft.setSettingsFile(Files.writeString(directory.path().resolve("f.toml"), "name = 'new'"));
+    for (String id : listMemberIds()) {
+      draft.addMember(requestRenewal(id));
+    }
+    replaceRoster(draft);
+  }
+
+  private EnrolmentRequest requestRenewal(String id) throws IOException {
+    Instant expiry = Instant.now().plus(Duration.ofDays(29));
+    return EnrolmentRequest.read(NodeDirectory.open(directory.getNodeFile(id)).renewKeys(expiry));
+  }
+
+  private String[] listMemberIds() {
+    return directory.loadOperator().getRoster().getMembers().stream()
+        .map(Member::id)
+        .toArray(String[]::new);
   }
 
   /** Lists every member with only the fields of format 1. */

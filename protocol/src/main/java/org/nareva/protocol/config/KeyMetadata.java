@@ -36,16 +36,14 @@ public record KeyMetadata(
         message.getId(),
         seconds);
     return new KeyMetadata(
-        message.getKeyOrigin().isEmpty()
-            ? KeyOrigin.UNKNOWN
-            : KeyOrigin.valueOf(message.getKeyOrigin()),
+        KeyOrigin.parseField(message.getKeyOrigin()),
         seconds == 0 ? null : Instant.ofEpochSecond(seconds),
         message.getRenewedCertificateHash());
   }
 
   RosterMember.Builder writeTo(RosterMember.Builder message) {
     return message
-        .setKeyOrigin(origin == KeyOrigin.UNKNOWN ? "" : origin.name())
+        .setKeyOrigin(origin.toField())
         .setCertificateExpiry(expiry == null ? 0 : expiry.getEpochSecond())
         .setRenewedCertificateHash(renewedCertificateHash);
   }

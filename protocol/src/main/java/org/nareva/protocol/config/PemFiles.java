@@ -25,14 +25,20 @@ final class PemFiles {
   private static final AlgorithmIdentifier ED25519 =
       new AlgorithmIdentifier(new ASN1ObjectIdentifier("1.3.101.112"));
 
+  private static final String PRIVATE_KEY_LABEL = "PRIVATE KEY";
+
   interface Decoder<T> {
     T decode(byte[] der) throws GeneralSecurityException, IOException;
   }
 
   private PemFiles() {}
 
+  static String readText(Path file) {
+    return new String(ConfigFiles.read(file), StandardCharsets.US_ASCII);
+  }
+
   static <T> T read(Path file, Decoder<T> decoder) {
-    String text = new String(ConfigFiles.read(file), StandardCharsets.US_ASCII);
+    String text = readText(file);
     try (PemReader reader = new PemReader(new StringReader(text))) {
       PemObject object = reader.readPemObject();
       if (object == null) {
@@ -57,12 +63,18 @@ final class PemFiles {
   }
 
   static void writeSigningKey(Path file, Ed25519PrivateKeyParameters key) throws IOException {
-    writePrivateKey(
-        file, new PrivateKeyInfo(ED25519, new DEROctetString(key.getEncoded())).getEncoded());
+    ConfigFiles.createPrivate(file, encodeSigningKey(key));
+  }
+
+  static String encodeSigningKey(Ed25519PrivateKeyParameters key) throws IOException {
+    return encodeBlock(
+        new PemObject(
+            PRIVATE_KEY_LABEL,
+            new PrivateKeyInfo(ED25519, new DEROctetString(key.getEncoded())).getEncoded()));
   }
 
   static void writePrivateKey(Path file, byte[] der) throws IOException {
-    write(file, new PemObject("PRIVATE KEY", der));
+    write(file, new PemObject(PRIVATE_KEY_LABEL, der));
   }
 
   static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
@@ -74,10 +86,14 @@ final class PemFiles {
   }
 
   static void write(Path file, PemObject object) throws IOException {
+    ConfigFiles.createPrivate(file, encodeBlock(object));
+  }
+
+  private static String encodeBlock(PemObject object) throws IOException {
     StringWriter text = new StringWriter();
     try (PemWriter writer = new PemWriter(text)) {
       writer.writeObject(object);
     }
-    ConfigFiles.createPrivate(file, text.toString());
+    return text.toString();
   }
 }

@@ -27,7 +27,7 @@ public final class Provisioner {
     List<NodePlan> nodes = federation.nodes();
     try {
       ConfigFiles.requireEmpty(directory);
-      RootKey rootKey = RootKey.generate();
+      RootKey rootKey = RootKey.generate(KeyOrigin.INIT);
       ByteString rootPublicKey = rootKey.getPublicKey();
       List<Identity> identities =
           nodes.parallelStream().map(node -> Identity.generate(node.id())).toList();

@@ -7,30 +7,39 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Stream;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 
 /** The consortium's offline key, which signs rosters and nothing else. */
 public final class RootKey {
   private final Ed25519PrivateKeyParameters key;
+  private final KeyOrigin origin;
 
-  private RootKey(Ed25519PrivateKeyParameters key) {
+  private RootKey(Ed25519PrivateKeyParameters key, KeyOrigin origin) {
     this.key = key;
+    this.origin = origin;
   }
 
   /** Generates a key into {@code file}, which must not exist. */
   public static RootKey create(Path file) throws IOException {
     ConfigException.require(!Files.exists(file), "%s exists; name a new file", file);
-    RootKey root = generate();
+    RootKey root = generate(KeyOrigin.ENROLMENT);
     root.save(file);
     return root;
   }
 
-  static RootKey generate() {
-    return new RootKey(new Ed25519PrivateKeyParameters(new SecureRandom()));
+  static RootKey generate(KeyOrigin origin) {
+    return new RootKey(new Ed25519PrivateKeyParameters(new SecureRandom()), origin);
   }
 
   public static RootKey load(Path file) {
-    return new RootKey(PemFiles.readSigningKey(file));
+    String text = PemFiles.readText(file);
+    KeyOrigin origin =
+        Stream.of(KeyOrigin.INIT, KeyOrigin.ENROLMENT)
+            .filter(candidate -> text.contains(formatOrigin(candidate)))
+            .findFirst()
+            .orElse(KeyOrigin.UNKNOWN);
+    return new RootKey(PemFiles.readSigningKey(file), origin);
   }
 
   public static ByteString parsePublicKey(String hex) {
@@ -43,8 +52,13 @@ public final class RootKey {
     return Signatures.getPublicKey(key);
   }
 
+  /** The origin precedes the PEM block, as explanatory text (RFC 7468, section 2). */
   void save(Path file) throws IOException {
-    PemFiles.writeSigningKey(file, key);
+    ConfigFiles.createPrivate(file, formatOrigin(origin) + "\n" + PemFiles.encodeSigningKey(key));
+  }
+
+  private static String formatOrigin(KeyOrigin origin) {
+    return "Origin: " + origin.toField();
   }
 
   Roster signNextRoster(
@@ -53,6 +67,6 @@ public final class RootKey {
   }
 
   Roster signRoster(String federation, long version, Settings settings, List<Member> members) {
-    return Roster.sign(key, federation, version, settings, members);
+    return Roster.sign(key, origin, federation, version, settings, members);
   }
 }

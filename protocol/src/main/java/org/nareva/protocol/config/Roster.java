@@ -47,6 +47,7 @@ public final class Roster {
   private final long version;
   private final Settings settings;
   private final long highestEarlierCap;
+  private final KeyOrigin rootKeyOrigin;
   private final List<Member> members;
   private final Map<String, Member> membersById = new HashMap<>();
   private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
@@ -67,6 +68,7 @@ public final class Roster {
     federation = document.getFederation();
     version = document.getVersion();
     highestEarlierCap = document.getHighestEarlierCap();
+    rootKeyOrigin = KeyOrigin.parseField(document.getRootKeyOrigin());
     settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
     members = document.getMembersList().stream().map(Member::fromMessage).toList();
     Set<ByteString> signingKeys = new HashSet<>();
@@ -115,13 +117,17 @@ public final class Roster {
 
   static Roster sign(
       Ed25519PrivateKeyParameters rootKey,
+      KeyOrigin origin,
       String federation,
       long version,
       Settings settings,
       List<Member> members) {
     return sign(
         rootKey,
-        RosterDocument.newBuilder().setFederation(federation).setVersion(version),
+        RosterDocument.newBuilder()
+            .setFederation(federation)
+            .setVersion(version)
+            .setRootKeyOrigin(origin.toField()),
         settings,
         members);
   }
@@ -136,6 +142,7 @@ public final class Roster {
         RosterDocument.newBuilder()
             .setFederation(name)
             .setVersion(version + 1)
+            .setRootKeyOrigin(rootKeyOrigin.toField())
             .setHighestEarlierCap(getHighestCap());
     return sign(rootKey, document, nextSettings, nextMembers);
   }
@@ -197,6 +204,10 @@ public final class Roster {
   /** Returns the highest cap of this roster and its predecessors, in units of 1e-12 rho. */
   public long getHighestCap() {
     return Math.max(highestEarlierCap, settings.budget().getCap());
+  }
+
+  public KeyOrigin getRootKeyOrigin() {
+    return rootKeyOrigin;
   }
 
   public List<Member> getMembers() {

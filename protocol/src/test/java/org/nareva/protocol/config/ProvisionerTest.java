@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.privacy.Budget;
@@ -61,12 +60,12 @@ class ProvisionerTest {
     for (int index = 0; index < Roster.MAX_REGION_SITES - 8; index++) {
       members.add(createSite("added-" + index));
     }
-    var rootKey = new Ed25519PrivateKeyParameters(new byte[32]);
+    var rootKey = RootKey.generate(KeyOrigin.INIT);
 
-    assertThat(Roster.sign(rootKey, "test", 1, SETTINGS, members).getSites("region-0"))
+    assertThat(rootKey.signRoster("test", 1, SETTINGS, members).getSites("region-0"))
         .hasSize(5_000);
     members.add(createSite("excess"));
-    assertThatThrownBy(() -> Roster.sign(rootKey, "test", 1, SETTINGS, members))
+    assertThatThrownBy(() -> rootKey.signRoster("test", 1, SETTINGS, members))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("region region-0 has 5001 sites; the limit is 5000");
   }
