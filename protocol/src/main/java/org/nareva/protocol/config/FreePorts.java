@@ -4,42 +4,85 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.ServerSocket;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds unused loopback ports for a federation on one machine.
  *
  * <p>The ports lie below the ephemeral range, so that no outgoing connection takes one while its
- * server is stopped. One process gets a port again only after it has tried all the others.
+ * server is stopped. A process takes them from blocks, each of which it reserves against other
+ * processes by keeping its first port bound. Only its newest blocks stay reserved.
  */
 public final class FreePorts {
-  private static final int FIRST_PORT = 10_000;
-  private static final int PORT_COUNT = 32_768 - FIRST_PORT;
+  private static final int FIRST_PORT = 16_384;
+  private static final int BLOCK_SIZE = 64;
+  private static final int BLOCK_COUNT = (32_768 - FIRST_PORT) / BLOCK_SIZE;
+  private static final int MAX_RESERVED_BLOCKS = 8;
 
-  private static int cursor = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+  private static final Queue<ServerSocket> RESERVATIONS = new ArrayDeque<>();
+  private static int blockIndex = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
+  private static int nextOffset = BLOCK_SIZE;
 
   private FreePorts() {}
 
   public static synchronized Address allocateAddress() {
-    for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
-      cursor = (cursor + 1) % PORT_COUNT;
-      Address address = Address.createLoopback(FIRST_PORT + cursor);
-      if (isFree(address)) {
-        return address;
+    for (int attempt = 0; attempt <= BLOCK_COUNT; attempt++) {
+      while (nextOffset < BLOCK_SIZE) {
+        Address address = getAddress(nextOffset++);
+        if (isFree(address)) {
+          return address;
+        }
       }
+      reserveNextBlock();
     }
     throw new IllegalStateException("no free port from " + FIRST_PORT + " to 32767");
   }
 
   /** Returns whether a server can bind {@code address} now. */
   public static boolean isFree(Address address) {
-    try (ServerSocket socket = new ServerSocket()) {
-      socket.bind(address.toSocketAddress());
-      return true;
-    } catch (BindException e) {
-      return false;
+    try (ServerSocket socket = tryBind(address)) {
+      return socket != null;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot bind " + address, e);
+    }
+  }
+
+  private static Address getAddress(int offset) {
+    return Address.createLoopback(FIRST_PORT + blockIndex * BLOCK_SIZE + offset);
+  }
+
+  /** Skips the next block if another process has it. */
+  private static void reserveNextBlock() {
+    blockIndex = (blockIndex + 1) % BLOCK_COUNT;
+    try {
+      ServerSocket reservation = tryBind(getAddress(0));
+      if (reservation != null) {
+        nextOffset = 1;
+        RESERVATIONS.add(reservation);
+        if (RESERVATIONS.size() > MAX_RESERVED_BLOCKS) {
+          RESERVATIONS.remove().close();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot bind " + getAddress(0), e);
+    }
+  }
+
+  /** Returns null if {@code address} is in use. */
+  private static @Nullable ServerSocket tryBind(Address address) throws IOException {
+    ServerSocket socket = new ServerSocket();
+    try {
+      socket.bind(address.toSocketAddress());
+      return socket;
+    } catch (BindException _) {
+      return null;
+    } finally {
+      if (!socket.isBound()) {
+        socket.close();
+      }
     }
   }
 }
