@@ -63,7 +63,11 @@ final class VersionDeriver {
 
   /** Refuses unless {@code version} is the result of the summaries that its regions signed. */
   void verifyVersion(GroupState state, Version version) throws IOException {
-    List<Summary> summaries = Derivations.getSummaries(state, version.getNumber());
+    verifyVersion(state, version, Derivations.getSummaries(state, version.getNumber()));
+  }
+
+  void verifyVersion(GroupState state, Version version, List<Summary> summaries)
+      throws IOException {
     Derivation derivation = getDerivation(state, version);
     if (!derivation.version().equals(version)) {
       throw new RefusedException(

@@ -82,6 +82,8 @@ final class VersionWriter {
     } catch (ExecutionException e) {
       throw TaskFailures.unwrapCause(e);
     }
+    // A committed record that no majority signs would block every later one.
+    deriver.verifyVersion(state, version, Derivations.getAcceptedSummaries(round));
     Command.Builder save = Commands.forRound(round.getNumber()).setSave(version.toByteString());
     if (spec.hasFailureCoordinate()) {
       save.setFailureCount(
