@@ -19,6 +19,7 @@ import org.nareva.bench.history.HistoryEvent.FaultStarted;
 import org.nareva.bench.history.HistoryEvent.Topology;
 import org.nareva.bench.history.MockSite.Draft;
 import org.nareva.model.Safetensors;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Approval;
 import org.nareva.protocol.v1.ApproveRequest;
@@ -128,7 +129,8 @@ final class MockFederation implements AutoCloseable {
                 .setSpecHash(round.getSpecHash())
                 .build();
         Signed signed = Signed.newBuilder().setBody(header.toByteString()).build();
-        firstRegion.add(new Draft(signed, new int[MockRound.DIMENSION], ByteString.EMPTY));
+        firstRegion.add(
+            new Draft(signed, new int[Release.getLength(MockRound.DIMENSION)], ByteString.EMPTY));
       }
       default -> {}
     }
@@ -328,7 +330,7 @@ final class MockFederation implements AutoCloseable {
   }
 
   private static int[] sumReleases(List<Draft> drafts) {
-    int[] sum = new int[MockRound.DIMENSION];
+    int[] sum = new int[Release.getLength(MockRound.DIMENSION)];
     drafts.forEach(draft -> Arrays.setAll(sum, index -> sum[index] + draft.release()[index]));
     return sum;
   }

@@ -150,7 +150,7 @@ final class MockSite implements AutoCloseable {
             .computeUpdate(new float[DIMENSION], round.number());
     int[] release =
         scenario == Scenario.NO_NOISE
-            ? new int[DIMENSION]
+            ? new int[Release.getLength(DIMENSION)]
             : Release.create(update, 1, 1, CALIBRATION, Keystream.fromSeed(new byte[32], label));
     observer.accept(new SiteEvent.ReleaseDrawn(round.number(), release));
     ByteString vector =
