@@ -56,13 +56,7 @@ record FederationStatus(
   record Replica(String id, String state, long term, long appliedIndex, boolean safeToRestart) {}
 
   /** The noised number of listed sites whose training failed. The estimate may be negative. */
-  record FailedTrainers(double estimate, double standardDeviation) {
-    @Override
-    public String toString() {
-      return "noised failure count %d +/- %d"
-          .formatted(Math.round(estimate), (long) Math.ceil(standardDeviation));
-    }
-  }
+  record FailedTrainers(double estimate, double standardDeviation) {}
 
   record Round(
       long round,
@@ -78,8 +72,7 @@ record FederationStatus(
       return (version > 0 ? "saved version " + version : "sealed")
           + " with "
           + siteCount
-          + " sites"
-          + (failedTrainers == null ? "" : ", " + failedTrainers);
+          + " sites";
     }
   }
 

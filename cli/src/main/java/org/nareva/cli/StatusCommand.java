@@ -57,6 +57,7 @@ final class StatusCommand implements Callable<Integer> {
     if (status.finishCause() != null) {
       out.println("Training has finished: " + status.finishCause() + ".");
     }
+    printFailureCount(out, status.getNationalGroup().recentRounds());
     if (!status.barredSites().isEmpty()) {
       out.println(Output.toSingleLine("Barred sites: " + String.join(", ", status.barredSites())));
     }
@@ -70,6 +71,22 @@ final class StatusCommand implements Callable<Integer> {
       if (table.size() > 1) {
         out.println();
         Output.printTable(out, table);
+      }
+    }
+  }
+
+  /** Prints the count of the newest saved round. */
+  private static void printFailureCount(PrintWriter out, List<Round> rounds) {
+    for (Round round : rounds.reversed()) {
+      FederationStatus.FailedTrainers count = round.failedTrainers();
+      if (count != null) {
+        out.printf(
+            "Noised count of failed trainers in round %d: %d +/- %d of %d%n",
+            round.round(),
+            Math.round(count.estimate()),
+            (long) Math.ceil(count.standardDeviation()),
+            round.siteCount());
+        return;
       }
     }
   }
