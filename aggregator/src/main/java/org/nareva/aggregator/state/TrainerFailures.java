@@ -14,8 +14,9 @@ import org.nareva.protocol.v1.FailureCount;
  * prior weight to each, and multiplies it by the likelihood ratio of that fraction against the
  * tolerated one. While no more than the tolerated fraction fails, a ratio has a mean of at most 1.
  * A budget's weights sum to 1. So by Ville's inequality, the mean of the statistics reaches {@code
- * 1 / p} during a whole budget with probability at most {@code p}. journal/failure-count.md
- * compares other tests.
+ * 1 / p} during a whole budget with probability at most {@code p}. If turnover among sites allows R
+ * saved rounds against T planned ones, the bound is {@code p (1 + R / T) / 2}.
+ * journal/failure-count.md compares other tests.
  */
 public final class TrainerFailures {
   private static final double TOLERATED_FRACTION = 0.1;
