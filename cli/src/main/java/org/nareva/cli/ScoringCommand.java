@@ -45,8 +45,13 @@ abstract class ScoringCommand extends VersionCommand {
     RecordSchema schema = requireSchema(config);
     FloatTensors weights = readWeights(config);
     if (printsProbabilities()) {
-      CalibrationWarning.printIfUnreliable(
-          spec.commandLine().getErr(), RiskCalibration.fromWeights(weights));
+      RiskCalibration calibration = RiskCalibration.fromWeights(weights);
+      PrintWriter err = spec.commandLine().getErr();
+      CalibrationWarning.printIfUnreliable(err, calibration);
+      if (calibration == RiskCalibration.UNASSESSED && modelFile == null) {
+        err.println(
+            "This version was trained without calibration of its risks; compare the mean predicted risk and the observed rate that 'nareva model evaluate' prints.");
+      }
     }
     PrintWriter out = spec.commandLine().getOut();
     for (String message : scoreRecords(weights.values(), schema, out).describeSkippedRows()) {
