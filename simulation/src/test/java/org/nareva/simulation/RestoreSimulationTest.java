@@ -60,6 +60,12 @@ class RestoreSimulationTest {
             "national group discarded an unserved record");
   }
 
+  /** One wiped region and four that never had a record answer an empty national group. */
+  @Test
+  void regionsWithoutRecordsAreNotTakenForFirstStart() {
+    assertThat(createSchedule(919, null).runSchedule()).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource
   void readerDetectsPlantedBug(Bug bug) {

@@ -69,17 +69,15 @@ public final class RecoveryPlanner {
 
   /**
    * Returns whether {@code answers} include every served record. A region without records may have
-   * lost its data, so it counts only if all regions have answered, or no record is known at all.
+   * lost its data, so it counts only if all regions have answered. A first start therefore needs
+   * all.
    */
   public static boolean hasQuorum(GroupState state, Roster roster, Collection<Answer> answers) {
     Set<String> answeredIds = getRegionIds(answers.stream());
     Set<String> witnessIds =
         getRegionIds(answers.stream().filter(answer -> answer.getStatus().getRecordCount() > 0));
-    boolean isFirstStart =
-        witnessIds.isEmpty() && state.getRecovery().getWitnessed().getCount() == 0;
     return answeredIds.containsAll(roster.getRegionIds())
-        || WitnessQuorum.create(state, roster)
-            .isReadQuorum(isFirstStart ? answeredIds : witnessIds);
+        || WitnessQuorum.create(state, roster).isReadQuorum(witnessIds);
   }
 
   public static long computeGeneration(GroupState state, Collection<Answer> answers) {

@@ -130,7 +130,9 @@ class NationalRestoreTest {
   @Test
   void emptyGroupRecoversChainAndRosterWhileOneRegionIsDown() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8, 9), 1, 1);
-    startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
+    startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0", "region-2-replica-0");
+    assertThat(readChain()).hasSize(1);
+    federation.stopNode("region-2-replica-0");
     publishModel(1);
     publishRoster("--remove", "region-2-site-8");
     publishModel(2);
@@ -183,13 +185,13 @@ class NationalRestoreTest {
     String[] restoredIds = {NATIONAL_ID, "region-0-replica-0", "region-1-replica-0"};
     String currentId = "region-2-replica-0";
     startNodes(restoredIds);
+    startNodes(currentId);
     assertThat(readChain()).hasSize(1);
     for (String id : restoredIds) {
       federation.stopNode(id);
       backUpData(id);
     }
     startNodes(restoredIds);
-    startNodes(currentId);
     publishModel(1);
     publishModel(2);
     List<Version> served = readChain();
