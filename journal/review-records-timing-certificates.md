@@ -21,6 +21,7 @@ A model that wrote none of the code repeated the reported faults with the real c
 | An export whose labels had all become 0 replaced good records, and `doctor` said `OK`. | A reload rejects it if the previous file had 20 of each outcome, and `doctor` warns. Rejecting it always would exclude a small hospital with a rare outcome. |
 | An own trainer's site stopped declining when its trial ended. Declined rounds are free, so a region could time that trial exactly at each export. | The declines last for the training duration, or 4^k times it. |
 | The gap of a restart included the time to read the records, even with a fixed `training_duration`. | A start-up takes 8 s, or the duration if longer, or 4^k times that. With steps from 1 s, 20,000 and 400,000 records would still differ. |
+| A file that changed during an own trainer's start-up trial was accepted without a trial. | Its stamp is read before the trial. |
 | Once every node key of an `init` federation was renewed, `doctor` no longer showed that `init` had made the root key. | `root.key` states its origin, and rosters carry it. A roster field alone would have missed a new federation that reuses the file. |
 
 ## Derivations
@@ -41,4 +42,6 @@ root signed and nobody published, which previously took a replica's key. So a di
 - A federation of about 8 sites cannot detect that all its trainers fail; each site's own alert must.
 - A fine-tuned model that a program has reshaped and stripped of its metadata looks like any own model, and only `--new-layout` guards it.
 - Without a code system, the categories `38.0` and `38` are equal.
-- A file that changes during an own trainer's start-up trial, or records in a directory, get no further trial.
+- An own trainer's records in a directory get no trial when they change.
+- With 3 key holders expired, a renewal waits for a round that cannot get its keys. It had not taken effect 4 minutes after `enrol install`, when the run was
+  stopped; the round's deadline was 15 minutes. A pending roster should refuse a round that has no spec yet, which costs no budget.

@@ -60,7 +60,10 @@ public record ProbeFailure(State state, String cause) {
           isOutdated ? State.OUTDATED : State.UNKNOWN, refusal.get().getRefusal().getDetail());
     }
     if (Throwables.getCausalChain(failure).stream().anyMatch(SSLException.class::isInstance)) {
-      return new ProbeFailure(State.UNKNOWN, "the TLS handshake failed: " + message);
+      return new ProbeFailure(
+          State.UNKNOWN,
+          "the TLS handshake failed, as it does while the server uses a roster with other certificates: "
+              + message);
     }
     boolean isTimeout = Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
     return new ProbeFailure(State.UNREACHABLE, isTimeout ? "timeout" : message);

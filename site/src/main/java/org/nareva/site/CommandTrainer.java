@@ -17,6 +17,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.Trainer;
 import org.nareva.model.WeightDifference;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.TrainerConfig;
@@ -39,6 +40,7 @@ final class CommandTrainer implements Trainer {
   private final TrainerConfig config;
   private final TrainerSandbox sandbox;
   private final Path directory;
+  private final Optional<FileStamp> initialRecordsStamp;
   private final AtomicBoolean staleRunsDeleted = new AtomicBoolean();
 
   CommandTrainer(NodeConfig node, TrainerConfig config) throws IOException {
@@ -46,6 +48,15 @@ final class CommandTrainer implements Trainer {
     this.config = config;
     directory = Files.createDirectories(node.getDataDirectory().resolve(DIRECTORY_NAME));
     sandbox = new TrainerSandbox(node, config);
+    initialRecordsStamp =
+        node.getRecords() instanceof RecordsConfig.Csv(Path file)
+            ? Optional.of(FileStamp.read(file))
+            : Optional.empty();
+  }
+
+  /** Returns the stamp of the records file from before the start-up trial. */
+  Optional<FileStamp> getInitialRecordsStamp() {
+    return initialRecordsStamp;
   }
 
   @Override

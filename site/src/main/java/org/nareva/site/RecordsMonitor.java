@@ -63,10 +63,12 @@ final class RecordsMonitor implements Runnable {
       return Optional.of(
           new RecordsMonitor(config, file, training, trainer.getStamp(), trainer.getLines()));
     }
+    FileStamp stamp =
+        training.getTrainer() instanceof CommandTrainer command
+            ? command.getInitialRecordsStamp().orElseThrow()
+            : FileStamp.read(file);
     return Files.isRegularFile(file)
-        ? Optional.of(
-            new RecordsMonitor(
-                config, file, training, FileStamp.read(file), LineStatistics.read(file)))
+        ? Optional.of(new RecordsMonitor(config, file, training, stamp, LineStatistics.read(file)))
         : Optional.empty();
   }
 

@@ -128,6 +128,20 @@ class CommandTrainerTest {
   }
 
   @Test
+  void recordsThatChangeDuringTheStartUpTrialAreUnavailable() throws Exception {
+    Path records = Files.writeString(directory.resolve("records.csv"), "label\n");
+    NodeConfig site = createSite("none", COPY_TRAINED);
+    var training = new Training(site, runTrial(site));
+    assertThat(RecordsMonitor.create(site, training).orElseThrow().getState())
+        .isEqualTo(RecordsState.CURRENT);
+
+    Files.writeString(records, "renamed\n");
+
+    assertThat(RecordsMonitor.create(site, training).orElseThrow().getState())
+        .isEqualTo(RecordsState.UNAVAILABLE);
+  }
+
+  @Test
   void modelThatIsOnlyRoundedToBfloat16HasAZeroUpdate() throws Exception {
     FloatTensors model = createModel(TENSORS, 1.003f, 2.007f, 100.2f);
     writeModel("trained", createModel(TENSORS, 1, 2, 100));
