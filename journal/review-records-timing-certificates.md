@@ -22,6 +22,7 @@ A model that wrote none of the code repeated the reported faults with the real c
 | An own trainer's site stopped declining when its trial ended. Declined rounds are free, so a region could time that trial exactly at each export. | The declines last for the training duration, or 4^k times it. |
 | The gap of a restart included the time to read the records, even with a fixed `training_duration`. | A start-up takes 8 s, or the duration if longer, or 4^k times that. With steps from 1 s, 20,000 and 400,000 records would still differ. |
 | A file that changed during an own trainer's start-up trial was accepted without a trial. | Its stamp is read before the trial. |
+| With 3 key holders expired, their renewal waited for a round that could not get its keys: over 4 minutes, with a deadline of 15. The existing test paused first. | An installed roster does not wait for such a round, and a published one refuses it after the check-in window. |
 | Once every node key of an `init` federation was renewed, `doctor` no longer showed that `init` had made the root key. | `root.key` states its origin, and rosters carry it. A roster field alone would have missed a new federation that reuses the file. |
 
 ## Derivations
@@ -43,5 +44,4 @@ root signed and nobody published, which previously took a replica's key. So a di
 - A fine-tuned model that a program has reshaped and stripped of its metadata looks like any own model, and only `--new-layout` guards it.
 - Without a code system, the categories `38.0` and `38` are equal.
 - An own trainer's records in a directory get no trial when they change.
-- With 3 key holders expired, a renewal waits for a round that cannot get its keys. It had not taken effect 4 minutes after `enrol install`, when the run was
-  stopped; the round's deadline was 15 minutes. A pending roster should refuse a round that has no spec yet, which costs no budget.
+- A renewal waits for the round's deadline if expired regions keep that round below its floor.

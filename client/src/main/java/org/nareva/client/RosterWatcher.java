@@ -12,6 +12,7 @@ import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.storage.DurableFiles;
+import org.nareva.transport.Tls;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,7 +76,6 @@ public final class RosterWatcher implements AutoCloseable {
     config.reloadIdentity();
   }
 
-  /** A node whose certificate has expired would never learn that its round has ended. */
   private boolean isWaitingForRound(FileStamp stamp) {
     OptionalLong round = roundInProgress.get();
     if (installation == null || !installation.stamp().equals(stamp)) {
@@ -83,7 +83,15 @@ public final class RosterWatcher implements AutoCloseable {
     }
     return round.isPresent()
         && round.equals(installation.round())
-        && !config.getCertificateExpiry().isExpired(Instant.now());
+        && !isBlockedByExpiry(Instant.now());
+  }
+
+  /** Also true if this node has expired, since it would never learn that its round has ended. */
+  private boolean isBlockedByExpiry(Instant now) {
+    return config.getRoster().getKeyHolders().stream()
+            .filter(holder -> Tls.findExpiredCertificate(config, holder, now).isEmpty())
+            .count()
+        < Roster.KEY_THRESHOLD;
   }
 
   private Thread createLoop(String action, Step step) {

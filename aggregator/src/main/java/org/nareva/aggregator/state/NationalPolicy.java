@@ -47,7 +47,7 @@ public final class NationalPolicy {
     switch (round.getPhase()) {
       case PHASE_OPEN -> {
         actions.add(new Action.CollectKeys(round.getNumber()));
-        command = decideSpec(round, inputs);
+        command = decideSpec(state, inputs);
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.Accumulate(round.getNumber()));
@@ -76,7 +76,8 @@ public final class NationalPolicy {
             state.getBarredSitesList()));
   }
 
-  private static Optional<Command> decideSpec(Round round, Inputs inputs) {
+  private static Optional<Command> decideSpec(GroupState state, Inputs inputs) {
+    Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
     Settings settings = inputs.roster().getSettings();
@@ -98,8 +99,17 @@ public final class NationalPolicy {
               "no spec by the deadline; %d key holders answered and %d are required"
                   .formatted(keyCount, Roster.KEY_THRESHOLD)));
     }
-    if (keyCount < Roster.KEY_THRESHOLD
-        || !(allAnswered || hasElapsed(inputs.sinceOpening(), schedule.checkInWindow()))) {
+    boolean windowPassed = hasElapsed(inputs.sinceOpening(), schedule.checkInWindow());
+    boolean hasPendingRoster = Rosters.getLast(state).getVersion() > round.getRosterVersion();
+    if (keyCount < Roster.KEY_THRESHOLD && windowPassed && hasPendingRoster) {
+      // That roster may renew the missing holders, and a round without a spec has cost nothing.
+      return Optional.of(
+          Commands.createRefusal(
+              number,
+              Reason.TOO_FEW_KEY_HOLDERS,
+              "a new roster is pending, and only %d key holders answered".formatted(keyCount)));
+    }
+    if (keyCount < Roster.KEY_THRESHOLD || !(allAnswered || windowPassed)) {
       return Optional.empty();
     }
     return Optional.of(

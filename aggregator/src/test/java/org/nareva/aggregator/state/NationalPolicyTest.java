@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
@@ -111,6 +112,21 @@ class NationalPolicyTest {
     assertThat(decideActions(CHECK_IN_WINDOW.minusNanos(1)))
         .containsExactly(new Action.CollectKeys(1));
     assertThat(getOnlyProposal(decideActions(CHECK_IN_WINDOW)).hasSetSpec()).isTrue();
+  }
+
+  @Test
+  void pendingRosterEndsARoundWithTooFewKeysAfterTheCheckInWindow() {
+    openAndReport(true, 10, 10);
+    national.apply(
+        Commands.forRound(0)
+            .setAddRoster(CommittedRoster.newBuilder().setVersion(2).setFile(MODEL)));
+    assertThat(getOnlyProposal(decideActions(CHECK_IN_WINDOW)).hasSetSpec()).isTrue();
+
+    keyCount = 4;
+
+    assertThat(decideActions(CHECK_IN_WINDOW.minusNanos(1)))
+        .containsExactly(new Action.CollectKeys(1));
+    assertProposesRefusal(decideActions(CHECK_IN_WINDOW), Reason.TOO_FEW_KEY_HOLDERS);
   }
 
   @Test

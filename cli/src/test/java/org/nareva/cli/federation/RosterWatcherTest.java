@@ -1,0 +1,58 @@
+package org.nareva.cli.federation;
+
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.RosterWatcher;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.EnrolmentRequest;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.RosterDraft;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+
+class RosterWatcherTest {
+  @Test
+  void installedRosterDoesNotWaitForARoundWhoseKeyHoldersHaveExpired(@TempDir Path path)
+      throws Exception {
+    Settings settings = Settings.create(3000, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
+    FederationDirectory directory =
+        Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), path);
+    installHolderCertificates(directory, Instant.parse("2020-01-01T00:00:00Z"));
+    NodeConfig config = directory.loadNode("national-0");
+
+    try (var _ = RosterWatcher.start(config, () -> OptionalLong.of(1))) {
+      installHolderCertificates(directory, Instant.now().plus(Duration.ofDays(100)));
+
+      waitUntil(() -> config.getRoster().getVersion() == 3);
+    }
+  }
+
+  /** Passes each request as unexpired, so that {@code expiry} may be in the past. */
+  private static void installHolderCertificates(FederationDirectory directory, Instant expiry)
+      throws IOException {
+    var draft =
+        new RosterDraft(RootKey.load(directory.getRootKeyFile()), directory.getRosterFile());
+    for (String id : List.of("keyholder-0", "keyholder-1", "keyholder-2")) {
+      var request =
+          EnrolmentRequest.read(NodeDirectory.open(directory.getNodeFile(id)).renewKeys(expiry));
+      draft.replaceMember(
+          new EnrolmentRequest(request.member(), request.rootPublicKey(), Instant.MAX, ""));
+    }
+    Files.delete(directory.getRosterFile());
+    draft.signRoster(directory.getRosterFile());
+  }
+}
