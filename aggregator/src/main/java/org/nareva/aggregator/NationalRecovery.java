@@ -132,6 +132,8 @@ final class NationalRecovery {
     ChainPage.Builder answer = page.toBuilder().clearRecords();
     if (page.getStatus().getRecordCount() > 0) {
       Roster roster = ChainHeads.verifyHead(replica, page.getHead(), region);
+      GenerationSignatures.verifyGeneration(
+          page.getHead(), page.getStatus().getGeneration(), roster);
       rostersByFile.put(page.getHead().getRoster(), roster);
       replica.config.adoptRoster(roster.toBytes(), DurableFiles::write);
       List<ByteString> records = fetchRecords(region, page, witnessed.getCount());
@@ -139,6 +141,8 @@ final class NationalRecovery {
           state.getVersionsList().subList(0, (int) witnessed.getCount()), records)) {
         answer.addAllRecords(records);
       }
+    } else {
+      answer.clearHead().clearIsConfirmed();
     }
     return new Answer(regionId, answer.build());
   }

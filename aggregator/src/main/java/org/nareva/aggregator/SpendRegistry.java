@@ -56,12 +56,17 @@ final class SpendRegistry {
     requireSiteOf(regionId, siteId);
     GroupState state = replica.readLinearizable();
     List<RosterTerms> rosters = state.getMissedRoundsCount() == 0 ? List.of() : readTerms(state);
+    boolean mayBeInLostRoster =
+        SpendRecords.lacksRosters(state) && replica.getRoster().wasSiteRemoved(siteId);
     return SpendRecords.createNational(
         state,
         siteId,
         version ->
             rosters.stream()
-                .filter(terms -> terms.version() <= version && terms.siteIds().contains(siteId))
+                .filter(
+                    terms ->
+                        mayBeInLostRoster
+                            || (terms.version() <= version && terms.siteIds().contains(siteId)))
                 .mapToLong(RosterTerms::allowance)
                 .max()
                 .orElse(0));

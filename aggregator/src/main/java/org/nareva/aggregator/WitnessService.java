@@ -32,6 +32,9 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
   private final Replica replica;
   private final GroupClient national;
 
+  /** The last term in which this process stored the latest record. No backup may contain it. */
+  private volatile long confirmedTerm = -1;
+
   WitnessService(Replica replica, GroupClient national) {
     this.replica = replica;
     this.national = national;
@@ -42,7 +45,13 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
     requireNationalAtLeader();
     sendReply(
         response,
-        () -> WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber()));
+        () -> {
+          boolean isConfirmed = confirmedTerm == replica.group.getTerm();
+          return WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber())
+              .toBuilder()
+              .setIsConfirmed(isConfirmed)
+              .build();
+        });
   }
 
   @Override
@@ -66,18 +75,24 @@ final class WitnessService extends WitnessGrpc.WitnessImplBase {
     sendReply(
         response,
         () -> {
+          long term = replica.group.getTerm();
           // The applied state is committed, so a repeated update needs no log entry.
           WitnessState witness = replica.getState().getWitness();
           if (!WitnessTransitions.storeChain(witness, update).equals(witness)) {
             commitUpdate(witness, update);
           }
-          return WitnessTransitions.createReply(replica.getState(), update);
+          ChainUpdateReply reply = WitnessTransitions.createReply(replica.getState(), update);
+          if (reply.getStored() && update.getHead().getIsLatest()) {
+            confirmedTerm = term;
+          }
+          return reply;
         });
   }
 
   private void commitUpdate(WitnessState witness, ChainUpdate update)
       throws IOException, InterruptedException {
     Roster roster = ChainHeads.verifyHead(replica, update.getHead(), national);
+    GenerationSignatures.verifyGeneration(update.getHead(), update.getGeneration(), roster);
     BlobId rosterFile =
         update.getHead().getRoster().equals(witness.getHead().getRoster())
             ? Blobs.toId(update.getHead().getRoster())

@@ -134,7 +134,10 @@ final class Witnesses {
       throws IOException, InterruptedException {
     for (long number = state.getVersionsCount() - 1L; number < state.getVersionsCount(); ) {
       List<ByteString> page = RecordChains.getPage(state.getVersionsList(), number);
-      ChainUpdate update = WitnessPolicy.createUpdate(state, page, createHead(page.getLast()));
+      ChainHead head = createHead(page.getLast());
+      ChainUpdate update =
+          GenerationSignatures.signUpdate(
+              replica.config.getIdentity(), WitnessPolicy.createUpdate(state, page, head));
       ChainUpdateReply reply =
           regions
               .getClient(regionId)

@@ -52,6 +52,7 @@ final class RestoreSchedule {
     SERVE_UNWITNESSED_VERSION,
     RECOVER_FROM_ONE_REGION,
     COUNT_WIPED_REGION,
+    COUNT_RESTORED_REGION,
     SELECT_CHAIN_WITHOUT_GENERATION,
     KEEP_OWN_RECORDS
   }
@@ -80,7 +81,9 @@ final class RestoreSchedule {
   private final @Nullable Bug bug;
   private final Map<String, GroupState> regions = new HashMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
-  private final Set<String> wipedIds = new HashSet<>();
+  private final Set<String> restoredIds = new HashSet<>();
+  private final Set<String> confirmedIds = new HashSet<>();
+  private final Map<String, GroupState> regionBackups = new HashMap<>();
   private final List<GroupState> backups = new ArrayList<>(List.of(GroupTransitions.INITIAL_STATE));
   private final List<Message> messages = new ArrayList<>();
   private GroupState national = GroupTransitions.INITIAL_STATE;
@@ -125,21 +128,24 @@ final class RestoreSchedule {
         incrementCounter(national.getVersionsCount() == 0 ? "empty start" : "restore");
       }
       case 14 -> leadership = new Leadership();
-      case 15 -> wipeRegion(regionId);
+      case 15 -> restoreRegion(regionId, GroupTransitions.INITIAL_STATE);
       case 16, 17, 18, 19 -> unreachableIds.add(regionId);
       case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29 -> unreachableIds.remove(regionId);
+      case 30 -> regionBackups.put(regionId, getRegion(regionId));
+      case 31 -> restoreRegion(regionId, regionBackups.getOrDefault(regionId, getRegion(regionId)));
       default -> {}
     }
   }
 
   /** Fewer regions than a write quorum are without their data at any time. */
-  private void wipeRegion(String regionId) {
-    wipedIds.removeIf(id -> getRegion(id).getWitness().getRecordsCount() > 0);
-    if (wipedIds.size() + 1 < WitnessQuorum.computeWriteSize(regions.size())) {
-      wipedIds.add(regionId);
-      regions.put(regionId, GroupTransitions.INITIAL_STATE);
+  private void restoreRegion(String regionId, GroupState backup) {
+    restoredIds.removeAll(confirmedIds);
+    if (restoredIds.size() + 1 < WitnessQuorum.computeWriteSize(regions.size())) {
+      restoredIds.add(regionId);
+      confirmedIds.remove(regionId);
+      regions.put(regionId, backup);
       messages.removeIf(message -> message.regionId().equals(regionId));
-      incrementCounter("region wiped");
+      incrementCounter(backup.hasWitness() ? "region restored" : "region wiped");
     }
   }
 
@@ -211,6 +217,9 @@ final class RestoreSchedule {
     ChainUpdateReply reply = WitnessTransitions.createReply(getRegion(regionId), update);
     Leadership sender = message.sender();
     if (reply.getStored()) {
+      if (update.getHead().getIsLatest()) {
+        confirmedIds.add(regionId);
+      }
       long count = message.firstNumber() + update.getEarlierRecordsCount() + 1;
       sender.retryNumbers.remove(regionId);
       sender.acknowledgements.put(
@@ -253,9 +262,10 @@ final class RestoreSchedule {
         national.getVersionsList().subList(0, witnessedCount), page.getRecordsList())) {
       page.clearRecords();
     }
-    if (bug == Bug.COUNT_WIPED_REGION) {
-      page.getStatusBuilder().setRecordCount(Math.max(1, page.getStatus().getRecordCount()));
-    } else if (bug == Bug.SELECT_CHAIN_WITHOUT_GENERATION) {
+    Bug countingBug =
+        page.getStatus().getRecordCount() == 0 ? Bug.COUNT_WIPED_REGION : Bug.COUNT_RESTORED_REGION;
+    page.setIsConfirmed(confirmedIds.contains(regionId) || bug == countingBug);
+    if (bug == Bug.SELECT_CHAIN_WITHOUT_GENERATION) {
       page.getStatusBuilder().setGeneration(Long.MAX_VALUE);
     }
     return new Answer(regionId, page.build());

@@ -45,7 +45,8 @@ final class SpendSchedule {
     IGNORE_STALE_HEADER,
     IGNORE_UNRECORDED_ROUNDS,
     IGNORE_ROUNDS_MISSED_BY_REGION,
-    IGNORE_ROUNDS_BEFORE_MOVE
+    IGNORE_ROUNDS_BEFORE_MOVE,
+    IGNORE_INTERRUPTED_ROUND
   }
 
   private static final int STEP_COUNT = 3000;
@@ -160,14 +161,12 @@ final class SpendSchedule {
   }
 
   private void restoreRegion(int regionIndex) {
-    GroupState backup = selectBackup(regions.get(regionIndex));
-    // A region cannot notice a backup from the middle of its last round. Only the national tier
-    // then has that round's later headers.
-    Round round = backup.getRound();
-    if (!restoresNational || !Rounds.isInProgress(round) || round.getNumber() + 1 < highestRound) {
-      regions.get(regionIndex).setState(backup);
-      incrementCounter("regional restore");
+    Disk<GroupState> region = regions.get(regionIndex);
+    region.setState(selectBackup(region));
+    if (bug != Bug.IGNORE_INTERRUPTED_ROUND) {
+      commitCommand(region, Commands.forRound(0).setStartTerm(Commands.MARKER).build());
     }
+    incrementCounter("regional restore");
   }
 
   /** {@link RestoreSchedule} covers how the group learns the highest round. */

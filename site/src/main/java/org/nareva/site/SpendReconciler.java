@@ -37,11 +37,15 @@ public record SpendReconciler(String siteId, Roster roster, long cap, long allow
         state = state.withEntry(entries.getLast());
       }
     }
+    // An interrupted round is an ordinary restart, unless this ledger has demonstrably lost data.
+    boolean hasLostEntries = !entries.isEmpty();
     long lastRound = state.getCoveredRound();
     long total = state.totalSpent();
     for (UnrecordedRounds rounds : record.getUnrecordedList()) {
       long firstRound = Math.max(rounds.getFirstRound(), LongMath.saturatedAdd(lastRound, 1));
-      if (firstRound <= rounds.getLastRound() && rounds.getMaxCost() > 0) {
+      if (firstRound <= rounds.getLastRound()
+          && rounds.getMaxCost() > 0
+          && (hasLostEntries || !rounds.getIsInterrupted())) {
         lastRound = rounds.getLastRound();
         long maxCost = Math.max(rounds.getMaxCost(), record.getLacksRosters() ? allowance : 0);
         total =

@@ -52,6 +52,18 @@ class SpendReconcilerTest {
   }
 
   @Test
+  void chargesAnInterruptedRoundOnlyIfTheLedgerLacksAHeader() {
+    addUnrecorded(3, 3, 10);
+    record.getUnrecordedBuilder(0).setIsInterrupted(true);
+    assertThat(reconcileLedger()).isEmpty();
+
+    record.addHeaders(createHeader(SITE_ID, 2, 20));
+
+    assertThat(reconcileLedger()).containsExactly(Origin.ADOPTED, Origin.ASSUMED);
+    assertThat(ledger.totalSpent()).isEqualTo(30);
+  }
+
+  @Test
   void assumesAtMostTheCapWithoutOverflow() {
     addUnrecorded(1, 2, -5);
     addUnrecorded(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);

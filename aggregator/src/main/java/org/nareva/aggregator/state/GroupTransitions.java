@@ -61,7 +61,7 @@ public final class GroupTransitions {
   private static GroupState applyKind(Tier tier, GroupState state, Command command) {
     long round = command.getRound();
     return switch (command.getKindCase()) {
-      case START_TERM -> state;
+      case START_TERM -> SpendTransitions.recordTermStart(tier, state);
       case INITIALIZE -> saveInitialVersion(state, command.getInitialize());
       case OPEN -> openRound(tier, state, round, command.getOpen());
       case CHECK_IN -> ChildTransitions.checkIn(tier, state, command);

@@ -40,6 +40,10 @@ public final class RecoveryPlanner {
     long getRosterVersion() {
       return page.getHead().getVersion().getRosterVersion();
     }
+
+    boolean isOlderThan(Roster roster) {
+      return getRosterVersion() < roster.getVersion();
+    }
   }
 
   /** Bounds an unsigned round, so that no answer can make it overflow. */
@@ -68,16 +72,24 @@ public final class RecoveryPlanner {
   }
 
   /**
-   * Returns whether {@code answers} include every served record. A region without records may have
-   * lost its data, so it counts only if all regions have answered. A first start therefore needs
-   * all.
+   * Returns whether {@code answers} include every served record. All regions must answer unless the
+   * confirmed ones are a read quorum, and also before a chain is restored whose keys {@code roster}
+   * may have revoked.
    */
   public static boolean hasQuorum(GroupState state, Roster roster, Collection<Answer> answers) {
-    Set<String> answeredIds = getRegionIds(answers.stream());
-    Set<String> witnessIds =
-        getRegionIds(answers.stream().filter(answer -> answer.getStatus().getRecordCount() > 0));
-    return answeredIds.containsAll(roster.getRegionIds())
-        || WitnessQuorum.create(state, roster).isReadQuorum(witnessIds);
+    return getRegionIds(answers.stream()).containsAll(roster.getRegionIds())
+        || (hasConfirmedQuorum(state, roster, answers)
+            && selectChain(state, roster, answers)
+                .filter(answer -> answer.isOlderThan(roster))
+                .isEmpty());
+  }
+
+  /** An unconfirmed region may have been restored from a backup, or from empty disks. */
+  private static boolean hasConfirmedQuorum(
+      GroupState state, Roster roster, Collection<Answer> answers) {
+    return WitnessQuorum.create(state, roster)
+        .isReadQuorum(
+            getRegionIds(answers.stream().filter(answer -> answer.page().getIsConfirmed())));
   }
 
   public static long computeGeneration(GroupState state, Collection<Answer> answers) {
@@ -91,7 +103,8 @@ public final class RecoveryPlanner {
    * Returns the answer whose records the group must restore, or nothing if its own chain stands.
    *
    * <p>Chains are taken in descending order of generation, and each replaces the selected one only
-   * if it extends it. The group's own chain follows those of its last witnessed generation.
+   * if it extends it. The group's own chain follows those of its last witnessed generation. A chain
+   * of an older roster is omitted if the other answers include every served record.
    */
   public static Optional<Answer> selectChain(
       GroupState state, Roster roster, Collection<Answer> answers) {
@@ -121,7 +134,15 @@ public final class RecoveryPlanner {
         selected = candidate;
       }
     }
-    return selected.answer();
+    Optional<Answer> source = selected.answer();
+    if (source.isPresent() && source.get().isOlderThan(roster)) {
+      List<Answer> others =
+          answers.stream().filter(answer -> !answer.equals(source.get())).toList();
+      if (hasConfirmedQuorum(state, roster, others)) {
+        return selectChain(state, roster, others);
+      }
+    }
+    return source;
   }
 
   /**

@@ -75,6 +75,13 @@ public final class RecoveryTransitions {
             .dropWhile(record -> RecordChains.containsRecord(chain, record))
             .toList();
     RecoveryState recovery = state.getRecovery();
+    // Replicas sign the records below this head unverified, and an older roster may list revoked
+    // keys.
+    requireCurrent(
+        !restore.hasHead()
+            || restore.getHead().getVersion().getRosterVersion()
+                >= recovery.getWitnessed().getRosterVersion(),
+        "the recovered head is signed under an outdated roster");
     if (records.isEmpty()) {
       // An interrupted recovery may have stored a head whose record it did not add.
       return recovery.getInProgress()
@@ -142,17 +149,17 @@ public final class RecoveryTransitions {
 
   private static GroupState skipForgottenRounds(GroupState state, long usedRound) {
     long ownRound = OpeningPolicy.getPreviousRound(state);
-    // Even a round that continues may have had more headers than its backup.
+    if (usedRound == 0 || usedRound < ownRound) {
+      return SpendTransitions.recordInterruption(state);
+    }
     GroupState next =
         SpendTransitions.recordForgottenRounds(
             state,
             Math.max(
                 SpendTransitions.getFirstUnsealedRound(state.getRound()),
                 state.getSkippedThroughRound() + 1),
-            Math.max(ownRound, usedRound));
-    return usedRound == 0 || usedRound < ownRound
-        ? next
-        : skipRounds(next, usedRound, "the national group was restored from a backup");
+            usedRound);
+    return skipRounds(next, usedRound, "the national group was restored from a backup");
   }
 
   /** Ends a round that the rest of the federation has moved past, and raises the next number. */

@@ -5,6 +5,8 @@ import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
+import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.MissedRounds;
@@ -20,7 +22,15 @@ import org.nareva.protocol.v1.UnrecordedRounds;
 
 /** Reads one site's spend from the state that {@link SpendTransitions} maintains. */
 public final class SpendRecords {
+  /** What is known about rounds whose record may be incomplete. */
+  private record Gap(long maxCost, boolean isInterrupted) {}
+
   private SpendRecords() {}
+
+  /** Returns whether the national tier lacks a roster before its last one. */
+  public static boolean lacksRosters(GroupState state) {
+    return state.getRostersCount() < Rosters.getLast(state).getVersion();
+  }
 
   /**
    * Returns what the national tier knows.
@@ -30,18 +40,20 @@ public final class SpendRecords {
    */
   public static SpendRecord createNational(
       GroupState state, String siteId, LongUnaryOperator maxCostByRoster) {
-    RangeMap<Long, Long> maxCosts = TreeRangeMap.create();
+    RangeMap<Long, Gap> gaps = TreeRangeMap.create();
     for (MissedRounds missed : state.getMissedRoundsList()) {
       long maxCost = maxCostByRoster.applyAsLong(missed.getRosterVersion());
       if (maxCost > 0) {
-        maxCosts.put(createRange(missed.getFirstRound(), missed.getLastRound()), maxCost);
+        gaps.put(
+            createRange(missed.getFirstRound(), missed.getLastRound()),
+            new Gap(maxCost, missed.getIsInterrupted()));
       }
     }
     SpendRecord.Builder record =
         SpendRecord.newBuilder()
             .setRound(state.getRound().getNumber())
-            .setLacksRosters(state.getRostersCount() < Rosters.getLast(state).getVersion());
-    return buildRecord(record, state, siteId, maxCosts);
+            .setLacksRosters(lacksRosters(state));
+    return buildRecord(record, state, siteId, gaps);
   }
 
   /** Returns the reply to {@code batch}, from a state that has applied it. */
@@ -65,13 +77,21 @@ public final class SpendRecords {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "the region has not opened round " + national.getRound());
     }
-    RangeMap<Long, Long> maxCosts = TreeRangeMap.create();
+    RangeMap<Long, Gap> gaps = TreeRangeMap.create();
     for (UnrecordedRounds rounds : national.getUnrecordedList()) {
-      maxCosts.put(createRange(rounds.getFirstRound(), rounds.getLastRound()), rounds.getMaxCost());
+      gaps.put(
+          createRange(rounds.getFirstRound(), rounds.getLastRound()),
+          new Gap(rounds.getMaxCost(), rounds.getIsInterrupted()));
     }
-    boolean isBehind = maxCosts.get(state.getRound().getNumber() + 1) != null;
-    findRecordedRounds(state, siteId, isBehind).asRanges().forEach(maxCosts::remove);
-    return buildRecord(national.toBuilder().clearUnrecorded(), state, siteId, maxCosts);
+    boolean isBehind = gaps.get(state.getRound().getNumber() + 1) != null;
+    RangeSet<Long> recorded = findRecordedRounds(state, siteId, isBehind);
+    for (Range<Long> lost : recorded.complement().asRanges()) {
+      Map.copyOf(gaps.subRangeMap(lost).asMapOfRanges())
+          .forEach((rounds, gap) -> gaps.put(rounds, new Gap(gap.maxCost(), false)));
+    }
+    recorded.removeAll(listMissedRanges(state, true));
+    recorded.asRanges().forEach(gaps::remove);
+    return buildRecord(national.toBuilder().clearUnrecorded(), state, siteId, gaps);
   }
 
   /** If it missed a whole round, {@code state} may be a backup from the middle of its round. */
@@ -85,26 +105,31 @@ public final class SpendRecords {
         && round.getChildrenList().stream().anyMatch(site -> site.getId().equals(siteId))) {
       recorded.add(createRange(firstRound, lastRound));
     }
-    for (MissedRounds missed : state.getMissedRoundsList()) {
-      recorded.remove(createRange(missed.getFirstRound(), missed.getLastRound()));
-    }
+    recorded.removeAll(listMissedRanges(state, false));
     return recorded;
   }
 
+  private static List<Range<Long>> listMissedRanges(GroupState state, boolean isInterrupted) {
+    return state.getMissedRoundsList().stream()
+        .filter(missed -> missed.getIsInterrupted() == isInterrupted)
+        .map(missed -> createRange(missed.getFirstRound(), missed.getLastRound()))
+        .toList();
+  }
+
   private static SpendRecord buildRecord(
-      SpendRecord.Builder record, GroupState state, String siteId, RangeMap<Long, Long> maxCosts) {
+      SpendRecord.Builder record, GroupState state, String siteId, RangeMap<Long, Gap> gaps) {
     if (state.containsHighestHeaders(siteId)) {
       record.addHeaders(state.getHighestHeadersOrThrow(siteId));
     }
-    maxCosts
-        .asMapOfRanges()
+    gaps.asMapOfRanges()
         .forEach(
-            (rounds, maxCost) ->
+            (rounds, gap) ->
                 record.addUnrecorded(
                     UnrecordedRounds.newBuilder()
                         .setFirstRound(rounds.lowerEndpoint())
                         .setLastRound(rounds.upperEndpoint() - 1)
-                        .setMaxCost(maxCost)));
+                        .setMaxCost(gap.maxCost())
+                        .setIsInterrupted(gap.isInterrupted())));
     return record.build();
   }
 

@@ -55,6 +55,29 @@ public final class SpendTransitions {
     return addMissedRounds(state, firstRound, lastRound, Rosters.getLast(state).getVersion());
   }
 
+  /**
+   * A region cannot distinguish a new term from a restore of a backup of its current round. The
+   * national tier records its interruptions in its recovery, which a failover does not run.
+   */
+  static GroupState recordTermStart(Tier tier, GroupState state) {
+    return tier == Tier.NATIONAL || state.getFormatVersion() == 1
+        ? state
+        : recordInterruption(state);
+  }
+
+  /** Records that the current round, if it is unsealed, may have had further headers. */
+  static GroupState recordInterruption(GroupState state) {
+    Round round = state.getRound();
+    MissedRounds missed =
+        MissedRounds.newBuilder()
+            .setFirstRound(getFirstUnsealedRound(round))
+            .setLastRound(round.getNumber())
+            .setRosterVersion(round.getRosterVersion())
+            .setIsInterrupted(true)
+            .build();
+    return Rounds.isInProgress(round) ? addMissedRounds(state, missed) : state;
+  }
+
   /** The national tier recorded no headers in format 1. */
   static GroupState upgradeFromFormat1(Tier tier, GroupState state) {
     Round round = state.getRound();
@@ -93,18 +116,25 @@ public final class SpendTransitions {
 
   private static GroupState addMissedRounds(
       GroupState state, long firstRound, long lastRound, long rosterVersion) {
-    if (firstRound > lastRound) {
+    return addMissedRounds(
+        state,
+        MissedRounds.newBuilder()
+            .setFirstRound(firstRound)
+            .setLastRound(lastRound)
+            .setRosterVersion(rosterVersion)
+            .build());
+  }
+
+  private static GroupState addMissedRounds(GroupState state, MissedRounds missed) {
+    if (missed.getFirstRound() > missed.getLastRound()
+        || state.getMissedRoundsList().contains(missed)) {
       return state;
     }
-    GroupState.Builder next =
-        state.toBuilder()
-            .addMissedRounds(
-                MissedRounds.newBuilder()
-                    .setFirstRound(firstRound)
-                    .setLastRound(lastRound)
-                    .setRosterVersion(rosterVersion));
+    GroupState.Builder next = state.toBuilder().addMissedRounds(missed);
     if (next.getMissedRoundsCount() > MAX_MISSED_RANGE_COUNT) {
-      next.getMissedRoundsBuilder(1).setFirstRound(next.getMissedRounds(0).getFirstRound());
+      next.getMissedRoundsBuilder(1)
+          .setFirstRound(next.getMissedRounds(0).getFirstRound())
+          .clearIsInterrupted();
       next.removeMissedRounds(0);
     }
     return next.build();

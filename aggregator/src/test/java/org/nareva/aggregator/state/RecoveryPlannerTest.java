@@ -174,6 +174,17 @@ class RecoveryPlannerTest {
         .isInstanceOf(RefusedException.class);
   }
 
+  @Test
+  void headOfARosterBeforeTheWitnessedOneIsRefused() {
+    var prefix = WitnessedPrefix.newBuilder().setRosterVersion(2);
+    applyRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix));
+    var restore = RestoreRecords.newBuilder().addAllRecords(TestChains.createChain(2, 1));
+    restore.getHeadBuilder().getVersionBuilder().setRosterVersion(1);
+
+    assertThatThrownBy(() -> applyRecovery(RecoveryCommand.newBuilder().setRestoreRecords(restore)))
+        .hasMessageContaining("outdated roster");
+  }
+
   private void restoreRecords(List<ByteString> records) {
     applyRecovery(
         RecoveryCommand.newBuilder()

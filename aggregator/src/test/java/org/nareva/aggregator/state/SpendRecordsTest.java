@@ -48,6 +48,21 @@ class SpendRecordsTest {
   }
 
   @Test
+  void roundWithNewRegionalTermIsLostOnlyIfTheNationalTierLostIt() {
+    national.apply(national.createOpen(1, 1));
+    region.apply(region.createOpen(1, 1));
+    region.apply(Commands.forRound(0).setStartTerm(Commands.MARKER));
+    assertThat(listUnrecorded("c0", COST)).isEmpty();
+
+    national.state = SpendTransitions.recordInterruption(national.state);
+    assertThat(listUnrecorded("c0", COST)).containsExactly("1-1 interrupted");
+    assertThat(listUnrecorded("moved", COST)).containsExactly("1-1");
+
+    national.state = SpendTransitions.recordForgottenRounds(national.state, 1, 1);
+    assertThat(listUnrecorded("c0", COST)).containsExactly("1-1");
+  }
+
+  @Test
   void mergesTheOldestMissedRangesAtTheLimit() {
     for (int index = 1; index <= SpendTransitions.MAX_MISSED_RANGE_COUNT + 1; index++) {
       for (long round = 10L * index; round < 10L * index + 3; round++) {
@@ -63,7 +78,12 @@ class SpendRecordsTest {
   private List<String> listUnrecorded(String siteId, long maxCost) {
     SpendRecord record = SpendRecords.createNational(national.state, siteId, _ -> maxCost);
     return SpendRecords.mergeRegional(region.state, siteId, record).getUnrecordedList().stream()
-        .map(rounds -> rounds.getFirstRound() + "-" + rounds.getLastRound())
+        .map(
+            rounds ->
+                rounds.getFirstRound()
+                    + "-"
+                    + rounds.getLastRound()
+                    + (rounds.getIsInterrupted() ? " interrupted" : ""))
         .toList();
   }
 }

@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.GenerationSignatures;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
@@ -180,7 +181,7 @@ class NationalRestoreTest {
   }
 
   @Test
-  void regionThatMissedRecoveryCausesAnother() throws Exception {
+  void restoredRegionsDoNotCompleteARecovery() throws Exception {
     federation = new InProcessFederation(directory, List.of(8, 8, 8), 1, 1);
     String[] restoredIds = {NATIONAL_ID, "region-0-replica-0", "region-1-replica-0"};
     String currentId = "region-2-replica-0";
@@ -202,11 +203,32 @@ class NationalRestoreTest {
       restoreData(id);
     }
     startNodes(restoredIds);
-    assertThat(readChain()).hasSize(1);
+    waitUntil(() -> runStatus().contains("no answer from [region-2]"));
+    assertThat(fetchResource(NATIONAL_ID, "latest").statusCode()).isEqualTo(503);
 
     startNodes(currentId);
 
-    waitUntil(() -> readChain().equals(served));
+    assertThat(readChain()).isEqualTo(served);
+  }
+
+  @Test
+  void signedHeadIsInvalidInAnotherGeneration() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0");
+    assertThat(readChain()).hasSize(1);
+    NodeConfig caller = federation.directory.loadNode(NATIONAL_ID);
+    var page =
+        callRegion(
+            caller,
+            "region-0",
+            WitnessGrpc.getReadChainMethod(),
+            ChainPageRequest.getDefaultInstance());
+    ChainUpdate replay =
+        ChainUpdate.newBuilder().setGeneration(100).setHead(page.getHead()).build();
+
+    assertThatThrownBy(
+            () -> callRegion(caller, "region-0", WitnessGrpc.getStoreChainMethod(), replay))
+        .hasMessageContaining("generation 100");
   }
 
   @Test
@@ -284,7 +306,11 @@ class NationalRestoreTest {
         .setRosterVersion(1)
         .addSignatures(VersionSignatures.sign(replacedNode.getIdentity(), forged));
     var reply =
-        callRegion(replacedNode, "region-1", WitnessGrpc.getStoreChainMethod(), update.build());
+        callRegion(
+            replacedNode,
+            "region-1",
+            WitnessGrpc.getStoreChainMethod(),
+            GenerationSignatures.signUpdate(replacedNode.getIdentity(), update.build()));
     assertThat(reply.getStored()).isTrue();
 
     restoreData(NATIONAL_ID);

@@ -196,18 +196,11 @@ class SpendRecoveryTest {
     trainAndPause(siteIds);
     stopNodes(regionNodeIds.subList(1, regionNodeIds.size()));
     DurableFiles.deleteRecursively(getData(wipedId));
-    DurableFiles.deleteRecursively(getNode(reenrolledId));
-    runSuccessfully(
-        "enrol",
-        "request",
-        getNode(reenrolledId),
-        List.of("--id", reenrolledId, "--role=site", "--region=region-1", "--synthetic-index=0"),
-        "--root-public-key",
-        Hashes.toHex(RootKey.load(federation.directory.getRootKeyFile()).getPublicKey()));
+    Path request = recreateSite(reenrolledId);
 
     publishRoster(
         "--remove-region=region-0", "--move", runningId + "=region-1", wipedId + "=region-1");
-    publishRoster("--add", getNode(reenrolledId).resolve(reenrolledId + ".request"));
+    publishRoster("--add", request);
     for (String id : movedIds) {
       runSuccessfully("enrol", "install", getNode(id), rosterFile);
     }
@@ -271,6 +264,39 @@ class SpendRecoveryTest {
     assertThat(federation.directory.getRosterFile()).hasSameBinaryContentAs(rosterFile);
     assertThat(readLedger(siteIds.getFirst()).totalSpent())
         .isGreaterThan(new Budget(2, 1e-6, 1).getCap());
+  }
+
+  @Test
+  void returningSiteAssumesItsSpendAfterEveryRosterThatListedItIsLost() throws Exception {
+    provisionFederation(List.of(9, 8), LARGE_ROUND_COUNT, TIMEOUT);
+    String returningId = siteIds.getFirst();
+    federation.startNodes();
+    trainAndPause(siteIds);
+    federation.stopNode(returningId);
+    publishRoster("--remove", returningId);
+    runSuccessfully("enrol", "install", getNode(NATIONAL_ID), rosterFile);
+    replaceData(List.of(NATIONAL_ID, siteIds.getLast()), "absent");
+    waitUntil(() -> readLedger(siteIds.getLast()).totalSpent() > 0);
+
+    publishRoster("--add", recreateSite(returningId));
+    runSuccessfully("enrol", "install", getNode(returningId), rosterFile);
+    federation.startNode(returningId);
+    trainAndPause(List.of(returningId));
+
+    assertExactSpend(returningId);
+  }
+
+  /** Replaces the site's directory with a new one for region 1, and returns its request file. */
+  private Path recreateSite(String id) throws IOException {
+    DurableFiles.deleteRecursively(getNode(id));
+    runSuccessfully(
+        "enrol",
+        "request",
+        getNode(id),
+        List.of("--id", id, "--role=site", "--region=region-1", "--synthetic-index=0"),
+        "--root-public-key",
+        Hashes.toHex(RootKey.load(federation.directory.getRootKeyFile()).getPublicKey()));
+    return getNode(id).resolve(id + ".request");
   }
 
   private void provisionFederation(

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.Hashes;
@@ -47,6 +48,7 @@ public final class Roster {
   private final long version;
   private final Settings settings;
   private final long highestEarlierCap;
+  private final Set<String> removedSiteIds;
   private final KeyOrigin rootKeyOrigin;
   private final List<Member> members;
   private final Map<String, Member> membersById = new HashMap<>();
@@ -68,6 +70,7 @@ public final class Roster {
     federation = document.getFederation();
     version = document.getVersion();
     highestEarlierCap = document.getHighestEarlierCap();
+    removedSiteIds = Set.copyOf(document.getRemovedSiteIdsList());
     rootKeyOrigin = KeyOrigin.parseField(document.getRootKeyOrigin());
     settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
     members = document.getMembersList().stream().map(Member::fromMessage).toList();
@@ -138,11 +141,15 @@ public final class Roster {
       String name,
       Settings nextSettings,
       List<Member> nextMembers) {
+    Set<String> removedIds = new TreeSet<>(sites.stream().map(Member::id).toList());
+    nextMembers.forEach(member -> removedIds.remove(member.id()));
+    removedIds.addAll(removedSiteIds);
     RosterDocument.Builder document =
         RosterDocument.newBuilder()
             .setFederation(name)
             .setVersion(version + 1)
             .setRootKeyOrigin(rootKeyOrigin.toField())
+            .addAllRemovedSiteIds(removedIds)
             .setHighestEarlierCap(getHighestCap());
     return sign(rootKey, document, nextSettings, nextMembers);
   }
@@ -204,6 +211,11 @@ public final class Roster {
   /** Returns the highest cap of this roster and its predecessors, in units of 1e-12 rho. */
   public long getHighestCap() {
     return Math.max(highestEarlierCap, settings.budget().getCap());
+  }
+
+  /** Returns whether this or an earlier roster removed the site, which may have returned since. */
+  public boolean wasSiteRemoved(String siteId) {
+    return removedSiteIds.contains(siteId);
   }
 
   public KeyOrigin getRootKeyOrigin() {

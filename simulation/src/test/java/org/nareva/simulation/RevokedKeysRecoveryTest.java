@@ -1,0 +1,47 @@
+package org.nareva.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.aggregator.state.GroupTransitions.INITIAL_STATE;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.RecoveryPlanner.Answer;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChainPage;
+
+class RevokedKeysRecoveryTest {
+  @Test
+  void emptyGroupOmitsARecordOfAnOlderRosterThatOnlyOneRegionHas(@TempDir Path directory) {
+    Roster roster =
+        new Federation(
+                directory.resolve("federation"), Collections.nCopies(3, Roster.MIN_REGION_SITES))
+            .roster;
+    List<String> ids = roster.getRegionIds();
+    Answer forged = createAnswer(ids.get(0), roster.getVersion() - 1, 100, "first", "forged");
+    Answer current = createAnswer(ids.get(1), roster.getVersion(), 1, "first", "second");
+    Answer lagging = createAnswer(ids.get(2), roster.getVersion() - 1, 1, "first");
+
+    assertThat(RecoveryPlanner.hasQuorum(INITIAL_STATE, roster, List.of(forged, current)))
+        .isFalse();
+    assertThat(RecoveryPlanner.hasQuorum(INITIAL_STATE, roster, List.of(lagging, current)))
+        .isTrue();
+    assertThat(
+            RecoveryPlanner.selectChain(INITIAL_STATE, roster, List.of(forged, current, lagging)))
+        .contains(current);
+  }
+
+  private static Answer createAnswer(
+      String regionId, long rosterVersion, long generation, String... records) {
+    ChainPage.Builder page = ChainPage.newBuilder().setIsConfirmed(true);
+    Stream.of(records).map(ByteString::copyFromUtf8).forEach(page::addRecords);
+    page.getStatusBuilder().setGeneration(generation).setRecordCount(records.length);
+    page.getHeadBuilder().setIsLatest(true).getVersionBuilder().setRosterVersion(rosterVersion);
+    return new Answer(regionId, page.build());
+  }
+}
