@@ -304,9 +304,9 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
 
   @Override
   public void getReachability(ReachabilityRequest request, StreamObserver<Reachability> response) {
-    Callers.require(this::isPeer);
+    Member leader = Callers.require(this::isPeer);
     replica.requireReady();
-    sendReply(response, handover::measureReachability);
+    sendReply(response, () -> handover.measureReachability(leader.id(), request));
   }
 
   ReplicaStatus createStatus() {
@@ -344,6 +344,7 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
         .setNodeId(replica.config.getSelf().id())
         .setRosterVersion(replica.getRoster().getVersion())
         .setTerm(replica.group.getTerm())
+        .setLeaderId(replica.group.findLeaderId().orElse(""))
         .setLeader(replica.group.isLeader())
         .setReady(replica.group.isReady())
         .setAppliedIndex(replica.group.getAppliedIndex());

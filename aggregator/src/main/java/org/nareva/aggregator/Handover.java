@@ -1,20 +1,25 @@
 package org.nareva.aggregator;
 
 import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.nareva.aggregator.state.HandoverPolicy;
-import org.nareva.aggregator.state.Tier;
 import org.nareva.client.NodeProber;
-import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Reachability;
 import org.nareva.protocol.v1.ReachabilityRequest;
+import org.nareva.protocol.v1.RosterRequest;
 
-/** Makes a leader step down if a peer reaches the children or the upstream nodes that it cannot. */
+/**
+ * Makes a leader step down if a peer reaches the upstream nodes or witnesses that it cannot, or if
+ * neither children nor peers reach its API port.
+ */
 final class Handover implements AutoCloseable {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int REQUIRED_CHECK_COUNT = 3;
@@ -32,6 +37,7 @@ final class Handover implements AutoCloseable {
   private final Map<String, ManagedChannel> peers;
   private final Thread thread;
   private volatile long upstreamValidUntilNanos = System.nanoTime();
+  private long witnessesValidUntilNanos = System.nanoTime();
   private volatile boolean foundNoBetterPeer;
 
   Handover(Replica replica, TierDuties duties, Presence presence) {
@@ -43,8 +49,21 @@ final class Handover implements AutoCloseable {
     thread = Thread.ofVirtual().name("handover").start(this::run);
   }
 
-  Reachability measureReachability() throws InterruptedException {
-    return createReachability(duties.reachesUpstream(UPSTREAM_TIMEOUT));
+  /** Runs a follower's three probes in parallel, so it blocks for at most 2 s. */
+  Reachability measureReachability(String leaderId, ReachabilityRequest request)
+      throws InterruptedException {
+    try (var probes = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<Boolean> upstream = probes.submit(() -> duties.reachesUpstream(UPSTREAM_TIMEOUT));
+      Future<Boolean> witnesses =
+          probes.submit(() -> duties.reachesWitnesses(request.getRecovering(), UPSTREAM_TIMEOUT));
+      return Reachability.newBuilder()
+          .setHasBlockedChildren(hearsChildren() && !reachesPeer(leaderId))
+          .setReachesUpstream(upstream.get())
+          .setReachesWitnesses(witnesses.get())
+          .build();
+    } catch (ExecutionException e) {
+      throw Replica.convertToRefusal(e);
+    }
   }
 
   /** Returns whether this replica leads and reaches its upstream. It blocks for at most 2 s. */
@@ -57,9 +76,9 @@ final class Handover implements AutoCloseable {
     }
   }
 
-  /** Returns whether most children are disconnected, and may be connected to a peer instead. */
+  /** Returns whether all children are disconnected, and may be connected to a peer instead. */
   boolean mayBePartitionedFromChildren() {
-    return !peers.isEmpty() && !foundNoBetterPeer && lacksChildren();
+    return !peers.isEmpty() && !foundNoBetterPeer && !hearsChildren();
   }
 
   @Override
@@ -87,16 +106,21 @@ final class Handover implements AutoCloseable {
 
   /** Returns the number of consecutive checks, this one included, that found a better peer. */
   private int checkLeadership(int previousCount) throws InterruptedException {
-    boolean reachesUpstream = replica.group.isLeader() && reachesUpstream();
-    if (!replica.group.isLeader() || (reachesUpstream && !lacksChildren())) {
+    boolean isLeader = replica.group.isLeader();
+    boolean recovering = replica.confirmation.needsRecovery();
+    Reachability own =
+        Reachability.newBuilder()
+            .setReachesUpstream(isLeader && reachesUpstream())
+            .setReachesWitnesses(isLeader && reachesWitnesses(recovering))
+            .build();
+    if (!isLeader || (own.getReachesUpstream() && own.getReachesWitnesses() && hearsChildren())) {
       foundNoBetterPeer = false;
       return 0;
     }
-    Map<String, Reachability> replies = fetchPeerReachability();
-    Reachability own = createReachability(reachesUpstream);
+    Map<String, Reachability> replies = fetchPeerReachability(recovering);
     Optional<String> betterPeerId =
         replies.entrySet().stream()
-            .filter(peer -> HandoverPolicy.isBetterLeader(peer.getValue(), own, getChildCount()))
+            .filter(peer -> HandoverPolicy.isBetterLeader(peer.getValue(), own))
             .map(Map.Entry::getKey)
             .findAny();
     foundNoBetterPeer = betterPeerId.isEmpty();
@@ -111,7 +135,8 @@ final class Handover implements AutoCloseable {
     return 0;
   }
 
-  private Map<String, Reachability> fetchPeerReachability() throws InterruptedException {
+  private Map<String, Reachability> fetchPeerReachability(boolean recovering)
+      throws InterruptedException {
     Map<String, Future<Reachability>> calls = new HashMap<>();
     peers.forEach(
         (id, channel) ->
@@ -119,7 +144,8 @@ final class Handover implements AutoCloseable {
                 id,
                 AggregatorGrpc.newFutureStub(channel)
                     .withDeadlineAfter(PEER_TIMEOUT)
-                    .getReachability(ReachabilityRequest.getDefaultInstance())));
+                    .getReachability(
+                        ReachabilityRequest.newBuilder().setRecovering(recovering).build())));
     return NodeProber.collectReplies(calls);
   }
 
@@ -133,21 +159,33 @@ final class Handover implements AutoCloseable {
     return true;
   }
 
-  private Reachability createReachability(boolean reachesUpstream) {
-    return Reachability.newBuilder()
-        .setReachesUpstream(reachesUpstream)
-        .setHeardChildCount(presence.countConnected(CHILD_WINDOW))
-        .build();
+  private boolean reachesWitnesses(boolean recovering) throws InterruptedException {
+    if (System.nanoTime() - witnessesValidUntilNanos >= 0) {
+      if (!duties.reachesWitnesses(recovering, UPSTREAM_TIMEOUT)) {
+        return false;
+      }
+      witnessesValidUntilNanos = System.nanoTime() + UPSTREAM_VALIDITY.toNanos();
+    }
+    return true;
   }
 
-  private boolean lacksChildren() {
-    return HandoverPolicy.lacksChildren(presence.countConnected(CHILD_WINDOW), getChildCount());
+  private boolean reachesPeer(String peerId) {
+    ManagedChannel channel = peers.get(peerId);
+    if (channel == null) {
+      return false;
+    }
+    try {
+      var _ =
+          AggregatorGrpc.newBlockingStub(channel)
+              .withDeadlineAfter(UPSTREAM_TIMEOUT)
+              .getRoster(RosterRequest.newBuilder().setKnownVersion(Long.MAX_VALUE).build());
+      return true;
+    } catch (StatusRuntimeException _) {
+      return false;
+    }
   }
 
-  private int getChildCount() {
-    Roster roster = replica.getRoster();
-    return replica.tier == Tier.NATIONAL
-        ? roster.getRegionIds().size()
-        : roster.getSites(replica.config.getSelf().group()).size();
+  private boolean hearsChildren() {
+    return presence.countConnected(CHILD_WINDOW) > 0;
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.ShareVerdict;
 import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
@@ -297,6 +299,23 @@ final class NationalDuties implements TierDuties {
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
     return keyHolders.reachesThreshold(timeout);
+  }
+
+  @Override
+  public boolean reachesWitnesses(boolean recovering, Duration timeout)
+      throws InterruptedException {
+    WitnessQuorum quorum = WitnessQuorum.create(replica.getState(), replica.getRoster());
+    try (var survey =
+        new RegionSurvey<>(
+            replica, "GetStatus", id -> regions.getClient(id).reachesLeader(timeout))) {
+      return survey.waitUntil(
+          replies -> {
+            Set<String> reachedIds = Maps.filterValues(replies, reached -> reached).keySet();
+            return quorum.isWriteQuorum(reachedIds)
+                && (!recovering || quorum.isReadQuorum(reachedIds));
+          },
+          timeout);
+    }
   }
 
   @Override

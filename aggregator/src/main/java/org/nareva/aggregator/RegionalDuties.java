@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +44,6 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
-import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SignedVersion;
@@ -235,10 +233,7 @@ final class RegionalDuties implements TierDuties {
 
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
-    return System.nanoTime() - pollValidUntilNanos < 0
-        || national.getStatuses(timeout).values().stream()
-            .flatMap(Optional::stream)
-            .anyMatch(ReplicaStatus::getLeader);
+    return System.nanoTime() - pollValidUntilNanos < 0 || national.reachesLeader(timeout);
   }
 
   @Override

@@ -59,6 +59,15 @@ interface TierDuties extends VersionSource, AutoCloseable {
   /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
   boolean reachesUpstream(Duration timeout) throws InterruptedException;
 
+  /**
+   * Returns whether enough regions answer to store a version and, if {@code recovering}, to
+   * recover.
+   */
+  default boolean reachesWitnesses(boolean recovering, Duration timeout)
+      throws InterruptedException {
+    return true;
+  }
+
   /** Fetches the national tier's roster, or updates the key holders. Runs on followers too. */
   void exchangeRosters(Duration timeout) throws InterruptedException;
 

@@ -26,7 +26,8 @@ import org.nareva.transport.ServerLimits;
  * Parses an upload's chunk with one copy, into a pooled array: its data is valid only until the
  * listener's {@code onMessage} returns. gRPC's marshaller allocates and copies each chunk twice.
  *
- * <p>It must also be the server's first interceptor: {@link #interceptCall} releases the array.
+ * <p>It must also be the server's first interceptor: {@link #interceptCall} releases the array. The
+ * array of a forwarded chunk never returns to the pool.
  */
 final class UploadChunkMarshaller
     implements MethodDescriptor.Marshaller<UploadChunk>, ServerInterceptor {

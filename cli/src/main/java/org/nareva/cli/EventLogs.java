@@ -42,10 +42,10 @@ public final class EventLogs {
           log.info("{} in term {}", e.leader() ? "leader" : "not leader", e.term());
       case AggregatorEvent.SteppingDown e ->
           log.warn(
-              "stepping down, since {} reaches more nodes: reaches_upstream={}, heard_child_count={}",
+              "stepping down, since {} reaches more nodes: reaches_upstream={}, reaches_witnesses={}",
               e.betterPeerId(),
               e.reachability().getReachesUpstream(),
-              e.reachability().getHeardChildCount());
+              e.reachability().getReachesWitnesses());
       case AggregatorEvent.RoundOpened e -> log.info("round {}: opened", e.round());
       case AggregatorEvent.SpecCommitted e ->
           log.info(

@@ -50,12 +50,15 @@ import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.SpendRequest;
+import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
 import org.nareva.protocol.v1.VersionReply;
 import org.nareva.protocol.v1.VersionRequest;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
+import org.nareva.transport.Forwarding;
+import org.nareva.transport.MemberChannel;
 import org.nareva.transport.Refusals;
 
 /**
@@ -86,14 +89,22 @@ public final class GroupClient implements Upstream {
     this.selfId = config.getSelf().id();
     List<Replica> replicas = new ArrayList<>();
     for (Member member : config.getRoster().getReplicas(groupId)) {
-      ManagedChannel channel = Channels.open(config, member);
+      MemberChannel channel = Channels.open(config, member);
       channels.add(channel);
-      replicas.add(new Replica(member.id(), ClientInterceptors.intercept(channel, interceptors)));
+      replicas.add(
+          new Replica(
+              member.id(),
+              ClientInterceptors.intercept(channel, interceptors),
+              channel::isUnresponsive,
+              null));
     }
     if (replicas.isEmpty()) {
       throw new IllegalArgumentException("the roster has no replica in group " + groupId);
     }
-    tracker = new LeaderTracker(replicas, rosters::observeStatus);
+    boolean usesRelays =
+        Forwarding.isPermitted(
+            config.getSelf(), config.getRoster().getReplicas(groupId).getFirst());
+    tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
   }
 
   /** Returns a view only once the node has the roster that it names, or a higher one. */
@@ -322,6 +333,20 @@ public final class GroupClient implements Upstream {
   public <Q, R> R callLeader(MethodDescriptor<Q, R> method, Q request, Duration timeout)
       throws InterruptedException {
     return callLeader(method, request, Duration.ZERO, timeout);
+  }
+
+  /** Returns whether the leader answers within {@code timeout}, on any route. */
+  public boolean reachesLeader(Duration timeout) throws InterruptedException {
+    try {
+      StatusRequest request = StatusRequest.getDefaultInstance();
+      if (callLeader(AggregatorGrpc.getGetStatusMethod(), request, timeout).getLeader()) {
+        return true;
+      }
+      tracker.probeAll();
+      return false;
+    } catch (UnavailableException | RefusedException _) {
+      return false;
+    }
   }
 
   /** Asks all replicas at once. The map is in roster order, with empty for one that failed. */

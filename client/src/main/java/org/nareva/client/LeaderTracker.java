@@ -2,6 +2,7 @@ package org.nareva.client;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,19 +14,24 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.ReplicaStatus;
 
 /**
- * Tracks the leader of a group: the replica that claims leadership with the highest term.
+ * Tracks the leader of a group: the replica that claims leadership with the highest term. While the
+ * leader is unreachable, the route to it goes through a follower.
  *
  * <p>It owns no thread. Callers start probes, which never block, and each answer takes effect as it
  * arrives, so an unresponsive replica delays nobody.
  */
 final class LeaderTracker {
-  /** A claim of leadership. */
+  /** A claim of leadership, and the route to the claimant. */
   record Leader(Replica replica, long term) {}
 
   static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration DIRECT_PROBE_INTERVAL = Duration.ofSeconds(1);
 
   private final List<Replica> replicas;
+  private final boolean usesRelays;
+  private final RelaySelector relays = new RelaySelector();
+  private final Set<Replica> failedProbes = ConcurrentHashMap.newKeySet();
   private final BiConsumer<Replica, ReplicaStatus> statusListener;
   private final AtomicReference<@Nullable Leader> leader = new AtomicReference<>();
   private final Set<Replica> probesInFlight = ConcurrentHashMap.newKeySet();
@@ -35,8 +41,13 @@ final class LeaderTracker {
   private final AtomicLong lastActivityNanos = new AtomicLong(System.nanoTime());
 
   private volatile @Nullable Throwable lastProbeFailure;
+  private volatile long lastDirectProbeNanos = System.nanoTime();
 
-  LeaderTracker(List<Replica> replicas, BiConsumer<Replica, ReplicaStatus> statusListener) {
+  LeaderTracker(
+      List<Replica> replicas,
+      boolean usesRelays,
+      BiConsumer<Replica, ReplicaStatus> statusListener) {
+    this.usesRelays = usesRelays;
     this.statusListener = statusListener;
     this.replicas = List.copyOf(replicas);
   }
@@ -64,13 +75,29 @@ final class LeaderTracker {
     return current != null && current.term() > term && !current.replica().equals(replica);
   }
 
+  /** Returns whether the connection of {@code route} is unresponsive, and the leader's is not. */
+  boolean hasBetterRoute(Replica route) {
+    Leader current = leader.get();
+    return current != null
+        && !current.replica().equals(route)
+        && route.isUnresponsive()
+        && !current.replica().isUnresponsive();
+  }
+
   /** Returns the known leader, or probes and waits up to {@code timeout} for one. */
   @Nullable Leader discoverLeader(Duration timeout) throws InterruptedException {
     if (leader.get() == null) {
       probeAll();
       waitUntil(() -> leader.get() != null, timeout);
     }
-    return leader.get();
+    Leader current = leader.get();
+    if (current != null
+        && current.replica().relay() != null
+        && System.nanoTime() - lastDirectProbeNanos >= DIRECT_PROBE_INTERVAL.toNanos()) {
+      lastDirectProbeNanos = System.nanoTime();
+      findReplica(current.replica().id()).ifPresent(this::startProbe);
+    }
+    return current;
   }
 
   void probeAll() {
@@ -79,6 +106,10 @@ final class LeaderTracker {
 
   /** Makes the next call discover the leader again. Calls in flight continue. */
   void invalidateLeader(Replica replica) {
+    Replica relay = replica.relay();
+    if (relay != null) {
+      relays.recordFailure(relay.id(), System.nanoTime());
+    }
     leader.updateAndGet(known -> known != null && known.replica().equals(replica) ? null : known);
   }
 
@@ -134,10 +165,14 @@ final class LeaderTracker {
               (status, failure) -> {
                 if (failure != null) {
                   lastProbeFailure = failure;
+                  failedProbes.add(replica);
                 } else {
+                  failedProbes.remove(replica);
                   statusListener.accept(replica, status);
                   if (status.getLeader()) {
                     acceptClaim(new Leader(replica, status.getTerm()));
+                  } else if (usesRelays) {
+                    considerRelay(replica, status);
                   }
                 }
                 probesInFlight.remove(replica);
@@ -148,8 +183,30 @@ final class LeaderTracker {
     }
   }
 
+  private Optional<Replica> findReplica(String id) {
+    return replicas.stream().filter(replica -> replica.id().equals(id)).findAny();
+  }
+
+  /** Routes through {@code follower} if the leader that it names has no working route. */
+  private void considerRelay(Replica follower, ReplicaStatus status) {
+    Replica named = findReplica(status.getLeaderId()).orElse(null);
+    if (named == null
+        || named.equals(follower)
+        || !(named.isUnresponsive() || failedProbes.contains(named))) {
+      relays.withdrawOffer(follower.id());
+    } else if (relays.recordOffer(follower.id(), System.nanoTime())) {
+      acceptClaim(new Leader(named.createRouteThrough(follower), status.getTerm()));
+    }
+  }
+
   private void acceptClaim(Leader claim) {
-    leader.updateAndGet(known -> known == null || claim.term() > known.term() ? claim : known);
+    leader.updateAndGet(known -> known == null || isPreferred(claim, known) ? claim : known);
     waitingThreads.forEach(LockSupport::unpark);
+  }
+
+  private static boolean isPreferred(Leader claim, Leader known) {
+    return claim.term() == known.term()
+        ? claim.replica().relay() == null || known.replica().isUnresponsive()
+        : claim.term() > known.term();
   }
 }

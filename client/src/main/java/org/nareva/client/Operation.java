@@ -4,11 +4,11 @@ import com.google.common.collect.Comparators;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.LeaderTracker.Leader;
 import org.nareva.client.ReplicaCall.Target;
@@ -103,16 +103,17 @@ final class Operation {
     Set<Replica> failedReplicas = new HashSet<>();
     Duration stallTimeout = INITIAL_READ_STALL_TIMEOUT;
     while (true) {
-      if (failedReplicas.size() == tracker.getReplicas().size()) {
+      if (failedReplicas.containsAll(tracker.getReplicas())) {
         failedReplicas.clear();
         Thread.sleep(computeDelay());
       }
       Duration delay = computeDelay();
       Leader leader = tracker.discoverLeader(failedReplicas.isEmpty() ? delay : Duration.ZERO);
       Replica replica =
-          tracker.getReplicas().stream()
+          Stream.concat(
+                  Stream.ofNullable(leader).map(Leader::replica), tracker.getReplicas().stream())
               .filter(candidate -> !failedReplicas.contains(candidate))
-              .max(Comparator.comparing(tracker::isLeader))
+              .findFirst()
               .orElseThrow();
       long term = leader == null ? -1 : leader.term();
       Duration limit = limitTimeout(stallTimeout);

@@ -9,12 +9,33 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.StatusRequest;
+import org.nareva.transport.Forwarding;
 
-/** One member of a group, and the channel to it. */
-record Replica(String id, Channel channel) {
+/**
+ * One member of a group, and a route to it.
+ *
+ * @param unresponsive whether the connection that {@code channel} uses has stopped receiving
+ * @param relay the peer that forwards the calls, or null for the direct route
+ */
+record Replica(String id, Channel channel, BooleanSupplier unresponsive, @Nullable Replica relay) {
+  Replica(String id, Channel channel) {
+    this(id, channel, () -> false, null);
+  }
+
+  /** Returns the route to this member through {@code peer}. */
+  Replica createRouteThrough(Replica peer) {
+    return new Replica(id, Forwarding.createChannel(peer.channel, id), peer.unresponsive, peer);
+  }
+
+  boolean isUnresponsive() {
+    return unresponsive.getAsBoolean();
+  }
+
   /**
    * Creates a call whose listener runs on the transport's thread. It does not inherit the gRPC
    * context of a server handler that may be the caller: only {@code timeout} bounds it.

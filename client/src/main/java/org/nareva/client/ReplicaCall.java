@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slow replica is not a failed one: an upload can delay any answer on its connection by
  * seconds. So a wait that is overdue only starts probes. It fails when another replica leads with a
- * higher term, or after {@link Target#stallTimeout} without progress.
+ * higher term, when its connection is unresponsive and another route works, or after {@link
+ * Target#stallTimeout} without progress.
  */
 final class ReplicaCall<Q, R> implements AutoCloseable {
   /**
@@ -133,12 +134,19 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     long startNanos = System.nanoTime();
     BooleanSupplier isSuperseded =
         () ->
-            tracker.hasSuccessor(target.replica(), target.term())
-                && System.nanoTime() - startNanos >= target.successorGrace().toNanos();
+            tracker.hasBetterRoute(target.replica())
+                || (tracker.hasSuccessor(target.replica(), target.term())
+                    && System.nanoTime() - startNanos >= target.successorGrace().toNanos());
     Duration timeout =
         Comparators.max(expectedDelay.plus(LeaderTracker.PROBE_INTERVAL), MIN_PROBE_DELAY);
-    while (!tracker.waitUntil(
-        () -> condition.getAsBoolean() || isSuperseded.getAsBoolean(), timeout)) {
+    while (true) {
+      tracker.waitUntil(() -> condition.getAsBoolean() || isSuperseded.getAsBoolean(), timeout);
+      if (condition.getAsBoolean()) {
+        return;
+      }
+      if (isSuperseded.getAsBoolean()) {
+        throw Status.ABORTED.withDescription("the leader or its route has changed").asException();
+      }
       if (System.nanoTime() - startNanos > target.stallTimeout().toNanos()) {
         throw Status.DEADLINE_EXCEEDED
             .withDescription("no progress for " + target.stallTimeout().toMillis() + " ms")
@@ -146,9 +154,6 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
       }
       tracker.probeForSuccessor(target.replica());
       timeout = CHECK_INTERVAL;
-    }
-    if (!condition.getAsBoolean() && isSuperseded.getAsBoolean()) {
-      throw Status.ABORTED.withDescription("another replica leads a higher term").asException();
     }
   }
 

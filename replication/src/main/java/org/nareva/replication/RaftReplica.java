@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -358,6 +359,11 @@ final class RaftReplica implements ReplicaGroup {
   @Override
   public boolean isLeader() {
     return isReady() && calls.isLeading();
+  }
+
+  @Override
+  public Optional<String> findLeaderId() {
+    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.storage.BlobId;
 
@@ -26,6 +27,9 @@ public interface ReplicaGroup extends AutoCloseable {
 
   /** Returns whether this replica leads, has applied earlier terms, and has a live quorum. */
   boolean isLeader();
+
+  /** Returns the leader that this replica last heard from, or empty during an election. */
+  Optional<String> findLeaderId();
 
   /**
    * Gives up leadership, and stands for no election for 10 s. Does not wait. Has no effect on a

@@ -7,42 +7,44 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
+import java.io.ByteArrayInputStream;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Reason;
 
 /**
  * Identifies the caller before any request is read. The roster is consulted for each call, so a
- * removed or expired certificate is refused on its open connections too.
+ * removed or expired certificate is refused on its open connections too. The caller of a forwarded
+ * call is its origin.
  */
 final class AdmissionInterceptor implements ServerInterceptor {
-  private final Supplier<Roster> roster;
+  private final NodeConfig config;
   private final ServerLimits limits;
   private final Map<String, Semaphore> permitsBySite = new ConcurrentHashMap<>();
 
-  AdmissionInterceptor(Supplier<Roster> roster, ServerLimits limits) {
-    this.roster = roster;
+  AdmissionInterceptor(NodeConfig config, ServerLimits limits) {
+    this.config = config;
     this.limits = limits;
   }
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    Member caller =
-        identifyCaller(
-            Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
+    Member caller = identifyCaller(call, headers.get(Forwarding.ORIGIN));
     if (!limits.callerRoles().contains(caller.role())) {
       throw Callers.createUnauthorized(caller);
     }
@@ -53,13 +55,38 @@ final class AdmissionInterceptor implements ServerInterceptor {
         Context.current().withValue(Callers.CALLER, caller), call, headers, next);
   }
 
-  private Member identifyCaller(SSLSession session) {
+  static X509Certificate getClientCertificate(ServerCall<?, ?> call) throws CertificateException {
+    SSLSession session =
+        Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
     try {
-      return Tls.authenticatePeer(
-          roster.get(), (X509Certificate) session.getPeerCertificates()[0], _ -> true);
+      return (X509Certificate) session.getPeerCertificates()[0];
+    } catch (SSLPeerUnverifiedException e) {
+      throw new CertificateException(e);
+    }
+  }
+
+  private Member identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
+    Roster roster = config.getRoster();
+    try {
+      Member client = Tls.authenticatePeer(roster, getClientCertificate(call), _ -> true);
+      if (originCertificate == null) {
+        return client;
+      }
+      if (!Forwarding.arePeers(config.getSelf(), client)) {
+        throw Callers.createUnauthorized(client);
+      }
+      var certificate =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(originCertificate));
+      Member origin = Tls.authenticatePeer(roster, certificate, _ -> true);
+      if (!Forwarding.isPermitted(origin, config.getSelf())) {
+        throw Callers.createUnauthorized(client);
+      }
+      return origin;
     } catch (CertificateExpiredException e) {
       throw new RefusedException(Reason.UNAUTHORIZED, String.valueOf(e.getMessage()));
-    } catch (SSLPeerUnverifiedException | CertificateException e) {
+    } catch (CertificateException e) {
       throw new RefusedException(Reason.UNAUTHORIZED, "client certificate is not in the roster");
     }
   }

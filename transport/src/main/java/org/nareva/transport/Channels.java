@@ -26,21 +26,24 @@ public final class Channels {
    * Returns a channel that accepts only {@code target}'s certificate. It connects at its first
    * call, never repeats a call by itself, and runs callbacks on virtual threads.
    */
-  public static ManagedChannel open(NodeConfig config, Member target) {
+  public static MemberChannel open(NodeConfig config, Member target) {
     return open(config, target, ProxySettings.parse(System.getenv()));
   }
 
-  static ManagedChannel open(NodeConfig config, Member target, ProxyDetector proxy) {
+  static MemberChannel open(NodeConfig config, Member target, ProxyDetector proxy) {
+    StallPolicy stalls = new StallPolicy();
     return new MemberChannel(
         config,
         target,
+        stalls,
         member ->
             dialMember(
                 config,
                 member,
                 proxy,
                 Tls.createClientContext(config, member.id()),
-                new AuthenticationFailureInterceptor(config, member)));
+                new AuthenticationFailureInterceptor(config, member),
+                stalls));
   }
 
   /** Returns whether a connection to {@code target} goes through {@code HTTPS_PROXY}. */
@@ -53,14 +56,17 @@ public final class Channels {
       Member target,
       ProxyDetector proxy,
       SslContext tls,
-      ClientInterceptor interceptor) {
+      ClientInterceptor interceptor,
+      StallPolicy stalls) {
     Address address = config.getApiDialAddress(target);
     Reconnector reconnector = new Reconnector();
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(address.host(), address.port())
             .sslContext(tls)
             .eventLoopGroup(EventLoops.GROUP)
-            .channelFactory(EventLoops::createChannel, InetSocketAddress.class)
+            .channelFactory(
+                () -> StallDetector.install(EventLoops.createChannel(), stalls),
+                InetSocketAddress.class)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .executor(CALLBACKS)
             .offloadExecutor(CALLBACKS)

@@ -27,8 +27,9 @@ public final class EventLoops {
   private EventLoops() {}
 
   static ServerChannel createServerChannel() {
-    return FrameSizeHandler.install(
-        Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel());
+    return HeartbeatSender.install(
+        FrameSizeHandler.install(
+            Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel()));
   }
 
   static Channel createChannel() {

@@ -18,21 +18,35 @@ import org.nareva.protocol.config.NodeConfig;
  * change, or either certificate expires, the next call closes the old connection with its calls,
  * and dials again.
  */
-final class MemberChannel extends ManagedChannel {
+public final class MemberChannel extends ManagedChannel {
   /** Everything that the outcome of a handshake depends on. */
   private record HandshakeInputs(
       Member target, Identity identity, boolean listed, boolean expired) {}
 
   private final NodeConfig config;
   private final Function<Member, ManagedChannel> dialer;
+  private final StallPolicy stalls;
   private HandshakeInputs inputs;
   private ManagedChannel delegate;
 
-  MemberChannel(NodeConfig config, Member target, Function<Member, ManagedChannel> dialer) {
+  MemberChannel(
+      NodeConfig config,
+      Member target,
+      StallPolicy stalls,
+      Function<Member, ManagedChannel> dialer) {
+    this.stalls = stalls;
     this.config = config;
     this.dialer = dialer;
     inputs = readInputs(config, target);
     delegate = dialer.apply(inputs.target());
+  }
+
+  /**
+   * Returns whether a call or a connection attempt has waited for 1 s, and no byte has arrived
+   * since then. A slow handler or a slow link does not cause this, since servers send heartbeats.
+   */
+  public boolean isUnresponsive() {
+    return stalls.isUnresponsive();
   }
 
   private static HandshakeInputs readInputs(NodeConfig config, Member lastTarget) {

@@ -61,7 +61,8 @@ public final class RosterChannels {
         server,
         ProxySettings.parse(System.getenv()),
         Tls.createClientContext(identity, serverCheck),
-        new MethodFilter(permittedMethods));
+        new MethodFilter(permittedMethods),
+        new StallPolicy());
   }
 
   private record MethodFilter(List<MethodDescriptor<?, ?>> permittedMethods)

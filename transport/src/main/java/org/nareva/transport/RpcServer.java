@@ -27,15 +27,17 @@ public final class RpcServer implements AutoCloseable {
 
   private final Server server;
   private final ExecutorService handlers;
+  private final ForwardingInterceptor forwarder;
 
-  private RpcServer(Server server, ExecutorService handlers) {
+  private RpcServer(Server server, ExecutorService handlers, ForwardingInterceptor forwarder) {
+    this.forwarder = forwarder;
     this.server = server;
     this.handlers = handlers;
   }
 
   /**
-   * Binds the node's API port. {@code interceptors} see only admitted calls, the first in the list
-   * first, and see a handler's refusal as the status of the call.
+   * Binds the node's API port. {@code interceptors} see only admitted calls that this node handles
+   * itself, the first in the list first, and see a handler's refusal as the status of the call.
    */
   public static RpcServer start(
       NodeConfig config, List<BindableService> services, List<ServerInterceptor> interceptors)
@@ -63,11 +65,13 @@ public final class RpcServer implements AutoCloseable {
     // The interceptor that is added last runs first.
     builder.intercept(new RefusalInterceptor());
     interceptors.reversed().forEach(builder::intercept);
+    var forwarder = new ForwardingInterceptor(config, limits);
+    builder.intercept(forwarder);
     builder.intercept(new ProtocolVersion.ServerCheck(config.getSelf().id()));
-    builder.intercept(new AdmissionInterceptor(config::getRoster, limits));
+    builder.intercept(new AdmissionInterceptor(config, limits));
     builder.intercept(new RefusalInterceptor());
     try {
-      return new RpcServer(builder.build().start(), handlers);
+      return new RpcServer(builder.build().start(), handlers, forwarder);
     } catch (IOException e) {
       throw new IOException(
           "cannot listen on " + address + ": " + Throwables.getRootCause(e).getMessage(), e);
@@ -87,6 +91,7 @@ public final class RpcServer implements AutoCloseable {
   @Override
   public void close() {
     server.shutdownNow();
+    forwarder.close();
     try {
       server.awaitTermination(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       handlers.shutdownNow();

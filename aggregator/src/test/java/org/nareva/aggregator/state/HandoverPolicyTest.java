@@ -1,47 +1,41 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.nareva.aggregator.state.HandoverPolicy.isBetterLeader;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.protocol.v1.Reachability;
 
 class HandoverPolicyTest {
-  private static final int CHILD_COUNT = 12;
-
-  @ParameterizedTest(name = "{0}")
+  @ParameterizedTest
   @CsvSource({
-    "cut off from upstream, false, 12, true, 0, true",
-    "upstream is down, false, 12, false, 0, false",
-    "cut off from children, true, 0, true, 12, true",
-    "cut off from most children, true, 3, true, 9, true",
-    "children are down, true, 0, true, 0, false",
-    "most children are down, true, 0, true, 6, false",
-    "overload, true, 4, true, 9, false",
-    "cut off from children while upstream is down, false, 0, false, 12, true",
-    "the peer lacks upstream instead, true, 0, false, 12, false"
+    // The peer's upstream, witnesses and blocked children; the leader's upstream and witnesses.
+    "true, true, false, true, true, false",
+    "false, false, false, false, false, false",
+    "true, false, false, true, false, false",
+    "true, false, false, false, true, true",
+    "false, true, true, true, false, false",
+    "true, true, false, true, false, true",
+    "true, false, true, true, true, false",
+    "true, true, true, true, true, true"
   })
-  void prefersPeerOnlyIfThatHelps(
-      String description,
-      boolean leaderReachesUpstream,
-      int leaderChildCount,
-      boolean peerReachesUpstream,
-      int peerChildCount,
+  void comparesUpstreamThenWitnessesThenChildren(
+      boolean peerUpstream,
+      boolean peerWitnesses,
+      boolean blockedChildren,
+      boolean leaderUpstream,
+      boolean leaderWitnesses,
       boolean expected) {
-    Reachability leader = createReachability(leaderReachesUpstream, leaderChildCount);
-    Reachability peer = createReachability(peerReachesUpstream, peerChildCount);
+    Reachability peer =
+        createReachability(peerUpstream, peerWitnesses)
+            .setHasBlockedChildren(blockedChildren)
+            .build();
+    Reachability leader = createReachability(leaderUpstream, leaderWitnesses).build();
 
-    assertThat(isBetterLeader(peer, leader, CHILD_COUNT)).as(description).isEqualTo(expected);
-    if (expected) {
-      assertThat(isBetterLeader(/* peer= */ leader, /* leader= */ peer, CHILD_COUNT)).isFalse();
-    }
+    assertThat(HandoverPolicy.isBetterLeader(peer, leader)).isEqualTo(expected);
   }
 
-  private static Reachability createReachability(boolean reachesUpstream, int childCount) {
-    return Reachability.newBuilder()
-        .setReachesUpstream(reachesUpstream)
-        .setHeardChildCount(childCount)
-        .build();
+  private static Reachability.Builder createReachability(boolean upstream, boolean witnesses) {
+    return Reachability.newBuilder().setReachesUpstream(upstream).setReachesWitnesses(witnesses);
   }
 }

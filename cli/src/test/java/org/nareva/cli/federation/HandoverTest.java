@@ -36,7 +36,8 @@ class HandoverTest {
     int roundCount = PARTITIONS_BY_ROUND.size();
     List<String> cutOffIds = new CopyOnWriteArrayList<>();
     List<String> steppedDownIds = new CopyOnWriteArrayList<>();
-    try (var federation = createFederation(roundCount)) {
+    try (var network = new FaultyNetwork();
+        var federation = createFederation(network, roundCount)) {
       federation.aggregatorListener =
           (id, event) -> {
             if (event instanceof AggregatorEvent.SteppingDown) {
@@ -48,6 +49,13 @@ class HandoverTest {
                 federation.isLinkCut =
                     (first, second) ->
                         first.id().equals(id) && second.role() == partition.lostRole();
+                network.clearFaults();
+                if (partition.lostRole() == Role.SITE) {
+                  // No follower can forward to it either.
+                  network
+                      .findInboundLinks(id)
+                      .forEach(link -> link.fault = FaultyNetwork.Fault.REFUSE);
+                }
               }
             }
           };
@@ -64,7 +72,7 @@ class HandoverTest {
     }
   }
 
-  private InProcessFederation createFederation(int roundCount) {
+  private InProcessFederation createFederation(FaultyNetwork network, int roundCount) {
     Duration timeout = InProcessFederation.TIMEOUT;
     Duration siteTimeout = Duration.ofSeconds(5);
     var schedule =
@@ -74,7 +82,7 @@ class HandoverTest {
             InProcessFederation.DIMENSION, new Budget(8, 1e-6, roundCount), 8, schedule);
     return new InProcessFederation(
         Provisioner.create(
-            FederationFile.createLocal(settings, List.of(8), 3, 3),
+            network.routeNodes(FederationFile.createLocal(settings, List.of(8), 3, 3)),
             directory.resolve("federation")));
   }
 }

@@ -1,0 +1,75 @@
+package org.nareva.transport;
+
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Flags;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a server write at least every second tick on a connection that is in use, for the client's
+ * {@link StallDetector}. A client's ping cannot replace this: on a slow link it waits for seconds
+ * behind an upload.
+ */
+final class HeartbeatSender extends ConnectionTicker {
+  /** Unassigned, so a receiver discards the frame (RFC 9113, section 5.5). */
+  private static final byte FRAME_TYPE = (byte) 0xf0;
+
+  private boolean readSinceTick;
+  private boolean wroteSinceTick;
+
+  private HeartbeatSender() {}
+
+  /** Applies to each connection that {@code listener} accepts. */
+  static <C extends Channel> C install(C listener) {
+    listener
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object accepted) {
+                ((Channel) accepted).pipeline().addFirst(new HeartbeatSender());
+                context.fireChannelRead(accepted);
+              }
+            });
+    return listener;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    readSinceTick = true;
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    // TLS writes an empty buffer for each flush.
+    wroteSinceTick |= message instanceof ByteBuf bytes && bytes.isReadable();
+    var _ = context.write(message, promise);
+  }
+
+  @Override
+  void handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
+    boolean isDue = http2 != null && !wroteSinceTick && (readSinceTick || hasActiveCalls(http2));
+    readSinceTick = false;
+    wroteSinceTick = false;
+    if (http2 != null && isDue) {
+      // A failed write closes the connection, which gRPC reports.
+      var _ =
+          ((Http2ConnectionHandler) http2.handler())
+              .encoder()
+              .writeFrame(
+                  http2,
+                  FRAME_TYPE,
+                  0,
+                  new Http2Flags(),
+                  Unpooled.EMPTY_BUFFER,
+                  http2.newPromise());
+      http2.flush();
+    }
+  }
+}

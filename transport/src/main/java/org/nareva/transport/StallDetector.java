@@ -1,0 +1,47 @@
+package org.nareva.transport;
+
+import io.grpc.netty.shaded.io.netty.channel.Channel;
+import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Resets a client's connection that has a call in progress but receives nothing, not even from the
+ * server's {@link HeartbeatSender}. Its calls fail with UNAVAILABLE, and the next one reconnects.
+ */
+final class StallDetector extends ConnectionTicker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StallDetector.class);
+
+  private final StallPolicy policy;
+
+  private StallDetector(StallPolicy policy) {
+    this.policy = policy;
+  }
+
+  static Channel install(Channel socket, StallPolicy policy) {
+    socket.pipeline().addFirst(new StallDetector(policy));
+    return socket;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    policy.recordRead();
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  void handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
+    boolean hasCalls = http2 != null && hasActiveCalls(http2);
+    policy.recordTick(http2 == null || hasCalls);
+    // A handshake keeps its longer timeout, since a repeated one adds to a slow server's load.
+    if (hasCalls && policy.isStalled()) {
+      policy.recordReplacement();
+      LOGGER.info("closing the stalled connection to {}", context.channel().remoteAddress());
+      // Discards the unsent bytes, which would compete with those of the next connection.
+      context.channel().config().setOption(ChannelOption.SO_LINGER, 0);
+      var _ = context.close();
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package org.nareva.transport;
+
+/**
+ * Classifies a server's silence, in ticks, over the successive connections of one channel. Each
+ * replacement doubles the timeout, which bounds the handshakes at a server that is only overloaded.
+ * Thread-safe; reads no clock.
+ */
+final class StallPolicy {
+  static final int UNRESPONSIVE_TICKS = 1_000 / ConnectionTicker.TICK_MILLIS;
+  static final int MIN_TIMEOUT_TICKS = 3_000 / ConnectionTicker.TICK_MILLIS;
+  static final int MAX_TIMEOUT_TICKS = 4 * MIN_TIMEOUT_TICKS;
+
+  /** The timeout returns to its minimum after this long without an unresponsive tick. */
+  static final int RESET_TICKS = 30_000 / ConnectionTicker.TICK_MILLIS;
+
+  private int timeoutTicks = MIN_TIMEOUT_TICKS;
+  private long silentTicks;
+  private long responsiveTicks;
+
+  synchronized void recordRead() {
+    silentTicks = 0;
+  }
+
+  /** Records a tick. {@code expectsData} holds during a connection attempt or a call. */
+  synchronized void recordTick(boolean expectsData) {
+    if (expectsData) {
+      silentTicks++;
+    }
+    responsiveTicks = isUnresponsive() ? 0 : responsiveTicks + 1;
+    if (responsiveTicks >= RESET_TICKS) {
+      timeoutTicks = MIN_TIMEOUT_TICKS;
+    }
+  }
+
+  synchronized void recordReplacement() {
+    timeoutTicks = Math.min(2 * timeoutTicks, MAX_TIMEOUT_TICKS);
+  }
+
+  synchronized boolean isUnresponsive() {
+    return silentTicks >= UNRESPONSIVE_TICKS;
+  }
+
+  synchronized boolean isStalled() {
+    return silentTicks >= timeoutTicks;
+  }
+}
