@@ -23,6 +23,7 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
@@ -83,7 +84,12 @@ final class VersionWriter {
       throw TaskFailures.unwrapCause(e);
     }
     // A committed record that no majority signs would block every later one.
-    deriver.verifyVersion(state, version, Derivations.getAcceptedSummaries(round));
+    try {
+      deriver.verifyVersion(state, version, Derivations.getAcceptedSummaries(round));
+    } catch (RefusedException e) {
+      replica.commit(Commands.forRound(round.getNumber()).setRefuse(e.getRefusal()).build());
+      return;
+    }
     Command.Builder save = Commands.forRound(round.getNumber()).setSave(version.toByteString());
     if (spec.hasFailureCoordinate()) {
       save.setFailureCount(

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,6 @@ import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
-import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.client.ModelReader;
@@ -97,20 +97,23 @@ class DerivedVersionsTest {
   @Test
   void noReplicaSignsTheResultOfAForgedSummary() throws Exception {
     var regionalLeaderId = new CompletableFuture<String>();
+    var leaderId = new CompletableFuture<String>();
     federation.aggregatorListener =
-        (id, event) -> {
-          if (event instanceof AggregatorEvent.Sealed) {
-            federation.isMethodBlocked = "Reserve"::equals;
-            regionalLeaderId.complete(id);
-          }
-        };
-    federation.resumeTraining();
-    var region = federation.getAggregator(awaitId(regionalLeaderId));
-    ScriptedLeader leader = findLeader();
-    leader.acceptForgedSummary(region);
-    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
+        createSummaryBlocker(regionalLeaderId).andThen(createUnmaskingBlocker(leaderId));
+    ScriptedLeader leader = acceptForgedSummary(regionalLeaderId);
+    awaitId(leaderId);
 
-    assertNoReplicaSigns(Rounds.getLatestVersion(leader.getState()), "signed its summary");
+    assertNoReplicaSigns(leader.saveRound(Forgery.NONE), "signed its summary");
+  }
+
+  @Test
+  void honestLeaderRefusesARoundWithAForgedSummary() throws Exception {
+    var regionalLeaderId = new CompletableFuture<String>();
+    federation.aggregatorListener = createSummaryBlocker(regionalLeaderId);
+    acceptForgedSummary(regionalLeaderId);
+
+    assertThat(federation.awaitResult(1).getRefusal().getDetail()).contains("signed its summary");
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
   }
 
   @Test
@@ -167,14 +170,37 @@ class DerivedVersionsTest {
 
   private ScriptedLeader suspendLeaderAtUnmasking() throws Exception {
     var leaderId = new CompletableFuture<String>();
-    federation.aggregatorListener =
-        (id, event) -> {
-          if (event instanceof AggregatorEvent.Unmasking && leaderId.complete(id)) {
-            leaderResumed.join();
-          }
-        };
+    federation.aggregatorListener = createUnmaskingBlocker(leaderId);
     federation.resumeTraining();
     return new ScriptedLeader(federation.getAggregator(awaitId(leaderId)));
+  }
+
+  private ScriptedLeader acceptForgedSummary(CompletableFuture<String> regionalLeaderId)
+      throws Exception {
+    federation.resumeTraining();
+    var region = federation.getAggregator(awaitId(regionalLeaderId));
+    ScriptedLeader leader = findLeader();
+    leader.acceptForgedSummary(region);
+    return leader;
+  }
+
+  private BiConsumer<String, AggregatorEvent> createUnmaskingBlocker(
+      CompletableFuture<String> leaderId) {
+    return (id, event) -> {
+      if (event instanceof AggregatorEvent.Unmasking && leaderId.complete(id)) {
+        leaderResumed.join();
+      }
+    };
+  }
+
+  private BiConsumer<String, AggregatorEvent> createSummaryBlocker(
+      CompletableFuture<String> regionalLeaderId) {
+    return (id, event) -> {
+      if (event instanceof AggregatorEvent.Sealed) {
+        federation.isMethodBlocked = "Reserve"::equals;
+        regionalLeaderId.complete(id);
+      }
+    };
   }
 
   private ScriptedLeader findLeader() throws Exception {
