@@ -46,6 +46,7 @@ name = "timing"
 base_port = {base_port}
 privacy = {{ epsilon = 1, planned_rounds = {round_count} }}
 national.replicas = 1
+model.optimizer = "averaging"
 records = {{ label = "label", categorical = ["unit"], numeric = ["stay"], code_lists = ["codes"] }}
 regions = [{{ id = "north", replicas = [{{ port = {region_port} }}], sites = [{sites}] }}]
 [schedule]

@@ -106,7 +106,7 @@ public final class SiteNode implements AutoCloseable {
     if (config.getTrainer().isPresent()) {
       if (config.getRoster().getSettings().optimizer() == Optimizer.CALIBRATED) {
         LOGGER.warn(
-            "model.optimizer is \"calibrated\", which is made for the built-in trainer; a federation of own trainers needs \"averaging\"");
+            "model.optimizer is \"calibrated\", so a site with [trainer] declines rounds, at no cost, unless 'nareva model publish' has started an averaging run");
       }
       return new CommandTrainer(config, config.getTrainer().get());
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Vectors;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.InterceptQuery;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.Trainer;
 import org.nareva.model.TrainingCopy;
@@ -91,6 +92,13 @@ final class Training implements AutoCloseable {
     }
     if (!model.layout().equals(plan.layout())) {
       throw new RefusedException(LAYOUT_REFUSAL);
+    }
+    // The server step would misread coordinate 0 of a command's update as a response.
+    if (config.getTrainer().isPresent() && InterceptQuery.findIn(model).isPresent()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "[trainer] needs an averaging run: start one with 'nareva model publish', create the"
+              + " federation with model.optimizer = \"averaging\", or remove [trainer]");
     }
     return model;
   }

@@ -23,12 +23,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.model.CalibratedOptimizer;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
+import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TensorLayout;
 import org.nareva.model.TensorLayout.Tensor;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
@@ -247,6 +250,25 @@ class CommandTrainerTest {
         StandardOpenOption.APPEND);
     assertThatThrownBy(() -> SiteNode.createTrainer(NodeConfig.load(file)))
         .hasMessageContaining("needs a [trainer] table");
+  }
+
+  @Test
+  void declinesACalibratedRunUntilItsModelIsSupplied() throws Exception {
+    NodeConfig site = createSite("none", COPY_TRAINED);
+    FloatTensors calibrated = CalibratedOptimizer.createInitial(3).weights();
+    writeModel("calibrated", calibrated);
+    writeModel("supplied", ServerOptimizer.createInitial(calibrated).weights());
+    var plan =
+        new TrainingPlan(
+            SiteNode.createTrainer(site), calibrated.layout(), TIMEOUT, /* sharesCores= */ false);
+
+    try (var training = new Training(site, plan)) {
+      assertThatThrownBy(() -> training.readModel(code.resolve("calibrated"), new float[3]))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContainingAll("nareva model publish", "model.optimizer", "remove [trainer]");
+      assertThat(training.readModel(code.resolve("supplied"), new float[3]).values())
+          .isEqualTo(calibrated.values());
+    }
   }
 
   @Test
