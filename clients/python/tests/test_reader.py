@@ -47,12 +47,13 @@ def test_reads_weights_and_old_versions(replica: FakeReplica, state_file: Path) 
         reader.get_version(3)
 
 
-def test_warns_of_unreliable_risks(replica: FakeReplica, state_file: Path) -> None:
-    replica.publish_versions(2, risk_calibration="unreliable")
+@pytest.mark.parametrize("label", ["unreliable", "uncalibrated"])
+def test_warns_of_unreliable_risks(replica: FakeReplica, state_file: Path, label: str) -> None:
+    replica.publish_versions(2, risk_calibration=label)
     reader = nareva.ModelReader(replica.url, state_file)
     version = reader.get_latest_version()
-    assert version.risk_calibration == version.description["risk_calibration"] == "unreliable"
-    with pytest.warns(UserWarning, match="version 2 has risk_calibration 'unreliable'"):
+    assert version.risk_calibration == version.description["risk_calibration"] == label
+    with pytest.warns(UserWarning, match=f"version 2 has risk_calibration '{label}'"):
         reader.load_weights(version)
 
 

@@ -134,10 +134,11 @@ class ModelReader:
             temporary_path.replace(path)
 
     def _download_weights(self, version: Version) -> bytes:
-        if version.risk_calibration == "unreliable":
+        if version.risk_calibration in ("unreliable", "uncalibrated"):
             warnings.warn(
-                f"version {version.number} has risk_calibration 'unreliable': its mean predicted "
-                "risk may be off by over 25%, or its Brier score worse than a constant's",
+                f"version {version.number} has risk_calibration '{version.risk_calibration}': its "
+                "mean predicted risk may be off by over 25%, "
+                "or its Brier score worse than a constant's",
                 stacklevel=3,
             )
         path = f"models/{version.number}/weights"

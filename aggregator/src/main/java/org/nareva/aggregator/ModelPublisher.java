@@ -13,6 +13,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
 import org.nareva.protocol.Hashes;
@@ -156,7 +157,9 @@ final class ModelPublisher {
   private Version.Builder prepareRepublished(GroupState state, PublishRequest request)
       throws IOException {
     Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
-    checkLayout(state, request, readLayout(earlier));
+    FloatTensors weights =
+        Safetensors.readFloats(replica.getPayloads().getVerified(Blobs.toId(earlier.getWeights())));
+    checkLayout(state, request, weights.layout());
     // Repairs this replica's copy, from which the others get theirs if they lack one.
     replica.getPayloads().getVerified(Blobs.toId(earlier.getOptimizerState()));
     Version.Builder version = versionWriter.createVersion();
@@ -166,7 +169,7 @@ final class ModelPublisher {
     }
     return version
         .setWeights(earlier.getWeights())
-        .setRiskCalibration(earlier.getRiskCalibration())
+        .setRiskCalibration(RiskCalibration.fromWeights(weights).getLabel())
         .setOptimizerState(earlier.getOptimizerState())
         .setOrigin(Version.Origin.REPUBLISHED)
         .setRepublishedVersion(earlier.getNumber());

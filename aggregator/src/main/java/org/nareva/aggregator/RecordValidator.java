@@ -10,6 +10,7 @@ import java.util.function.Function;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
+import org.nareva.model.Safetensors;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.RefusedException;
@@ -137,16 +138,25 @@ final class RecordValidator {
         "its files are not derived from the initial or supplied model");
   }
 
-  private static void validateCopy(Version version, List<ByteString> earlier) {
+  private void validateCopy(Version version, List<ByteString> earlier) throws IOException {
     long number = version.getRepublishedVersion();
     require(number >= 0 && number < earlier.size(), "its republished_version does not exist");
     Version original = Rounds.parseVersion(earlier.get((int) number));
     require(
         version.getWeights().equals(original.getWeights())
-            && version.getRiskCalibration().equals(original.getRiskCalibration())
+            && matchesRiskCalibration(version, original)
             && version.getOptimizerState().equals(original.getOptimizerState())
             && Versions.getTrainingModel(version).equals(Versions.getTrainingModel(original)),
         "its files are not those of its republished_version");
+  }
+
+  /** A republished version states the risk_calibration that a format-1 original lacks. */
+  private boolean matchesRiskCalibration(Version copy, Version original) throws IOException {
+    if (copy.getOrigin() == Version.Origin.REPUBLISHED && original.getRiskCalibration().isEmpty()) {
+      return VersionModels.matchesRiskCalibration(
+          copy, Safetensors.readFloats(files.getFile(copy.getWeights())));
+    }
+    return copy.getRiskCalibration().equals(original.getRiskCalibration());
   }
 
   /** The state machine compares only the claimed roster versions, so they are checked here. */

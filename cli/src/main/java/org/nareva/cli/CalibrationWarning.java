@@ -11,6 +11,9 @@ final class CalibrationWarning {
     if (calibration == RiskCalibration.UNRELIABLE) {
       err.println(
           "Warning: this version's risk_calibration is unreliable. Because of the privacy noise, its mean predicted risk may be off by over 25%, or its Brier score worse than a constant's. Use a version without this warning, or adapt this one with 'nareva model finetune'.");
+    } else if (calibration == RiskCalibration.UNCALIBRATED) {
+      err.println(
+          "Warning: this version's risk_calibration is uncalibrated. The calibrated optimizer did not produce it, so its mean predicted risk may be several times the observed rate. Measure that with 'nareva model evaluate', and correct it with 'nareva model finetune'.");
     }
   }
 }

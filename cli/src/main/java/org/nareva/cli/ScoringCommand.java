@@ -44,14 +44,11 @@ abstract class ScoringCommand extends VersionCommand {
     NodeConfig config = options.loadConfig();
     RecordSchema schema = requireSchema(config);
     FloatTensors weights = readWeights(config);
-    if (printsProbabilities()) {
-      RiskCalibration calibration = RiskCalibration.fromWeights(weights);
-      PrintWriter err = spec.commandLine().getErr();
-      CalibrationWarning.printIfUnreliable(err, calibration);
-      if (calibration == RiskCalibration.UNASSESSED && modelFile == null) {
-        err.println(
-            "This version was trained without calibration of its risks; compare the mean predicted risk and the observed rate that 'nareva model evaluate' prints.");
-      }
+    RiskCalibration calibration = RiskCalibration.fromWeights(weights);
+    // A modelFile without an assessment may have been fine-tuned, as the warning advises.
+    if (printsProbabilities()
+        && (modelFile == null || calibration != RiskCalibration.UNCALIBRATED)) {
+      CalibrationWarning.printIfUnreliable(spec.commandLine().getErr(), calibration);
     }
     PrintWriter out = spec.commandLine().getOut();
     for (String message : scoreRecords(weights.values(), schema, out).describeSkippedRows()) {

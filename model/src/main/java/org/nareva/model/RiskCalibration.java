@@ -10,8 +10,10 @@ import java.util.Map;
  * parameters and noised values, not a measurement on records.
  */
 public enum RiskCalibration {
-  /** The model was not trained by the {@link CalibratedOptimizer}. */
+  /** The model does not have the built-in layout, or its record is from format 1. */
   UNASSESSED,
+  /** The model has the built-in layout, but the {@link CalibratedOptimizer} did not produce it. */
+  UNCALIBRATED,
   EXPECTED,
   UNRELIABLE;
 
@@ -29,9 +31,10 @@ public enum RiskCalibration {
         : UNRELIABLE;
   }
 
-  /** Returns what the metadata of a version's weights states. */
+  /** Returns what the record of a new version with {@code weights} states. */
   public static RiskCalibration fromWeights(FloatTensors weights) {
-    return fromLabel(weights.metadata().getOrDefault(KEY, ""));
+    RiskCalibration stated = fromLabel(weights.metadata().getOrDefault(KEY, ""));
+    return stated == UNASSESSED && ModelFile.isBuiltIn(weights) ? UNCALIBRATED : stated;
   }
 
   public static RiskCalibration fromLabel(String label) {

@@ -64,8 +64,14 @@ public final class VersionModels {
         && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
   }
 
+  /** Format 1 has no risk_calibration, and a RESTORED record copies its original's. */
   public static boolean matchesRiskCalibration(Version version, FloatTensors weights) {
-    return version.getRiskCalibration().equals(RiskCalibration.fromWeights(weights).getLabel());
+    RiskCalibration expected = RiskCalibration.fromWeights(weights);
+    boolean isOptional =
+        expected == RiskCalibration.UNCALIBRATED
+            && (version.getFormatVersion() == 1 || version.getOrigin() == Version.Origin.RESTORED);
+    String label = version.getRiskCalibration();
+    return label.equals(expected.getLabel()) || (isOptional && label.isEmpty());
   }
 
   private static ByteString computeHash(FloatTensors tensors) throws IOException {

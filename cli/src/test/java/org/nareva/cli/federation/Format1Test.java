@@ -91,8 +91,35 @@ class Format1Test {
         assertThat(toUnits(next.get("rho_spent")) - toUnits(next.get("rho_cost")))
             .isEqualTo(toUnits(before.at("/budget/rho_spent")));
       }
+      assertDownloadWarns(LATEST_VERSION + 1);
       assertAuditsPass(federation);
     }
+  }
+
+  @Test
+  void republishedVersionIsMarkedUncalibrated() throws Exception {
+    try (var federation = new InProcessFederation(fixture.getDirectory())) {
+      federation.startNodes();
+
+      runSuccessfully("model", "republish", federation.directory.path(), 1, "--timeout=120");
+
+      assertDownloadWarns(LATEST_VERSION + 1);
+      assertAuditsPass(federation);
+    }
+  }
+
+  private void assertDownloadWarns(int number) {
+    CommandResult download =
+        runCommand(
+            "model",
+            "get",
+            fixture.getDirectory().path(),
+            "--version",
+            number,
+            "-o",
+            directory.resolve("model"),
+            "--timeout=120");
+    assertThat(download.err()).contains("risk_calibration is uncalibrated");
   }
 
   private JsonNode readLedger(Member site) {
