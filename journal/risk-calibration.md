@@ -47,8 +47,30 @@ Averaging the iterates was not tried: it needs a second vector in each version's
 The query travels in the model, because sites train before they have the spec, and refused rounds make the round number useless as a schedule. The mechanism version is in the
 optimizer state, so a run keeps its step across upgrades and `republish`. A format-1 run is not converted: its sum was accumulated for another rate.
 
+## Review: rare outcomes and large numbers
+
+`expected` versions were calibrated 32 times in 45 at an outcome rate of 1.6%, and 9 in 15 with a column near 250,000. Rules were compared on splits 1 and 2, with 120 runs a case of 5, 10 and
+20 rounds. Each cell is calibrated / `expected` versions.
+
+| Further condition | Unchanged records | 1.6% | 250,000 |
+| --- | --- | --- | --- |
+| None | 179 / 180 | 162 / 177 | 110 / 122 |
+| The last response is within 2 noise deviations of 0 | 150 / 150 | 146 / 155 | 49 / 52 |
+| The responses' moving average (decay 0.75) is within 1.5 | 145 / 145 | 122 / 124 | 42 / 45 |
+| Deviation at most 0.1, if the intercept is below -2.8 or a numeric mean above 2 (kept) | 178 / 179 | 1 / 1 | 73 / 76 |
+| The same, waived if the moving average passes | 178 / 179 | 122 / 124 | 86 / 91 |
+| None, on new splits 201 and 202, 100 runs | 188 / 192 | 167 / 189 | 100 / 112 |
+| The kept rule, on those | 188 / 192 | 1 / 2 | 59 / 63 |
+
+The guess that residuals would identify the wrong runs was mostly wrong: they also reject a fifth of the ordinary ones. The kept rule needs no new state. Its cost is that a rare outcome
+at 36 sites is almost never `expected`, although most such last versions are calibrated. The waiver would recover most of them.
+
+Upgraded runs are marked `uncalibrated` instead of converted. A format-1 roster does not say whether sites run the built-in trainer, and another trainer's coordinate 0 is no response.
+
+At 4,000,000 values, the step took 9 to 18 ms of thread CPU time against 7 to 16 ms for averaging (33 alternating warm steps in 3 JVMs, in memory, on a loaded 32-core machine).
+
 ## Misses
 
 At epsilon 8 the example's AUC is 0.0004 lower, and no setting tried gained clearly there. The filter keeps a Gaussian after each round, so an extreme noise draw can leave it confident and wrong:
-one tuning run was `expected` at 0.29 times the observed rate. The assessment is too optimistic for rare outcomes and very large numbers, and too pessimistic just below its limit: 24 sites get a
+one tuning run was `expected` at 0.29 times the observed rate. The assessment is too pessimistic just below its limit: 24 sites get a
 warning and were calibrated in 15 of 16 runs.

@@ -162,7 +162,7 @@ public final class CalibratedOptimizer {
       features =
           addRound(features, roundsPerStep * query.getFeatureShare(), clipNorm, noiseDeviation);
     }
-    return RiskCalibration.assessVersion(variance, features);
+    return RiskCalibration.assessVersion(variance, /* hasTypicalEstimates= */ true, features);
   }
 
   private FeatureProgress addRound(
@@ -185,7 +185,8 @@ public final class CalibratedOptimizer {
 
     Map<String, String> weightMetadata = new HashMap<>(query.toMetadata());
     weightMetadata.putAll(
-        RiskCalibration.assessVersion(filter.getVariance(), features).toMetadata());
+        RiskCalibration.assessVersion(filter.getVariance(), filter.hasTypicalEstimates(), features)
+            .toMetadata());
     Map<String, String> stateMetadata = new HashMap<>(query.toMetadata());
     stateMetadata.put(MECHANISM, MECHANISM_VERSION);
     stateMetadata.put(STEP_COUNT, Long.toString(stepCount));

@@ -23,6 +23,10 @@ final class InterceptFilter {
 
   private static final double NUMERIC_PRIOR_MEAN = 1;
 
+  // Beyond these estimates the prior dominates for too long, and the variance is too small.
+  private static final double MIN_TYPICAL_INTERCEPT = -2.8;
+  private static final double MAX_TYPICAL_NUMERIC_MEAN = 2;
+
   /** Equally probable standard deviations, in log-odds, of the sites' errors. */
   private static final double[] SITE_DEVIATIONS = {0.125, 0.25, 0.4};
 
@@ -74,6 +78,12 @@ final class InterceptFilter {
 
   double getVariance() {
     return covariance[0];
+  }
+
+  /** Returns false if the estimates indicate a rare outcome or a column of large numbers. */
+  boolean hasTypicalEstimates() {
+    return getIntercept() >= MIN_TYPICAL_INTERCEPT
+        && Arrays.stream(mean, 1, mean.length).allMatch(value -> value <= MAX_TYPICAL_NUMERIC_MEAN);
   }
 
   /** Returns the sum of the variances of the numeric features' means. */

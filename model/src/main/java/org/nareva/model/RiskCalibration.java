@@ -19,13 +19,17 @@ public enum RiskCalibration {
 
   private static final String KEY = "risk_calibration";
 
-  /** In log-odds. Both limits are checked against simulations in journal/risk-calibration.md. */
+  /** In log-odds. All limits are checked against simulations in journal/risk-calibration.md. */
   private static final double MAX_INTERCEPT_DEVIATION = 0.17;
 
+  private static final double MAX_ATYPICAL_INTERCEPT_DEVIATION = 0.1;
   private static final double MAX_FEATURE_NOISE = 0.2;
 
-  static RiskCalibration assessVersion(double interceptVariance, FeatureProgress features) {
-    return Math.sqrt(interceptVariance) <= MAX_INTERCEPT_DEVIATION
+  static RiskCalibration assessVersion(
+      double interceptVariance, boolean hasTypicalEstimates, FeatureProgress features) {
+    double maxDeviation =
+        hasTypicalEstimates ? MAX_INTERCEPT_DEVIATION : MAX_ATYPICAL_INTERCEPT_DEVIATION;
+    return Math.sqrt(interceptVariance) <= maxDeviation
             && features.computeRelativeNoise() <= MAX_FEATURE_NOISE
         ? EXPECTED
         : UNRELIABLE;

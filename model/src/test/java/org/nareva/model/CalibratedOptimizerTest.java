@@ -103,12 +103,7 @@ class CalibratedOptimizerTest {
   @CsvSource({"mechanism,3", "intercept_share,2", "filter_mean,1", "rate,NaN", "step_count,-1"})
   void invalidStateIsRefusedWithItsKey(String key, String value) throws IOException {
     applyStep(new int[DIMENSION], 0.1, 5);
-    FloatTensors state = checkpoint.optimizerState();
-    Map<String, String> metadata = new HashMap<>(state.metadata());
-    metadata.put(key, value);
-    checkpoint =
-        new Checkpoint(
-            checkpoint.weights(), new FloatTensors(state.layout(), state.values(), metadata));
+    setStateMetadata(key, value);
 
     assertThatThrownBy(() -> applyStep(new int[DIMENSION], 0.1, 4))
         .isInstanceOf(InvalidTensorFileException.class)
@@ -165,6 +160,34 @@ class CalibratedOptimizerTest {
         .isCloseTo(Math.copySign(CLIP_NORM * Math.sqrt(share), -intercept), within(1e-4));
     assertThat(IntStream.range(0, DIMENSION).mapToDouble(i -> update[i] * update[i]).sum())
         .isLessThan(CLIP_NORM * CLIP_NORM + 1e-6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-2 1 1,0.13,EXPECTED",
+    "-4 1 1,0.13,UNRELIABLE",
+    "-2 1 3,0.13,UNRELIABLE",
+    "-4 1 12,0.07,EXPECTED"
+  })
+  void rareOutcomeOrLargeColumnNeedsASmallerDeviation(
+      String filterMean, double deviation, RiskCalibration expected) throws IOException {
+    applyStep(new int[DIMENSION], 0.01, 5);
+    setStateMetadata("filter_mean", filterMean);
+    setStateMetadata("filter_covariance", deviation * deviation + " 0 0 0 1 0 0 0 1");
+    setStateMetadata("intercept_share", "1");
+
+    applyStep(new int[DIMENSION], 100, 0);
+
+    assertThat(RiskCalibration.fromWeights(checkpoint.weights())).isEqualTo(expected);
+  }
+
+  private void setStateMetadata(String key, String value) {
+    FloatTensors state = checkpoint.optimizerState();
+    Map<String, String> metadata = new HashMap<>(state.metadata());
+    metadata.put(key, value);
+    checkpoint =
+        new Checkpoint(
+            checkpoint.weights(), new FloatTensors(state.layout(), state.values(), metadata));
   }
 
   private static int[] drawNoise(Random random, double deviation) {
