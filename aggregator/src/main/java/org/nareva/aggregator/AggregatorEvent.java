@@ -19,6 +19,9 @@ public sealed interface AggregatorEvent {
   /** This leader steps down, because {@code betterPeerId} reaches nodes that it does not. */
   record SteppingDown(String betterPeerId, Reachability reachability) implements AggregatorEvent {}
 
+  /** This leader steps down, because its disk or link is much slower than those of its peers. */
+  record SlowLeaderSteppingDown(long latencyMillis) implements AggregatorEvent {}
+
   /** This replica applied a committed command. A new leader commits one at once. */
   record Committed(long round, String command, boolean leader) implements AggregatorEvent {}
 

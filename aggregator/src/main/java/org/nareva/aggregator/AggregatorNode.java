@@ -89,6 +89,8 @@ public final class AggregatorNode implements AutoCloseable {
     closers.push(rosters::close);
     Handover handover = new Handover(replica, duties, presence);
     closers.push(handover::close);
+    SlowLeaderMonitor slowLeaderMonitor = new SlowLeaderMonitor(replica);
+    closers.push(slowLeaderMonitor::close);
     FileSource files = duties.openFileSource();
     closers.push(files::close);
     // Members have their own queues, apart from those of the read API.
@@ -111,7 +113,7 @@ public final class AggregatorNode implements AutoCloseable {
     closers.push(
         RpcServer.start(
                 replica.config,
-                List.of(marshaller.install(service), duties.getService()),
+                List.of(marshaller.install(service), duties.getService(), slowLeaderMonitor),
                 interceptors)
             ::close);
     status = service::createStatus;

@@ -46,6 +46,10 @@ public final class EventLogs {
               e.betterPeerId(),
               e.reachability().getReachesUpstream(),
               e.reachability().getReachesWitnesses());
+      case AggregatorEvent.SlowLeaderSteppingDown e ->
+          log.warn(
+              "stepping down, since the peers' disks or links are much faster: latency_ms={}",
+              e.latencyMillis());
       case AggregatorEvent.RoundOpened e -> log.info("round {}: opened", e.round());
       case AggregatorEvent.SpecCommitted e ->
           log.info(

@@ -11,7 +11,8 @@ enum PeerMethod {
   GET_PAYLOAD_STATUS(7),
   PUSH_PAYLOAD(8),
   READ_PAYLOAD(9),
-  GET_FAILOVER_STATUS(10);
+  GET_FAILOVER_STATUS(10),
+  DISCARD_PROBE(20);
 
   static final int PROTOCOL_VERSION = 2;
   private static final int CODES_PER_VERSION = 32;

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -147,28 +148,23 @@ final class RaftReplica implements ReplicaGroup {
     FailoverMonitor failover =
         new FailoverMonitor(
             config, network.getPeers(), division, receiver, transport, backlog, this::isReady);
-    network.startServer(
-        Map.of(
-            PeerMethod.REQUEST_VOTE,
-            receiver::handleVote,
-            PeerMethod.APPEND_ENTRIES,
-            receiver::handleAppend,
-            PeerMethod.INSTALL_SNAPSHOT,
-            receiver::handleSnapshot,
-            PeerMethod.GET_LOG_POSITION,
-            request -> prober.answerRequest(request, receiver::getLogPosition),
-            PeerMethod.COMMIT_START_ENTRY,
-            request -> prober.answerRequest(request, calls::commitStartEntry),
-            PeerMethod.GET_READ_INDEX,
-            request -> calls.handleReadIndex(),
-            PeerMethod.GET_FAILOVER_STATUS,
-            request -> failover.getStatus().encode(),
-            PeerMethod.GET_PAYLOAD_STATUS,
-            payloadService::handleStatus,
-            PeerMethod.PUSH_PAYLOAD,
-            payloadService,
-            PeerMethod.READ_PAYLOAD,
-            payloadService::handleRead));
+    Map<PeerMethod, PeerNetwork.Handler> handlers = new EnumMap<>(PeerMethod.class);
+    handlers.put(PeerMethod.REQUEST_VOTE, receiver::handleVote);
+    handlers.put(PeerMethod.APPEND_ENTRIES, receiver::handleAppend);
+    handlers.put(PeerMethod.INSTALL_SNAPSHOT, receiver::handleSnapshot);
+    handlers.put(
+        PeerMethod.GET_LOG_POSITION,
+        request -> prober.answerRequest(request, receiver::getLogPosition));
+    handlers.put(
+        PeerMethod.COMMIT_START_ENTRY,
+        request -> prober.answerRequest(request, calls::commitStartEntry));
+    handlers.put(PeerMethod.GET_READ_INDEX, request -> calls.handleReadIndex());
+    handlers.put(PeerMethod.GET_FAILOVER_STATUS, request -> failover.getStatus().encode());
+    handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
+    handlers.put(PeerMethod.PUSH_PAYLOAD, payloadService);
+    handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
+    handlers.put(PeerMethod.DISCARD_PROBE, _ -> new byte[0]);
+    network.startServer(handlers);
     if (config.overrideFence()) {
       LOGGER.warn(
           "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
@@ -380,6 +376,11 @@ final class RaftReplica implements ReplicaGroup {
   @Override
   public boolean isReady() {
     return ready && !stopping.get();
+  }
+
+  @Override
+  public Duration measureLatency() throws IOException {
+    return LatencyProbe.measureLatency(config, network.getPeers());
   }
 
   @Override

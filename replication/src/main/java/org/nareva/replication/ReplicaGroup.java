@@ -1,6 +1,7 @@
 package org.nareva.replication;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +48,12 @@ public interface ReplicaGroup extends AutoCloseable {
    * no reachable peer has. New payloads that are still on their way here do not count.
    */
   boolean hasAllPayloads();
+
+  /**
+   * Returns the time of two fsyncs, plus that of sending 2 MiB to the slowest peer that this
+   * replica would need for a majority. Blocks. Any replica.
+   */
+  Duration measureLatency() throws IOException;
 
   long getTerm();
 

@@ -26,6 +26,7 @@ import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ContinuityGrpc;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.LatencyGrpc;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.UploadChunk;
@@ -61,7 +62,7 @@ class AuthorizationTest {
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
-            List.of(REGION_ID, REGION_ID), Set.of("GetRoster", "GetReachability"),
+            List.of(REGION_ID, REGION_ID), Set.of("GetRoster", "GetReachability", "MeasureLatency"),
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID),
                 Set.of(
@@ -73,7 +74,12 @@ class AuthorizationTest {
                     "StoreChain"),
             List.of("national-0", "national-0"),
                 Set.of(
-                    "GetStatus", "GetRoster", "GetReachability", "GetConfirmedTerm", "SignVersion"),
+                    "GetStatus",
+                    "GetRoster",
+                    "GetReachability",
+                    "GetConfirmedTerm",
+                    "SignVersion",
+                    "MeasureLatency"),
             List.of(REGION_ID, "national-0"), regionMethods,
             List.of("region-1-replica-0", "national-0"), regionMethods,
             List.of("operator", "national-0"), operatorMethods);
@@ -165,7 +171,9 @@ class AuthorizationTest {
               : ContinuityGrpc.getServiceDescriptor();
       for (MethodDescriptor<?, ?> method :
           Iterables.concat(
-              AggregatorGrpc.getServiceDescriptor().getMethods(), tierService.getMethods())) {
+              AggregatorGrpc.getServiceDescriptor().getMethods(),
+              LatencyGrpc.getServiceDescriptor().getMethods(),
+              tierService.getMethods())) {
         if (callWithEmptyRequest(channel, method) != Reason.UNAUTHORIZED) {
           methods.add(method.getBareMethodName());
         }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +13,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodePlan;
-import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.NodePlan.Endpoint;
 
-/** A loopback TCP proxy from each node to each aggregator's API port, with faults for each link. */
+/** A loopback TCP proxy from each node to each aggregator, with faults for each link. */
 final class FaultyNetwork implements AutoCloseable {
   enum Fault {
     NONE,
@@ -30,23 +33,47 @@ final class FaultyNetwork implements AutoCloseable {
 
   private final List<Link> links = new CopyOnWriteArrayList<>();
 
-  /** Returns {@code plan} with dial addresses that lead through this network. */
+  /** Returns {@code plan} with API dial addresses that lead through this network. */
   FederationFile routeNodes(FederationFile plan) {
     return plan.mapNodes(
-        client -> {
-          Map<String, Address> addresses = new HashMap<>();
-          for (NodePlan server : plan.nodes()) {
-            if (server.role().isAggregator()
-                && (client.role() == Role.SITE
-                    ? client.group().equals(server.group())
-                    : client.role().isAggregator())) {
-              Link link = new Link(client, server);
-              links.add(link);
-              addresses.put(server.id(), link.startListening());
-            }
-          }
-          return client.withDial(addresses, Map.of());
-        });
+        client ->
+            client.withDial(
+                openLinks(
+                    plan,
+                    client,
+                    server -> client.role().isAggregator() || client.group().equals(server.group()),
+                    NodePlan::api),
+                client.raftDial()));
+  }
+
+  /** Returns {@code plan} with the links between the replicas of each group in this network. */
+  FederationFile routeRaftPorts(FederationFile plan) {
+    return plan.mapNodes(
+        client ->
+            client.withDial(
+                client.apiDial(),
+                openLinks(
+                    plan,
+                    client,
+                    server ->
+                        client.role() == server.role() && client.group().equals(server.group()),
+                    NodePlan::raft)));
+  }
+
+  private Map<String, Address> openLinks(
+      FederationFile plan,
+      NodePlan client,
+      Predicate<NodePlan> isDialled,
+      Function<NodePlan, Endpoint> getEndpoint) {
+    Map<String, Address> addresses = new HashMap<>();
+    for (NodePlan server : plan.nodes()) {
+      if (server.role().isAggregator() && isDialled.test(server)) {
+        Link link = new Link(client, server, getEndpoint.apply(server));
+        links.add(link);
+        addresses.put(server.id(), link.startListening());
+      }
+    }
+    return addresses;
   }
 
   /** Returns the links whose ends satisfy {@code filter} in either order. */
@@ -86,10 +113,12 @@ final class FaultyNetwork implements AutoCloseable {
 
     private final NodePlan client;
     private final NodePlan server;
+    private final Endpoint endpoint;
     private final ServerSocket listener;
     private volatile int stalledConnectionCount;
 
-    private Link(NodePlan client, NodePlan server) {
+    private Link(NodePlan client, NodePlan server, Endpoint endpoint) {
+      this.endpoint = endpoint;
       this.client = client;
       this.server = server;
       try {
@@ -124,7 +153,7 @@ final class FaultyNetwork implements AutoCloseable {
     private void serveConnection(Socket inbound, int index) {
       try (inbound;
           Socket outbound = new Socket()) {
-        outbound.connect(server.api().listenAddress().toSocketAddress());
+        outbound.connect(endpoint.listenAddress().toSocketAddress());
         Thread.startVirtualThread(() -> copyBytes(outbound, inbound, index, _ -> {}));
         copyBytes(inbound, outbound, index, size -> uploadListener.accept(size));
       } catch (IOException _) {
@@ -133,7 +162,7 @@ final class FaultyNetwork implements AutoCloseable {
     }
 
     private void copyBytes(Socket source, Socket sink, int index, IntConsumer onBlock) {
-      byte[] buffer = new byte[4096];
+      byte[] buffer = new byte[16 << 10];
       try (source;
           sink) {
         sink.setTcpNoDelay(true);
@@ -147,7 +176,7 @@ final class FaultyNetwork implements AutoCloseable {
           }
           int rate = bytesPerSecond;
           if (rate > 0) {
-            Thread.sleep(1000L * length / rate);
+            Thread.sleep(Duration.ofSeconds(length).dividedBy(rate));
           }
           sink.getOutputStream().write(buffer, 0, length);
           byteCount.addAndGet(length);
