@@ -8,6 +8,11 @@
   </parent>
   <artifactId>nareva-bench</artifactId>
 
+  <properties>
+    <!-- Each of these tests uses every core. -->
+    <test.forkCount>1</test.forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.nareva</groupId>
