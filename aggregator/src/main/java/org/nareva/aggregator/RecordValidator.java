@@ -134,7 +134,9 @@ final class RecordValidator {
             ? VersionModels.matchesInitialModel(version, roster, weights)
             : VersionModels.matchesSuppliedModel(version, roster, weights);
     require(
-        matchesModel && VersionModels.matchesTrainingCopy(version, weights),
+        matchesModel
+            && VersionModels.matchesTrainingCopy(
+                version, weights, files.getFile(version.getOptimizerState())),
         "its files are not derived from the initial or supplied model");
   }
 

@@ -44,7 +44,7 @@ final class VersionFiles implements AutoCloseable {
     startWrite(
         Version.Builder::setOptimizerState,
         output -> Safetensors.writeFloats(output, checkpoint.optimizerState()));
-    TrainingCopy.encode(checkpoint.weights())
+    TrainingCopy.encode(checkpoint)
         .ifPresent(
             copy -> startWrite(Version.Builder::setTrainingCopy, output -> output.write(copy)));
   }

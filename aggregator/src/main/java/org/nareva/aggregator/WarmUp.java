@@ -83,7 +83,7 @@ final class WarmUp {
             total,
             siteCount,
             /* remainingRounds= */ 0);
-    var _ = TrainingCopy.encode(step.apply(previousState).weights());
+    var _ = TrainingCopy.encode(step.apply(previousState));
   }
 
   private static int[] sampleResidues(RoundSpec spec, int length) {

@@ -228,7 +228,9 @@ final class VersionVerifier {
     require(
         runCheck(
             Rule.MODEL,
-            () -> VersionModels.matchesTrainingCopy(version, getFile(Artifact.WEIGHTS))),
+            () ->
+                VersionModels.matchesTrainingCopy(
+                    version, getFile(Artifact.WEIGHTS), getFile(Artifact.OPTIMIZER_STATE))),
         number,
         Rule.MODEL,
         "its training copy is not derived from its weights");

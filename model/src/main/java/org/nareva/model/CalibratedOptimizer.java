@@ -57,10 +57,10 @@ public final class CalibratedOptimizer {
     this.serverRate = serverRate;
     this.clipNorm = clipNorm;
     this.plannedRounds = plannedRounds;
-    List<String> numericColumns = schema == null ? List.of() : schema.numeric();
+    List<Integer> columnIndices =
+        schema == null ? List.of() : schema.computeNumericIndices(dimension);
     numericIndices =
-        numericColumns.stream()
-            .map(column -> EncodedRecord.computeIndex(RowEncoder.hashColumn(column), dimension))
+        columnIndices.stream()
             .filter(index -> index > 0)
             .distinct()
             .limit(MAX_TRACKED_COLUMN_COUNT)
@@ -68,7 +68,7 @@ public final class CalibratedOptimizer {
     int columnCount = schema == null ? SYNTHETIC_COLUMN_COUNT : schema.listFeatureColumns().size();
     untrackedSquaredMeanNorm =
         CATEGORY_SQUARED_MEAN * columnCount
-            + LOGARITHM_SQUARED_MEAN * (numericColumns.size() - numericIndices.size());
+            + LOGARITHM_SQUARED_MEAN * (columnIndices.size() - numericIndices.size());
   }
 
   /** Returns version 0, which predicts the prior's median risk for every record. */
@@ -89,6 +89,12 @@ public final class CalibratedOptimizer {
           "the optimizer state has mechanism " + version + "; upgrade Nareva");
     }
     return version != null;
+  }
+
+  /** Returns the standard deviation of the noise in a weight, before thresholding. */
+  static double computeWeightNoise(FloatTensors state) throws InvalidTensorFileException {
+    FeatureProgress features = FeatureProgress.readFrom(state);
+    return features.rate() * Math.sqrt(features.noiseVariance());
   }
 
   /** Returns the next weights and state. Overwrites the values of {@code state}. */

@@ -140,6 +140,13 @@ public record RecordSchema(
     return Stream.of(categorical, numeric, codeLists).flatMap(List::stream).toList();
   }
 
+  /** Returns the index of each numeric column's weight in a model of {@code dimension}. */
+  List<Integer> computeNumericIndices(int dimension) {
+    return numeric.stream()
+        .map(column -> EncodedRecord.computeIndex(RowEncoder.hashColumn(column), dimension))
+        .toList();
+  }
+
   Optional<CodeSystem> findCodeSystem(String column) {
     return Optional.ofNullable(normalizeCodeSystems().get(CellText.normalizeColumnName(column)));
   }

@@ -112,6 +112,12 @@ public final class ServerOptimizer {
         MetadataNumbers.parseNonNegative(previous, THRESHOLD_DEVIATIONS));
   }
 
+  /** Returns one noise deviation for the readmission model, and 0 for a supplied model. */
+  static double computeThreshold(FloatTensors state) throws InvalidTensorFileException {
+    return MetadataNumbers.parseNonNegative(state, THRESHOLD_DEVIATIONS)
+        * Math.sqrt(MetadataNumbers.parseNonNegative(state, NOISE_VARIANCE));
+  }
+
   private static Checkpoint createCheckpoint(
       FloatTensors source, double noiseVariance, double thresholdDeviations) {
     float[] sums = source.values();

@@ -8,6 +8,9 @@ package org.nareva.model;
  * inferred from its values, since the trainer may have widened them to F32 again.
  */
 public final class WeightDifference {
+  /** Larger weights would round to infinity in BF16. */
+  private static final float MAX_MAGNITUDE = Float.intBitsToFloat(0x7f7f_0000);
+
   private enum Rounding {
     NONE,
     BF16_NEAREST,
@@ -18,8 +21,7 @@ public final class WeightDifference {
       int bits = Float.floatToRawIntBits(value);
       return switch (this) {
         case NONE -> value;
-        case BF16_NEAREST ->
-            Float.intBitsToFloat(TrainingCopy.roundToBfloat16(value) << Short.SIZE);
+        case BF16_NEAREST -> Float.intBitsToFloat(roundToBfloat16(value) << Short.SIZE);
         case F16_NEAREST -> Float.float16ToFloat(Float.floatToFloat16(value));
         case BF16_TOWARD_ZERO -> Float.intBitsToFloat(bits & 0xffff_0000);
       };
@@ -40,6 +42,12 @@ public final class WeightDifference {
       }
       start = end;
     }
+  }
+
+  /** Rounds to nearest, ties to even. */
+  static short roundToBfloat16(float value) {
+    int bits = Float.floatToRawIntBits(Math.clamp(value, -MAX_MAGNITUDE, MAX_MAGNITUDE));
+    return (short) ((bits + 0x7fff + ((bits >>> Short.SIZE) & 1)) >>> Short.SIZE);
   }
 
   /** Returns the first rounding under which the most values in the range are unchanged. */

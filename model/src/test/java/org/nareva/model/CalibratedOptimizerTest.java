@@ -113,13 +113,13 @@ class CalibratedOptimizerTest {
   @Test
   void trainingCopyKeepsTheQuery(@TempDir Path directory) throws IOException {
     applyStep(drawNoise(new Random(3), 0.1), 0.1, 5);
-    byte[] copy = TrainingCopy.encode(checkpoint.weights()).orElseThrow();
+    byte[] copy = TrainingCopy.encode(checkpoint).orElseThrow();
     Path file = Files.write(directory.resolve("copy"), copy);
 
     assertThat(InterceptQuery.findIn(TrainingCopy.read(file, DIMENSION)))
         .contains(InterceptQuery.readFrom(checkpoint.weights()));
 
-    Arrays.fill(copy, 12, 20, (byte) -1);
+    Arrays.fill(copy, 16, 24, (byte) -1);
     Files.write(file, copy);
     assertThatThrownBy(() -> TrainingCopy.read(file, DIMENSION))
         .isInstanceOf(InvalidTensorFileException.class);

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.function.Predicate;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelDescription.Privacy;
@@ -43,13 +44,21 @@ public final class VersionModels {
     return matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
   }
 
-  /** Returns whether {@code version} has no training copy, or the one of its weights. */
-  public static boolean matchesTrainingCopy(Version version, Path weightsFile) throws IOException {
-    return !version.hasTrainingCopy()
-        || TrainingCopy.encode(Safetensors.readFloats(weightsFile))
-            .map(Hashes::compute)
-            .filter(version.getTrainingCopy().getHash()::equals)
-            .isPresent();
+  /**
+   * Returns whether {@code version} has no training copy, or the one of its weights and optimizer
+   * state. A record of any format may republish a format-1 copy.
+   */
+  public static boolean matchesTrainingCopy(Version version, Path weightsFile, Path stateFile)
+      throws IOException {
+    if (!version.hasTrainingCopy()) {
+      return true;
+    }
+    FloatTensors weights = Safetensors.readFloats(weightsFile);
+    var checkpoint = new Checkpoint(weights, Safetensors.readFloats(stateFile));
+    Predicate<byte[]> hasRecordedHash =
+        copy -> Hashes.compute(copy).equals(version.getTrainingCopy().getHash());
+    return TrainingCopy.encode(checkpoint).filter(hasRecordedHash).isPresent()
+        || TrainingCopy.encodeFormat1(weights).filter(hasRecordedHash).isPresent();
   }
 
   /** The weights have the roster's description, or none, as in format 1. */

@@ -1,68 +1,55 @@
 package org.nareva.experiments.download;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.IntStream;
+import java.util.List;
 import org.nareva.experiments.training.SimulatedRun;
-import org.nareva.model.Evaluation;
-import org.nareva.model.FloatTensors;
-import org.nareva.model.RecordSource;
 import org.nareva.model.SyntheticRecords;
 import org.nareva.model.TrainingCopy;
-import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 
 /**
- * Trains one federation twice in memory: from the published weights, and from their training copy.
- * Both runs use the same records and the same seeded noise, so only the copy's rounding differs.
+ * Prints the size of the training copy, and the CPU time to encode and read it, under the noise of
+ * the main workload. {@code SimulationMain --copy-step} measures its cost in model quality.
  */
 public final class TrainingCopyCost {
   private static final int DIMENSION = 4_000_000;
-  private static final int SITE_COUNT = 48;
-  private static final int RECORD_COUNT = 50_000;
-  private static final int VALIDATION_RECORD_COUNT = 200_000;
 
   private TrainingCopyCost() {}
 
-  /** Arguments: the number of rounds, and the number of seeds. */
+  /** Arguments: the number of rounds, then quantization steps in noise deviations. */
   public static void main(String[] arguments) throws IOException {
-    int roundCount = Integer.parseInt(arguments[0]);
-    for (int seed = 0; seed < Integer.parseInt(arguments[1]); seed++) {
-      double exactAuc = computeFinalAuc(seed, roundCount, false);
-      double copyAuc = computeFinalAuc(seed, roundCount, true);
-      System.out.printf(
-          "seed %d: AUC %.6f from F32, %.6f from the training copy (%+.1e)%n",
-          seed, exactAuc, copyAuc, copyAuc - exactAuc);
+    var run =
+        new SimulatedRun(
+            Settings.create(DIMENSION, Settings.DEFAULT_BUDGET, 700, Schedule.DEFAULT),
+            Calibration.compute(DIMENSION, 1400, 840, Settings.DEFAULT_BUDGET.getAllowance()),
+            List.of(new SyntheticRecords(0, 0, 50_000, DIMENSION)),
+            /* seed= */ 0);
+    Path file = Files.createTempFile("nareva-training-copy", ".bin");
+    file.toFile().deleteOnExit();
+    float[] weights = new float[DIMENSION];
+    System.out.println("version,step,bytes,encode_ms,read_ms");
+    for (int version = 0; version <= Integer.parseInt(arguments[0]); version++) {
+      for (String step : List.of(arguments).subList(1, arguments.length)) {
+        long startMillis = getCpuMillis();
+        byte[] copy =
+            TrainingCopy.encodeWithStep(run.getCheckpoint(), null, Double.parseDouble(step));
+        long encodeMillis = getCpuMillis() - startMillis;
+        Files.write(file, copy);
+        startMillis = getCpuMillis();
+        var _ = TrainingCopy.read(file, weights);
+        long readMillis = getCpuMillis() - startMillis;
+        System.out.printf("%d,%s,%d,%d,%d%n", version, step, copy.length, encodeMillis, readMillis);
+      }
+      run.runRound(run.getWeights(), new SimulatedRun.Participation(1253, 1));
     }
   }
 
-  private static double computeFinalAuc(int seed, int roundCount, boolean usesCopy)
-      throws IOException {
-    var budget = new Budget(8, 1e-6, roundCount);
-    var run =
-        new SimulatedRun(
-            Settings.create(DIMENSION, budget, SITE_COUNT / 2, Schedule.DEFAULT),
-            Calibration.compute(DIMENSION, SITE_COUNT, SITE_COUNT, budget.getAllowance()),
-            IntStream.range(0, SITE_COUNT)
-                .<RecordSource>mapToObj(
-                    site -> new SyntheticRecords(seed, site, RECORD_COUNT, DIMENSION))
-                .toList(),
-            seed);
-    Path file = Files.createTempFile("nareva-training-copy", ".bin");
-    file.toFile().deleteOnExit();
-    for (int round = 1; round <= roundCount; round++) {
-      FloatTensors model = run.getWeights();
-      if (usesCopy) {
-        Files.write(file, TrainingCopy.encode(model).orElseThrow());
-        model = TrainingCopy.read(file, DIMENSION);
-      }
-      run.runRound(model, new SimulatedRun.Participation(SITE_COUNT, SITE_COUNT));
-    }
-    return Evaluation.computeAuc(
-        run.getWeights().values(),
-        SyntheticRecords.createValidationSet(seed, VALIDATION_RECORD_COUNT, DIMENSION));
+  private static long getCpuMillis() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000_000;
   }
 }

@@ -91,7 +91,7 @@ final class PairwiseServer implements AutoCloseable {
       Safetensors.writeFloats(weights, checkpoint.weights());
       Safetensors.writeFloats(state, checkpoint.optimizerState());
     }
-    Optional<byte[]> copy = TrainingCopy.encode(checkpoint.weights());
+    Optional<byte[]> copy = TrainingCopy.encode(checkpoint);
     return ByteString.copyFrom(copy.isPresent() ? copy.get() : Files.readAllBytes(weightsFile));
   }
 

@@ -1,6 +1,8 @@
 package org.nareva.experiments.training;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +11,7 @@ import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ReadmissionTrainer;
 import org.nareva.model.RecordSource;
+import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.config.Settings;
@@ -45,6 +48,24 @@ public final class SimulatedRun {
 
   public FloatTensors getWeights() {
     return checkpoint.weights();
+  }
+
+  public Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /**
+   * Returns the weights as a site decodes them from a copy with a step of {@code stepDeviations}.
+   */
+  public FloatTensors quantizeWeights(double stepDeviations) throws IOException {
+    Path file = Files.createTempFile("nareva-training-copy", ".bin");
+    try {
+      Files.write(
+          file, TrainingCopy.encodeWithStep(checkpoint, settings.records(), stepDeviations));
+      return TrainingCopy.read(file, settings.dimension());
+    } finally {
+      Files.delete(file);
+    }
   }
 
   /** Runs a round in which the sites train from {@code model}. */

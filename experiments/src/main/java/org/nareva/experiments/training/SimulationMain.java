@@ -72,6 +72,11 @@ public final class SimulationMain implements Callable<Integer> {
   @Option(names = "--every-version", description = "Evaluate all versions, not only the last.")
   boolean evaluatesEveryVersion;
 
+  @Option(
+      names = "--copy-step",
+      description = "The training copy's step in noise deviations; 0 is lossless.")
+  double copyStep;
+
   public static void main(String[] arguments) {
     System.exit(createCommandLine().execute(arguments));
   }
@@ -149,7 +154,9 @@ public final class SimulationMain implements Callable<Integer> {
     try {
       for (long round = 1; round <= roundCount; round++) {
         int trainedCount = Math.clamp(sampleSize, (int) (listedCount / round), listedCount);
-        run.runRound(run.getWeights(), new Participation(listedCount, trainedCount));
+        run.runRound(
+            copyStep == 0 ? run.getWeights() : run.quantizeWeights(copyStep),
+            new Participation(listedCount, trainedCount));
         if (evaluatesEveryVersion || round == roundCount) {
           Evaluation.Report report =
               Evaluation.createReport(run.getWeights().values(), scenario.heldOut());
