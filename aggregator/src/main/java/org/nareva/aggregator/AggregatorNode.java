@@ -76,11 +76,11 @@ public final class AggregatorNode implements AutoCloseable {
   }
 
   private void startServices(AggregatorOptions options) throws IOException {
-    Presence presence = new Presence();
+    Presence presence = new Presence(replica.tier);
     RunningSum sum = new RunningSum(replica);
     TierDuties duties =
         replica.tier == Tier.NATIONAL
-            ? new NationalDuties(replica, sum)
+            ? new NationalDuties(replica, presence, sum)
             : new RegionalDuties(replica, presence, sum);
     closers.push(duties::close);
     Intake intake = new Intake(replica, duties);

@@ -314,7 +314,8 @@ final class AggregatorService extends AggregatorGrpc.AggregatorImplBase {
     Round round = state.getRound();
     ReplicaStatus.Builder status = createLeaderStatus();
     if (status.getLeader()) {
-      status.setConnectedChildren(presence.countConnected(replica.getSchedule().siteTimeout()));
+      status.setConnectedChildren(
+          presence.countConnected(replica.getSchedule().getMinSiteTimeout()));
     }
     if (replica.tier == Tier.NATIONAL) {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);

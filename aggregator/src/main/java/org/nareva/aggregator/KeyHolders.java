@@ -46,7 +46,7 @@ final class KeyHolders implements AutoCloseable {
   /** The deadline of a call that makes a holder verify or add the shares of many sites. */
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
 
-  private static final Duration KEY_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration KEY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration STATUS_LINGER = Duration.ofMillis(500);
 
   /** How long a summary's acceptance waits for the slowest holders once 5 have answered. */
@@ -59,15 +59,18 @@ final class KeyHolders implements AutoCloseable {
     this.config = config;
   }
 
-  /** Returns the valid keys of the holders that answer in time, in roster order. */
-  List<Signed> fetchRoundKeys(long round) throws InterruptedException {
+  /**
+   * Returns the valid keys of the holders that answer within {@code linger} of the fifth, in roster
+   * order.
+   */
+  List<Signed> fetchRoundKeys(long round, Duration linger) throws InterruptedException {
     Roster roster = config.getRoster();
     List<Member> holders = roster.getKeyHolders();
     RoundKeyRequest request =
         RoundKeyRequest.newBuilder().setRound(round).setRosterVersion(roster.getVersion()).build();
     return callAll(
         holders.size(),
-        KEY_TIMEOUT,
+        linger,
         index -> {
           Member holder = holders.get(index);
           Signed key = fetchRoundKey(holder, request, roster);

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
@@ -48,12 +49,21 @@ final class NationalDuties implements TierDuties {
   /** Keys are fetched again until the spec, since a holder that restarts has a new one. */
   private static final Duration KEY_REFRESH_INTERVAL = Duration.ofMillis(500);
 
+  /** Without a check_in_window, the wait for the last two holders in each of two requests. */
+  private static final Duration KEY_LINGER = Duration.ofMillis(300);
+
+  private static final Duration KEY_RETRY_DELAY = Duration.ofMillis(100);
+
   /** In bytes: about 500 records. */
   private static final int CHAIN_REPLY_SIZE = 256 << 10;
 
   private record CollectedKeys(long round, List<Signed> keys) {}
 
+  /** The latest change in the number of sites that have checked in. */
+  private record CheckInProgress(long round, int siteCount, Duration sinceOpening) {}
+
   private final Replica replica;
+  private final Presence presence;
   private final RunningSum sum;
   private final KeyHolders keyHolders;
   private final VersionWriter versionWriter;
@@ -66,8 +76,10 @@ final class NationalDuties implements TierDuties {
   private final Witnesses witnesses;
   private final ContinuityProbe continuity;
   private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
+  private CheckInProgress checkIns = new CheckInProgress(0, 0, Duration.ZERO);
 
-  NationalDuties(Replica replica, RunningSum sum) {
+  NationalDuties(Replica replica, Presence presence, RunningSum sum) {
+    this.presence = presence;
     this.replica = replica;
     this.sum = sum;
     keyHolders = new KeyHolders(replica.config);
@@ -168,6 +180,7 @@ final class NationalDuties implements TierDuties {
 
   @Override
   public void setLeading(boolean leading) {
+    presence.resetSilence();
     collectedKeys = new CollectedKeys(0, List.of());
   }
 
@@ -210,6 +223,12 @@ final class NationalDuties implements TierDuties {
       // RosterUpdates is about to adopt the committed roster, or to commit this one.
       return Set.of();
     }
+    Duration sinceOpening = Duration.ofNanos(nowNanos - timed.openedAtNanos());
+    int siteCount = Rounds.countCheckedInSites(round);
+    if (checkIns.round() != round.getNumber() || checkIns.siteCount() != siteCount) {
+      checkIns = new CheckInProgress(round.getNumber(), siteCount, sinceOpening);
+    }
+    Liveness liveness = presence.classifyChildren(round, replica.getSchedule(), activeSinceNanos);
     CollectedKeys collected = collectedKeys;
     return NationalPolicy.decide(
         timed.state(),
@@ -218,9 +237,11 @@ final class NationalDuties implements TierDuties {
             collected.round() == timed.state().getRound().getNumber()
                 ? collected.keys()
                 : List.of(),
-            Duration.ofNanos(nowNanos - timed.openedAtNanos()),
+            sinceOpening,
             Duration.ofNanos(
-                Math.min(nowNanos - timed.phaseStartedAtNanos(), nowNanos - activeSinceNanos))));
+                Math.min(nowNanos - timed.phaseStartedAtNanos(), nowNanos - activeSinceNanos)),
+            checkIns.sinceOpening(),
+            liveness));
   }
 
   @Override
@@ -333,15 +354,20 @@ final class NationalDuties implements TierDuties {
   }
 
   private void collectKeys(long round) throws InterruptedException {
-    for (boolean isFirstPass = true; ; isFirstPass = false) {
-      List<Signed> keys = keyHolders.fetchRoundKeys(round);
+    // In round 1, holders may still be starting.
+    boolean usesShortLinger = round > 1 && replica.getSchedule().checkInWindow() == null;
+    for (long attempt = 1; ; attempt++) {
+      Duration linger = usesShortLinger ? KEY_LINGER : KeyHolders.KEY_TIMEOUT;
+      List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
+      // A refresh must not drop a holder that has already answered, and is only slow.
+      usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
       // Each key missing from the spec is one failure fewer that the round survives, so a holder
       // that was only slow is asked a second time.
-      if (!isFirstPass || keys.size() == Roster.KEY_HOLDER_COUNT) {
+      if (attempt > 1 || keys.size() == Roster.KEY_HOLDER_COUNT) {
         collectedKeys = new CollectedKeys(round, keys);
         replica.applied.stateChanged.raise();
       }
-      Thread.sleep(KEY_REFRESH_INTERVAL);
+      Thread.sleep(usesShortLinger ? KEY_RETRY_DELAY : KEY_REFRESH_INTERVAL);
     }
   }
 

@@ -1,46 +1,33 @@
 package org.nareva.aggregator;
 
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.nareva.aggregator.state.SilenceDetector;
-import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.state.FailureDetector;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.config.Schedule;
 
-/** When this replica last heard from each child. It is not replicated. Thread-safe. */
+/** This replica's {@link FailureDetector}, on the system clock. Not replicated. Thread-safe. */
 final class Presence {
-  private final Map<String, Long> lastHeardNanos = new HashMap<>();
-  private @Nullable SilenceDetector detector;
-  private long detectorRound;
+  private final FailureDetector detector;
+
+  Presence(Tier tier) {
+    detector = new FailureDetector(tier, System.nanoTime());
+  }
 
   synchronized void recordActivity(String childId) {
-    long nowNanos = System.nanoTime();
-    lastHeardNanos.put(childId, nowNanos);
-    if (detector != null) {
-      detector.recordActivity(childId, nowNanos);
-    }
+    detector.recordActivity(childId, System.nanoTime());
   }
 
   synchronized int countConnected(Duration timeout) {
-    long threshold = System.nanoTime() - timeout.toNanos();
-    return (int) lastHeardNanos.values().stream().filter(heard -> heard - threshold > 0).count();
+    return detector.countHeardSince(System.nanoTime() - timeout.toNanos());
   }
 
-  /** Silence counts from the first call for {@code round}, or after {@link #resetSilence}. */
-  synchronized Set<String> findSilent(Round round, Schedule schedule) {
-    long nowNanos = System.nanoTime();
-    if (detector == null || detectorRound != round.getNumber()) {
-      detector = new SilenceDetector(schedule, nowNanos);
-      detectorRound = round.getNumber();
-    }
-    return detector.findSilent(
-        round.getChildrenList().stream().map(Child::getId).toList(), nowNanos);
+  synchronized Liveness classifyChildren(Round round, Schedule schedule, long activeSinceNanos) {
+    return detector.classifyChildren(round, schedule, activeSinceNanos, System.nanoTime());
   }
 
   synchronized void resetSilence() {
-    detector = null;
+    detector.resetSilence();
   }
 }

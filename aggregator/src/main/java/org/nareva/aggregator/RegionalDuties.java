@@ -19,9 +19,9 @@ import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.SilenceDetector;
 import org.nareva.aggregator.state.SpendRecords;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -36,7 +36,6 @@ import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.CheckInRequest;
@@ -146,31 +145,22 @@ final class RegionalDuties implements TierDuties {
       long nowNanos,
       boolean mayBePartitioned) {
     Round round = timed.state().getRound();
-    Set<String> silentSites =
-        findSilentSites(round, Duration.ofNanos(nowNanos - activeSinceNanos), mayBePartitioned);
+    // Called in every case, since the round's first call starts the detector.
+    Liveness liveness = presence.classifyChildren(round, replica.getSchedule(), activeSinceNanos);
     return Sets.union(
         RegionalPolicy.decide(
             round,
-            new RegionalPolicy.Inputs(replica.getRoster(), regionId, nationalView, silentSites)),
+            new RegionalPolicy.Inputs(
+                replica.getRoster(),
+                regionId,
+                nationalView,
+                mayBePartitioned ? Liveness.ALL_LIVE : liveness)),
         Set.of(new Action.CopyVersionFiles()));
   }
 
   @Override
   public BindableService getService() {
     return new WitnessService(replica, national);
-  }
-
-  /** Returns no site while the sites may still be discovering this leader, or cannot reach it. */
-  private Set<String> findSilentSites(Round round, Duration activeTime, boolean mayBePartitioned) {
-    Schedule schedule = replica.getSchedule();
-    // Called first in every case, since the round's first call starts the detector.
-    Set<String> silentSites = presence.findSilent(round, schedule);
-    Duration discoveryTimeout =
-        SilenceDetector.computeDiscoveryTimeout(
-            schedule.siteTimeout(),
-            presence.countConnected(activeTime),
-            Rounds.countCheckedInSites(round));
-    return mayBePartitioned || activeTime.compareTo(discoveryTimeout) < 0 ? Set.of() : silentSites;
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.nareva.simulation;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
@@ -56,7 +58,9 @@ final class NationalLeader extends Leader {
             world.roster,
             keyRound == state.getRound().getNumber() ? roundKeys : List.of(),
             measureElapsed(openedAtMillis),
-            measureElapsed(phaseStartedAtMillis)));
+            measureElapsed(phaseStartedAtMillis),
+            /* lastCheckIn= */ Duration.ZERO,
+            Liveness.ALL_LIVE));
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
@@ -41,7 +42,7 @@ final class RegionalLeader extends Leader {
 
   @Override
   Set<Action> decideActions() {
-    Duration timeout = world.roster.getSettings().schedule().siteTimeout();
+    Duration timeout = world.roster.getSettings().schedule().getMinSiteTimeout();
     long watchedSinceMillis = Math.max(openedAtMillis, electedAtMillis);
     Set<String> silentSites = new HashSet<>();
     for (Child site : state.getRound().getChildrenList()) {
@@ -53,7 +54,8 @@ final class RegionalLeader extends Leader {
     }
     return RegionalPolicy.decide(
         state.getRound(),
-        new RegionalPolicy.Inputs(world.roster, group.id, nationalView, silentSites));
+        new RegionalPolicy.Inputs(
+            world.roster, group.id, nationalView, Liveness.fromAbsent(silentSites)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,15 +22,27 @@ import org.nareva.protocol.v1.Signed;
 
 /** Decides what the national leader does next. It affects progress only, never safety. */
 public final class NationalPolicy {
+  /** The shortest wait for further check-ins, once every live region has reported 8 sites. */
+  private static final Duration SITE_LINGER = Duration.ofMillis(100);
+
+  /** The shortest wait, after the latest check-in, for a live region that has not. */
+  private static final Duration REGION_LINGER = Duration.ofSeconds(1);
+
   /**
    * What the leader knows beyond the replicated state.
    *
    * @param roundKeys the verified keys for the current round, in roster order
    * @param sinceOpening the time since this replica applied the round's opening
    * @param inPhase the time that this leader has held a quorum in the round's current phase
+   * @param lastCheckIn the time from the opening until the checked-in site count last changed
    */
   public record Inputs(
-      Roster roster, List<Signed> roundKeys, Duration sinceOpening, Duration inPhase) {
+      Roster roster,
+      List<Signed> roundKeys,
+      Duration sinceOpening,
+      Duration inPhase,
+      Duration lastCheckIn,
+      Liveness liveness) {
     Schedule getSchedule() {
       return roster.getSettings().schedule();
     }
@@ -99,7 +112,7 @@ public final class NationalPolicy {
               "no spec by the deadline; %d key holders answered and %d are required"
                   .formatted(keyCount, Roster.KEY_THRESHOLD)));
     }
-    boolean windowPassed = hasElapsed(inputs.sinceOpening(), schedule.checkInWindow());
+    boolean windowPassed = hasElapsed(inputs.sinceOpening(), schedule.getMaxCheckInWindow());
     boolean hasPendingRoster = Rosters.getLast(state).getVersion() > round.getRosterVersion();
     if (keyCount < Roster.KEY_THRESHOLD && windowPassed && hasPendingRoster) {
       // That roster may renew the missing holders, and a round without a spec has cost nothing.
@@ -109,7 +122,8 @@ public final class NationalPolicy {
               Reason.TOO_FEW_KEY_HOLDERS,
               "a new roster is pending, and only %d key holders answered".formatted(keyCount)));
     }
-    if (keyCount < Roster.KEY_THRESHOLD || !(allAnswered || windowPassed)) {
+    if (keyCount < Roster.KEY_THRESHOLD
+        || !(allAnswered || windowPassed || hasDerivedWindowPassed(round, inputs))) {
       return Optional.empty();
     }
     return Optional.of(
@@ -121,6 +135,28 @@ public final class NationalPolicy {
                 round.getModel().getHash(),
                 checkedIn,
                 inputs.roundKeys())));
+  }
+
+  /** The window ends once check-ins stop arriving. It scales with their latency under overload. */
+  private static boolean hasDerivedWindowPassed(Round round, Inputs inputs) {
+    if (inputs.getSchedule().checkInWindow() != null) {
+      return false;
+    }
+    Liveness liveness = inputs.liveness();
+    boolean awaitsRegion =
+        round.getChildrenList().stream()
+            .filter(region -> !region.getAnswered() && region.getCheckedInSiteCount() == 0)
+            .map(Child::getId)
+            .anyMatch(
+                id -> !liveness.silentIds().contains(id) || liveness.startingIds().contains(id));
+    if (awaitsRegion && round.getNumber() == 1) {
+      return false;
+    }
+    Duration linger =
+        awaitsRegion
+            ? Comparators.max(REGION_LINGER, inputs.lastCheckIn())
+            : Comparators.max(SITE_LINGER, inputs.lastCheckIn().dividedBy(4));
+    return hasElapsed(inputs.sinceOpening(), inputs.lastCheckIn().plus(linger));
   }
 
   private static Command refuseCheckIn(Round round, int checkedIn, int floor) {
@@ -159,8 +195,13 @@ public final class NationalPolicy {
               Reason.BELOW_FLOOR,
               "at most %d sites can deliver; the floor is %d".formatted(reachable, floor)));
     }
+    boolean mayOmitRegions =
+        schedule.siteTimeout() == null && Rounds.countAcceptedSites(round) >= floor;
     boolean announced = round.getPhase() == Phase.PHASE_DEADLINE_PASSED;
     if (round.getChildrenList().stream().noneMatch(Rounds::isUndecided)
+        || (mayOmitRegions
+            && round.getChildrenList().stream()
+                .noneMatch(region -> isAwaited(region, inputs.liveness())))
         || (announced && hasElapsed(inputs.inPhase(), schedule.grace()))) {
       return Optional.of(Commands.createSeal(number));
     }
@@ -168,6 +209,13 @@ public final class NationalPolicy {
       return Optional.of(Commands.forRound(number).setAnnounceDeadline(Commands.MARKER).build());
     }
     return Optional.empty();
+  }
+
+  /** A region that has joined gets the longer timeout, since its sites may have paid. */
+  private static boolean isAwaited(Child region, Liveness liveness) {
+    boolean hasJoined = region.getCheckedInSiteCount() > 0 || region.hasOffer();
+    Set<String> failedIds = hasJoined ? liveness.absentIds() : liveness.silentIds();
+    return Rounds.isUndecided(region) && !failedIds.contains(region.getId());
   }
 
   /** Ends a round whose publication keeps failing for a cause other than the key holders. */

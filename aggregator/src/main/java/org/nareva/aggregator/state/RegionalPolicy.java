@@ -13,6 +13,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Spec;
 
 /** Decides what a regional leader does next. It affects progress only, never safety. */
 public final class RegionalPolicy {
@@ -20,10 +21,8 @@ public final class RegionalPolicy {
    * What the leader knows beyond the replicated state.
    *
    * @param nationalView the newest view received from the national tier
-   * @param silentSites the sites not heard from for {@code site_timeout} under this leader
    */
-  public record Inputs(
-      Roster roster, String regionId, RoundView nationalView, Set<String> silentSites) {}
+  public record Inputs(Roster roster, String regionId, RoundView nationalView, Liveness liveness) {}
 
   private RegionalPolicy() {}
 
@@ -51,7 +50,8 @@ public final class RegionalPolicy {
       default -> {}
     }
     Phase nationalPhase = getNationalPhase(round, inputs);
-    if (nationalPhase == Phase.PHASE_OPEN
+    // The first spec awaits every region's report, and so the sites that are still starting.
+    if ((nationalPhase == Phase.PHASE_OPEN && !hasStartingSite(round, inputs))
         || (round.hasRefusal() && !Rounds.isAtLeast(nationalPhase, Phase.PHASE_SEALED))) {
       actions.add(new Action.Report(createReport(round, inputs)));
     }
@@ -84,8 +84,8 @@ public final class RegionalPolicy {
       return Optional.of(
           Commands.forRound(number).setRefuse(createClosedRefusal(inputs.nationalView())).build());
     }
-    int pendingCount = Rounds.sumChildren(round, site -> isPending(site, inputs) ? 1 : 0);
-    int possibleCount = pendingCount + Rounds.countAcceptedSites(round);
+    int possibleCount =
+        Rounds.countAcceptedSites(round) + countUndecided(round, inputs.liveness().absentIds());
     if (possibleCount < Roster.MIN_REGION_SITES) {
       return Optional.of(
           Commands.createRefusal(
@@ -96,7 +96,10 @@ public final class RegionalPolicy {
     }
     boolean deadlinePassed = nationalPhase == Phase.PHASE_DEADLINE_PASSED;
     if (round.getPhase() == Phase.PHASE_COLLECTING) {
-      return pendingCount == 0 || deadlinePassed
+      boolean isComplete =
+          countUndecided(round, inputs.liveness().silentIds()) == 0
+              && !needsSilentSites(round, possibleCount);
+      return isComplete || deadlinePassed
           ? Optional.of(Commands.createSeal(number))
           : Optional.empty();
     }
@@ -110,6 +113,29 @@ public final class RegionalPolicy {
       return Optional.of(Commands.createSpec(number, inputs.nationalView().getSpec()));
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether the accepted sites are fewer than 8, or than this region's proportional share
+   * of the floor. The round reaches its floor if every region delivers that share.
+   */
+  private static boolean needsSilentSites(Round round, int possibleCount) {
+    long acceptedCount = Rounds.countAcceptedSites(round);
+    Spec spec = Rounds.parseSpec(round);
+    return acceptedCount < possibleCount
+        && (acceptedCount < Roster.MIN_REGION_SITES
+            || acceptedCount * spec.getCheckedIn() < (long) possibleCount * spec.getFloor());
+  }
+
+  private static int countUndecided(Round round, Set<String> excludedIds) {
+    return Rounds.sumChildren(
+        round, site -> Rounds.isUndecided(site) && !excludedIds.contains(site.getId()) ? 1 : 0);
+  }
+
+  private static boolean hasStartingSite(Round round, Inputs inputs) {
+    return round.getChildrenList().stream()
+        .anyMatch(
+            site -> !site.getAnswered() && inputs.liveness().startingIds().contains(site.getId()));
   }
 
   private static CheckInRequest createReport(Round round, Inputs inputs) {
@@ -135,6 +161,6 @@ public final class RegionalPolicy {
   }
 
   private static boolean isPending(Child site, Inputs inputs) {
-    return Rounds.isUndecided(site) && !inputs.silentSites().contains(site.getId());
+    return Rounds.isUndecided(site) && !inputs.liveness().absentIds().contains(site.getId());
   }
 }

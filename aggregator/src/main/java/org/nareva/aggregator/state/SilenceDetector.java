@@ -12,9 +12,9 @@ import org.nareva.protocol.config.Schedule;
 /**
  * Decides which sites are silent, during one round under one leader. It reads no clock.
  *
- * <p>While heartbeats are punctual, a site is silent after exactly {@code site_timeout}. An
- * overloaded machine or network delays many sites at once, so the sites that are heard measure the
- * delay to expect of the others. journal/overload.md has the measurements. Not thread-safe.
+ * <p>While heartbeats are punctual, a site is silent after exactly the timeout. An overloaded
+ * machine or network delays many sites at once, so the sites that are heard measure the delay to
+ * expect of the others. journal/overload.md has the measurements. Not thread-safe.
  */
 public final class SilenceDetector {
   /** An outage is a period without a message from any site. This much of each is not silence. */
@@ -22,6 +22,9 @@ public final class SilenceDetector {
 
   /** A heartbeat may be delayed by this multiple of the recent delay. */
   private static final int DELAY_FACTOR = 6;
+
+  /** Without a {@code site_timeout}, this multiple of the common delay is added to the timeout. */
+  private static final int DERIVED_MARGIN_FACTOR = 3;
 
   private static final double DELAY_HALF_LIFE_NANOS = 10e9;
   private static final Duration DISCOVERY_TIMEOUT = Duration.ofSeconds(4);
@@ -40,13 +43,15 @@ public final class SilenceDetector {
   }
 
   private final long timeoutNanos;
+  private final int marginFactor;
   private final long intervalNanos;
   private final Contact start;
   private final Map<String, Contact> contacts = new HashMap<>();
   private Contact latest;
 
-  public SilenceDetector(Schedule schedule, long startNanos) {
-    timeoutNanos = schedule.siteTimeout().toNanos();
+  public SilenceDetector(Schedule schedule, Duration timeout, long startNanos) {
+    timeoutNanos = timeout.toNanos();
+    marginFactor = schedule.siteTimeout() == null ? DERIVED_MARGIN_FACTOR : 0;
     intervalNanos = schedule.getHeartbeatInterval().toNanos();
     start = new Contact(startNanos, 0, 0);
     latest = start;
@@ -83,7 +88,7 @@ public final class SilenceDetector {
       Contact contact = contacts.getOrDefault(siteId, start);
       long silenceNanos = nowNanos - contact.timeNanos() - (outageNanos - contact.outageNanos());
       double delayNanos = Math.max(commonDelayNanos, contact.getDelayNanos(nowNanos));
-      if (silenceNanos >= timeoutNanos
+      if (silenceNanos >= timeoutNanos + marginFactor * commonDelayNanos
           && silenceNanos >= intervalNanos + DELAY_FACTOR * delayNanos) {
         silentIds.add(siteId);
       }

@@ -37,7 +37,9 @@ class BudgetExhaustionTest {
     CheckInRequest.Builder report = CheckInRequest.newBuilder().setAllAnswered(true);
     group.checkIn(0, report.clone().setSiteCount(firstCheckedInCount));
     group.checkIn(1, report.setExhaustedSiteCount(secondExhaustedCount));
-    var inputs = new NationalPolicy.Inputs(roster, List.of(), Duration.ZERO, Duration.ZERO);
+    var inputs =
+        new NationalPolicy.Inputs(
+            roster, List.of(), Duration.ZERO, Duration.ZERO, Duration.ZERO, Liveness.ALL_LIVE);
 
     for (Action action : NationalPolicy.decide(group.state, inputs)) {
       if (action instanceof Action.Propose proposal) {

@@ -255,7 +255,13 @@ class NationalPolicyTest {
   private Set<Action> decideActions(Duration sinceOpening, Duration inPhase) {
     return NationalPolicy.decide(
         national.state,
-        new NationalPolicy.Inputs(roster, roundKeys.subList(0, keyCount), sinceOpening, inPhase));
+        new NationalPolicy.Inputs(
+            roster,
+            roundKeys.subList(0, keyCount),
+            sinceOpening,
+            inPhase,
+            ZERO,
+            Liveness.ALL_LIVE));
   }
 
   private static Command getOnlyProposal(Set<Action> actions) {

@@ -176,7 +176,8 @@ class RegionalPolicyTest {
   private Set<Action> decideActions(RoundView.Builder nationalView, String... silentSites) {
     return RegionalPolicy.decide(
         region.getRound(),
-        new RegionalPolicy.Inputs(roster, "region-0", nationalView.build(), Set.of(silentSites)));
+        new RegionalPolicy.Inputs(
+            roster, "region-0", nationalView.build(), Liveness.fromAbsent(Set.of(silentSites))));
   }
 
   private static RoundView.Builder createView(Phase phase) {

@@ -95,7 +95,7 @@ class SilenceDetectorTest {
   private static Map<Integer, Integer> findSilenceTimes(
       int firstMillis, BiPredicate<Integer, Integer> isHeard) {
     var schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 0, false);
-    var detector = new SilenceDetector(schedule, 0);
+    var detector = new SilenceDetector(schedule, TIMEOUT, 0);
     Map<Integer, Integer> times = new HashMap<>();
     for (int millis = 100; millis <= 100_000; millis += 100) {
       long nowNanos = millis * 1_000_000L;

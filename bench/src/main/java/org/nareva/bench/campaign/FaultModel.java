@@ -79,7 +79,9 @@ record FaultModel(Attendance attendance, int refusedRound) {
   private boolean isSiteFaultTolerated(Fault fault, List<Fault> siteFaults) {
     Workload workload = attendance.workload();
     Duration outage = fault.duration();
-    if (outage == null) {
+    // With a derived timeout, a round does not wait for an absent site.
+    Duration siteTimeout = workload.siteTimeout();
+    if (outage == null || siteTimeout == null) {
       return false;
     }
     if (fault.trigger() instanceof Fault.AfterOpening(Duration delay)) {
@@ -92,7 +94,7 @@ record FaultModel(Attendance attendance, int refusedRound) {
     int missedRoundCount = workload.rounds() - 1 - fault.round();
     return !mayMissRecording
         && missedRoundCount > 0
-        && outage.compareTo(workload.siteTimeout().multipliedBy(missedRoundCount)) <= 0;
+        && outage.compareTo(siteTimeout.multipliedBy(missedRoundCount)) <= 0;
   }
 
   private boolean isGroupAvailable(Target.Replicas group, List<Fault> faults) {

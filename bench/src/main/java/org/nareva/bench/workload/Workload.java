@@ -21,7 +21,7 @@ public record Workload(
     int rounds,
     Duration period,
     Duration deadline,
-    Duration siteTimeout,
+    @Nullable Duration siteTimeout,
     int regionalReplicas,
     int nationalReplicas,
     TrainerKind trainer,

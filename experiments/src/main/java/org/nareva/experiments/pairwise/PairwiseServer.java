@@ -62,7 +62,7 @@ final class PairwiseServer implements AutoCloseable {
             neighborCount,
             site ->
                 System.nanoTime() - deadlineNanos[0] < 0
-                    && service.isAlive(site, schedule.siteTimeout()),
+                    && service.isAlive(site, schedule.getMinSiteTimeout()),
             step -> {
               if (step.equals(ServerRound.VECTORS_STEP)) {
                 deadlineNanos[0] = System.nanoTime() + schedule.grace().toNanos();

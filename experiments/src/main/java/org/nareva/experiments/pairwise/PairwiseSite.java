@@ -89,7 +89,7 @@ final class PairwiseSite implements AutoCloseable {
           stub.sendHeartbeat(Empty.getDefaultInstance());
         }
         Thread.sleep(
-            roster.getSettings().schedule().siteTimeout().dividedBy(HEARTBEATS_PER_TIMEOUT));
+            roster.getSettings().schedule().getMinSiteTimeout().dividedBy(HEARTBEATS_PER_TIMEOUT));
       }
     } catch (StatusException | InterruptedException e) {
       LOG.debug("{} stopped its heartbeats", config.getSelf().id(), e);

@@ -120,8 +120,8 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         table.get("period", TomlValue::asDuration, defaults.period()),
         table.get("deadline", TomlValue::asDuration, defaults.deadline()),
         table.get("grace", TomlValue::asDuration, defaults.grace()),
-        table.get("check_in_window", TomlValue::asDuration, defaults.checkInWindow()),
-        table.get("site_timeout", TomlValue::asDuration, defaults.siteTimeout()),
+        table.find("check_in_window").map(TomlValue::asDuration).orElse(null),
+        table.find("site_timeout").map(TomlValue::asDuration).orElse(null),
         table.get("max_rounds", TomlValue::asLong, defaults.maxRounds()),
         table.get("start_paused", TomlValue::asBoolean, defaults.startPaused()));
   }

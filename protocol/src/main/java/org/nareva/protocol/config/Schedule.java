@@ -2,6 +2,7 @@ package org.nareva.protocol.config;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The timing of rounds.
@@ -9,8 +10,10 @@ import java.time.Duration;
  * @param period time between openings; zero runs rounds back to back
  * @param deadline time from an opening until regions seal
  * @param grace time after the deadline for regions to deliver their summaries
- * @param checkInWindow longest wait for check-ins before the spec is made
- * @param siteTimeout silence after which a region stops waiting for a site
+ * @param checkInWindow longest wait for check-ins before the spec is made; null to derive it from
+ *     their arrival times
+ * @param siteTimeout silence after which a region stops waiting for a site; null to derive it from
+ *     the heartbeats
  * @param maxRounds the last round to open; 0 for no limit
  * @param startPaused whether the first round waits for an operator
  */
@@ -18,8 +21,8 @@ public record Schedule(
     Duration period,
     Duration deadline,
     Duration grace,
-    Duration checkInWindow,
-    Duration siteTimeout,
+    @Nullable Duration checkInWindow,
+    @Nullable Duration siteTimeout,
     long maxRounds,
     boolean startPaused) {
   public static final Schedule DEFAULT =
@@ -27,24 +30,40 @@ public record Schedule(
           Duration.ofMinutes(20),
           Duration.ofMinutes(15),
           Duration.ofMinutes(3),
-          Duration.ofMinutes(1),
-          Duration.ofMinutes(1),
+          null,
+          null,
           0,
           false);
 
   private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
+  /** One heartbeat interval, an outage of 2 s, and 1 s to reconnect. */
+  private static final Duration MIN_DERIVED_SITE_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final Duration MAX_DERIVED_CHECK_IN_WINDOW = Duration.ofMinutes(1);
+
   public Schedule {
     ConfigException.require(!period.isNegative(), "period must not be negative");
     ConfigException.require(deadline.isPositive(), "deadline must be positive");
     ConfigException.require(grace.isPositive(), "grace must be positive");
-    ConfigException.require(checkInWindow.isPositive(), "check_in_window must be positive");
-    ConfigException.require(siteTimeout.isPositive(), "site_timeout must be positive");
+    ConfigException.require(
+        checkInWindow == null || checkInWindow.isPositive(), "check_in_window must be positive");
+    ConfigException.require(
+        siteTimeout == null || siteTimeout.isPositive(), "site_timeout must be positive");
     ConfigException.require(maxRounds >= 0, "max_rounds must be 0 or more, not %d", maxRounds);
   }
 
   /** Returns the longest wait of a child's poll, each of which is a heartbeat. */
   public Duration getHeartbeatInterval() {
-    return Comparators.min(siteTimeout.dividedBy(3), MAX_HEARTBEAT_INTERVAL);
+    return Comparators.min(getMinSiteTimeout().dividedBy(3), MAX_HEARTBEAT_INTERVAL);
+  }
+
+  /** Returns the site timeout that applies while heartbeats are punctual. */
+  public Duration getMinSiteTimeout() {
+    return siteTimeout == null ? MIN_DERIVED_SITE_TIMEOUT : siteTimeout;
+  }
+
+  public Duration getMaxCheckInWindow() {
+    return checkInWindow == null ? MAX_DERIVED_CHECK_IN_WINDOW : checkInWindow;
   }
 }
