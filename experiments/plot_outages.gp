@@ -2,14 +2,14 @@
 set terminal svg size 820,480 font "sans,13" background "white"
 set output "journal/failure-detection.svg"
 set datafile separator ","
-set title "Site timeouts of 2, 3, 4 (derived, circled), 5, 10, 20, 30 and 60 s, from left to right"
+set title "Points: site timeouts of 2, 3, 4 (derived, circled), 5, 10, 20, 30 and 60 s"
 set xlabel "Mean time to the seal, s"
-set ylabel "Releases lost by the site with the outage, %"
+set ylabel "Lost releases of that site, %"
 set logscale x
 set xrange [3:80]
 set xtics (4, 6, 10, 20, 40, 60)
 set yrange [-5:105]
-set key outside title "Outage"
+set key outside title "One site's outage"
 set grid
 rows = "journal/failure-detection.csv"
 plot for [outage in "1 2 3 5 10 20 30 60"] "< grep '^[^,]*,".outage.",' ".rows." | sort -t, -k3n" \
