@@ -133,14 +133,16 @@ def check_lists(history: History) -> Iterator[str]:
 
 def check_masks(history: History) -> Iterator[str]:
     owners: dict[tuple[int, ...], tuple[str, int]] = {}
-    moduli = {spec["round"]: spec["modulus"] for spec in list_specs(history)}
+    specs = {spec["round"]: spec for spec in list_specs(history)}
     releases = {(each["site"], each["round"]): each["prefix"] for each in history["ReleaseDrawn"]}
     for sample in history["PayloadSampled"]:
         owner = (sample["child"], sample["round"])
         release = releases.get(owner)
         if release and sample["offset"] == 0:
-            modulus = moduli[sample["round"]]
-            values = unpack_values(base64.b64decode(sample["bytes"]), (modulus - 1).bit_length())
+            spec = specs[sample["round"]]
+            modulus, code_count = spec["modulus"], 2 ** spec["upload_bits"] - 1
+            codes = unpack_values(base64.b64decode(sample["bytes"]), spec["upload_bits"])
+            values = [(code * modulus + code_count // 2) // code_count for code in codes]
             mask = tuple(
                 (value - plain) % modulus for value, plain in zip(values, release, strict=True)
             )

@@ -15,6 +15,7 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -144,11 +145,12 @@ final class Intake {
   private void verifyOffer(String childId, Offer offer, RoundSpec spec) {
     int siteCount = duties.verifyOffer(childId, offer, spec).size();
     long size = getPayloadId(offer).size();
-    if (size <= spec.getVectorSize() || size > spec.getMaxPayloadSize(siteCount)) {
+    long vectorSize = spec.getVectorSize(PayloadKind.fromSiteCount(siteCount));
+    if (size <= vectorSize || size > spec.getMaxPayloadSize(siteCount)) {
       throw new RefusedException(
           Reason.MALFORMED,
           "payload size %d is outside (%d, %d]"
-              .formatted(size, spec.getVectorSize(), spec.getMaxPayloadSize(siteCount)));
+              .formatted(size, vectorSize, spec.getMaxPayloadSize(siteCount)));
     }
   }
 

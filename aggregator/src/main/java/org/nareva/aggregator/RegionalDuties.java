@@ -30,6 +30,7 @@ import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -325,7 +326,8 @@ final class RegionalDuties implements TierDuties {
         .getPayloads()
         .put(
             output -> {
-              PayloadFormat.write(output, spec, total, ShareBundle.getDefaultInstance());
+              PayloadFormat.write(
+                  output, spec, PayloadKind.SUMMARY, total, ShareBundle.getDefaultInstance());
               // Concatenated bundles are one bundle, so only one site's shares are in memory.
               for (Child site : Rounds.getAcceptedChildren(round)) {
                 replica.readShares(site, spec).writeTo(output);

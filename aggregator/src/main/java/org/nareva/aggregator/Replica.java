@@ -124,14 +124,15 @@ final class Replica implements AutoCloseable {
 
   /** Returns the shares of an accepted child, checked against their signed hashes. */
   ShareBundle readShares(Child child, RoundSpec spec) throws IOException {
+    int siteCount = child.getOffer().getHeadersCount();
     try {
-      ShareBundle shares = PayloadFormat.readShares(getPayloadFile(child, false), spec);
+      ShareBundle shares = PayloadFormat.readShares(getPayloadFile(child, false), spec, siteCount);
       PayloadFormat.verifyShares(
           shares, spec, SiteHeader.parseAll(child.getOffer().getHeadersList()));
       return shares;
     } catch (RefusedException _) {
       // They passed this check before the acceptance, so the disk has damaged them.
-      return PayloadFormat.readShares(getPayloadFile(child, true), spec);
+      return PayloadFormat.readShares(getPayloadFile(child, true), spec, siteCount);
     }
   }
 

@@ -11,6 +11,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.masking.Fingerprint;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -88,7 +89,11 @@ final class RunningSum {
       roundNumber = 0;
       for (Child child : Rounds.getAcceptedChildren(round)) {
         if (addedChildren.add(child.getId())) {
-          PayloadFormat.addTo(sum, replica.getPayloadFile(child, damagedRound == number), spec);
+          PayloadFormat.addTo(
+              sum,
+              replica.getPayloadFile(child, damagedRound == number),
+              spec,
+              PayloadKind.fromSiteCount(child.getOffer().getHeadersCount()));
         }
       }
       roundNumber = number;

@@ -15,6 +15,7 @@ import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
 import org.nareva.model.TrainingCopy;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
@@ -56,7 +57,7 @@ final class WarmUp {
     int length = Mask.GROUP_LENGTH;
     int[] sum = sampleResidues(spec, length);
     int[] values = new int[length];
-    Packing packing = spec.createPacking();
+    Packing packing = spec.createPacking(PayloadKind.SUMMARY);
     ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(packing.getPackedSize(length)));
     for (int offset = 0; offset < spec.getPaddedLength(); offset += length) {
       packing.pack(sum, 0, length, buffer.clear());

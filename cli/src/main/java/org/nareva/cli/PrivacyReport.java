@@ -184,7 +184,9 @@ final class PrivacyReport {
         IntStream.rangeClosed(minFloor, maxFloor)
             .mapToObj(
                 floor -> Calibration.compute(settings.dimension(), rosterSize, floor, allowance))
-            .max(Comparator.comparingInt(Calibration::modulus))
+            .max(
+                Comparator.comparingInt(Calibration::uploadBits)
+                    .thenComparingInt(Calibration::modulus))
             .orElseThrow();
     SiteResources resources = SiteResources.estimate(settings, widest, releaseCount);
     Duration period = settings.schedule().period();

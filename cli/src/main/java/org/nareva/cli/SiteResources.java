@@ -35,12 +35,12 @@ record SiteResources(long uploadSize, long downloadSize, long diskSize, long mem
   /** Code, thread stacks and network buffers. */
   private static final long NON_HEAP_SIZE = 200 * MIB;
 
-  /** {@code calibration} has the largest modulus of any floor. */
+  /** {@code calibration} has the largest uploadBits of any floor. */
   static SiteResources estimate(Settings settings, Calibration calibration, long releaseCount) {
     Modulus modulus = Modulus.of(calibration.modulus());
     int fullShareCount = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD;
     long uploadSize =
-        modulus.getPackedSize(Release.getLength(calibration.dimension()))
+        Modulus.getPackedSize(Release.getLength(calibration.dimension()), calibration.uploadBits())
             + fullShareCount * modulus.getPackedSize(Ring.DEGREE)
             + Roster.KEY_HOLDER_COUNT * SHARE_OVERHEAD;
     long modelSize = (long) Float.BYTES * calibration.dimension();

@@ -19,6 +19,7 @@ import org.nareva.model.Safetensors;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.Unmasking;
 import org.nareva.protocol.config.Identity;
@@ -133,7 +134,9 @@ public final class ScriptedLeader {
 
   private BlobRef putSummary(int[] total, ShareBundle shares, RoundSpec spec) throws IOException {
     return Blobs.toRef(
-        replica.getPayloads().put(output -> PayloadFormat.write(output, spec, total, shares)));
+        replica
+            .getPayloads()
+            .put(output -> PayloadFormat.write(output, spec, PayloadKind.SUMMARY, total, shares)));
   }
 
   private BlobRef putChangedTensors(BlobRef file) throws IOException {

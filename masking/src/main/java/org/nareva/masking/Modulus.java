@@ -42,7 +42,14 @@ public final class Modulus {
 
   /** As {@link Packing#getPackedSize}, for a JVM without the Vector API. */
   public long getPackedSize(int valueCount) {
-    return (long) Ring.countBlocks(valueCount) * (Ring.DEGREE / Byte.SIZE) * getBitWidth();
+    return getPackedSize(valueCount, getBitWidth());
+  }
+
+  /**
+   * Returns the size in bytes of {@code valueCount} values, in whole blocks, at {@code bitWidth}.
+   */
+  public static long getPackedSize(int valueCount, int bitWidth) {
+    return (long) Ring.countBlocks(valueCount) * (Ring.DEGREE / Byte.SIZE) * bitWidth;
   }
 
   /** Returns the representative of {@code residue} in {@code (-q/2, q/2)}. */

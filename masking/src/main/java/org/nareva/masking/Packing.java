@@ -1,7 +1,9 @@
 package org.nareva.masking;
 
+import static jdk.incubator.vector.VectorOperators.ASHR;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.MAX;
 import static org.nareva.masking.Lanes.INTS;
 
 import java.nio.BufferOverflowException;
@@ -11,11 +13,13 @@ import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.Objects;
 import jdk.incubator.vector.IntVector;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Whole blocks of residues at the modulus's bit width. A block is 16 little-endian bit streams,
- * interleaved word by word, so that one SIMD shift serves 16 values. The encoding is canonical. A
- * buffer's byte order is ignored; its position advances only on success. Thread-safe.
+ * Whole blocks of residues at the modulus's bit width, or at a smaller one through a {@link
+ * ModulusSwitch}. A block is 16 little-endian bit streams, interleaved word by word, so that one
+ * SIMD shift serves 16 values. The encoding is canonical. A buffer's byte order is ignored; its
+ * position advances only on success. Thread-safe.
  */
 public final class Packing {
   /** Part of the wire format: value {@code n} of a block is in stream {@code n mod 16}. */
@@ -24,16 +28,48 @@ public final class Packing {
   private final Modulus modulus;
   private final int bitWidth;
   private final int wordsPerBlock;
+  private final @Nullable ModulusSwitch modulusSwitch;
 
+  /** Creates a lossless packing. */
   public Packing(Modulus modulus) {
+    this(modulus, modulus.getBitWidth());
+  }
+
+  /** Below the modulus's bit width, packing switches each residue and unpacking lifts it. */
+  public Packing(Modulus modulus, int bitWidth) {
     this.modulus = modulus;
-    bitWidth = modulus.getBitWidth();
+    this.bitWidth = bitWidth;
+    modulusSwitch = bitWidth == modulus.getBitWidth() ? null : new ModulusSwitch(modulus, bitWidth);
     wordsPerBlock = Ring.DEGREE / Integer.SIZE * bitWidth;
   }
 
   /** Returns the size in bytes of {@code valueCount} values, a multiple of the ring degree. */
   public long getPackedSize(int valueCount) {
-    return modulus.getPackedSize(valueCount);
+    return Modulus.getPackedSize(valueCount, bitWidth);
+  }
+
+  /**
+   * Replaces {@code residues[0, count)} by what packing and unpacking them yields, and adds each
+   * signed rounding error to {@code errorSums}, from {@code errorOffset}. Throws
+   * IllegalStateException if an error exceeds {@link ModulusSwitch#getMaxError}.
+   */
+  public void roundResidues(int[] residues, int count, int[] errorSums, int errorOffset) {
+    Objects.checkFromIndexSize(0, count, residues.length);
+    Objects.checkFromIndexSize(errorOffset, count, errorSums.length);
+    Ring.countBlocks(count);
+    if (modulusSwitch == null) {
+      return;
+    }
+    int maxError = modulusSwitch.getMaxError();
+    int[] original = new int[Ring.DEGREE];
+    for (int start = 0; start < count; start += Ring.DEGREE) {
+      System.arraycopy(residues, start, original, 0, Ring.DEGREE);
+      modulusSwitch.switchBlock(residues, start);
+      modulusSwitch.liftBlock(residues, start);
+      if (addErrors(original, residues, start, errorSums, errorOffset + start) > maxError) {
+        throw new IllegalStateException("a rounding error exceeds maxError " + maxError);
+      }
+    }
   }
 
   /** Writes {@code count} values. Throws IllegalArgumentException if one is not a residue. */
@@ -45,9 +81,16 @@ public final class Packing {
     }
     IntBuffer view = createWordView(out);
     int[] words = new int[wordsPerBlock];
+    int[] codes = new int[modulusSwitch == null ? 0 : Ring.DEGREE];
     for (int start = offset; start < offset + count; start += Ring.DEGREE) {
       modulus.checkResidues(values, start, Ring.DEGREE);
-      packBlock(values, start, words);
+      if (modulusSwitch == null) {
+        packBlock(values, start, words);
+      } else {
+        System.arraycopy(values, start, codes, 0, Ring.DEGREE);
+        modulusSwitch.switchBlock(codes, 0);
+        packBlock(codes, 0, words);
+      }
       view.put(words);
     }
     out.position(out.position() + (int) size);
@@ -68,9 +111,31 @@ public final class Packing {
     for (int start = offset; start < offset + count; start += Ring.DEGREE) {
       view.get(words, 0, wordsPerBlock);
       unpackBlock(words, values, start);
+      if (modulusSwitch != null) {
+        modulusSwitch.liftBlock(values, start);
+      }
       modulus.checkResidues(values, start, Ring.DEGREE);
     }
     in.position(in.position() + (int) size);
+  }
+
+  /**
+   * Adds one block of centered differences to {@code sums}, and returns their largest magnitude.
+   */
+  private int addErrors(
+      int[] original, int[] rounded, int roundedOffset, int[] sums, int sumOffset) {
+    int q = modulus.getValue();
+    IntVector magnitudes = IntVector.zero(INTS);
+    for (int i = 0; i < Ring.DEGREE; i += INTS.length()) {
+      IntVector difference =
+          IntVector.fromArray(INTS, rounded, roundedOffset + i)
+              .sub(IntVector.fromArray(INTS, original, i));
+      // A residue just below q rounds to 0.
+      IntVector error = difference.add(difference.add(q / 2).lanewise(ASHR, 31).and(q));
+      error.add(IntVector.fromArray(INTS, sums, sumOffset + i)).intoArray(sums, sumOffset + i);
+      magnitudes = magnitudes.max(error.abs());
+    }
+    return magnitudes.reduceLanes(MAX);
   }
 
   private void packBlock(int[] values, int offset, int[] words) {

@@ -1,7 +1,9 @@
 package org.nareva.privacy;
 
 import java.math.BigInteger;
+import java.util.Optional;
 import org.nareva.masking.Modulus;
+import org.nareva.masking.ModulusSwitch;
 import org.nareva.masking.Ring;
 
 /**
@@ -15,14 +17,24 @@ import org.nareva.masking.Ring;
  * @param sigma the scale of each site's discrete Gaussian noise, in grid units
  * @param quantizationStep K, the number of grid units in one unit of a release
  * @param modulus the prime q
+ * @param uploadBits the bit width of a value in a site's payload; that of q means no switching
  */
 public record Calibration(
-    int dimension, int rosterSize, int floor, int sigma, int quantizationStep, int modulus) {
+    int dimension,
+    int rosterSize,
+    int floor,
+    int sigma,
+    int quantizationStep,
+    int modulus,
+    int uploadBits) {
   public static final int MIN_FLOOR = 8;
   public static final int MIN_SIGMA = 8;
 
   private static final int MIN_GRID = 4096;
   private static final int TAIL_DEVIATIONS = 12;
+
+  /** The largest factor by which modulus switching may raise the deviation of a total. */
+  private static final double MAX_DEVIATION_FACTOR = 1.022;
 
   /** Absorbs the binary rounding of fractions: 0.07 * 100 evaluates to more than 7. */
   private static final double FRACTION_TOLERANCE = 1e-9;
@@ -44,6 +56,13 @@ public record Calibration(
     if (Modulus.of(modulus).getValue() <= sumRange) {
       throw new IllegalArgumentException("modulus must exceed " + sumRange + ", got " + modulus);
     }
+    int minUploadBits = findMinUploadBits(sigma, quantizationStep, modulus);
+    int maxUploadBits = Modulus.of(modulus).getBitWidth();
+    if (uploadBits != minUploadBits && uploadBits != maxUploadBits) {
+      throw new IllegalArgumentException(
+          "uploadBits must be %d or %d, got %d"
+              .formatted(minUploadBits, maxUploadBits, uploadBits));
+    }
     if (computeCost(dimension, floor, sigma).bitLength() >= Long.SIZE) {
       throw new IllegalArgumentException(
           "cost overflows 63 bits for dimension " + dimension + " and sigma " + sigma);
@@ -52,7 +71,7 @@ public record Calibration(
 
   /**
    * Returns the smallest sigma whose cost is within {@code allowance}, the smallest modulus that
-   * any admissible step allows, and the smallest step for that modulus. Throws
+   * any admissible step allows, and the smallest step and upload width for that modulus. Throws
    * IllegalArgumentException if sigma would exceed 2^26, or the modulus 2^31.
    */
   public static Calibration compute(int dimension, int rosterSize, int floor, long allowance) {
@@ -79,7 +98,26 @@ public record Calibration(
                         "no modulus below 2^31 holds the sum of %d sites at dimension %d and sigma %d"
                             .formatted(rosterSize, dimension, sigma)));
     int step = findMinStep(dimension, rosterSize, sigma, modulus);
-    return new Calibration(dimension, rosterSize, floor, sigma, step, modulus);
+    return new Calibration(
+        dimension,
+        rosterSize,
+        floor,
+        sigma,
+        step,
+        modulus,
+        findMinUploadBits(sigma, step, modulus));
+  }
+
+  /** Returns these parameters for payloads at the modulus's full width. */
+  public Calibration withoutModulusSwitch() {
+    return new Calibration(
+        dimension,
+        rosterSize,
+        floor,
+        sigma,
+        quantizationStep,
+        modulus,
+        Modulus.of(modulus).getBitWidth());
   }
 
   /** Returns {@code max(8, minSites, ceil(floorFraction * checkedIn))}. */
@@ -103,9 +141,15 @@ public record Calibration(
     return (double) quantizationStep / getGrid();
   }
 
-  /** Returns the standard deviation of each value in a sum of releases, in units of a release. */
+  /**
+   * Returns the standard deviation of each value in a sum of {@code siteCount} contributions, in
+   * units of a release. It includes the rounding errors of modulus switching.
+   */
   public double getStandardDeviation(int siteCount) {
-    return new Quantizer(quantizationStep).computeStandardDeviation(sigma) * Math.sqrt(siteCount);
+    double deviation = new Quantizer(quantizationStep).computeStandardDeviation(sigma);
+    double errorVariance = findModulusSwitch().map(ModulusSwitch::getErrorVariance).orElse(0.0);
+    // In IEEE 754 sqrt(x * x) == x, so format 1, with errorVariance 0, replays bit for bit.
+    return Math.sqrt(deviation * deviation + errorVariance) * Math.sqrt(siteCount);
   }
 
   /** Returns B, the largest L2 norm of a rounded update, in grid units. The sensitivity is 2B. */
@@ -123,7 +167,9 @@ public record Calibration(
     return computeCost(dimension, floor, sigma).longValueExact();
   }
 
-  /** Tests whether the padded, centered {@code aggregate} can be a sum of that many releases. */
+  /**
+   * Tests whether the padded, centered {@code aggregate} can be a sum of that many contributions.
+   */
   public boolean isWithinNormBound(int[] aggregate, int siteCount) {
     if (aggregate.length < Ring.getPaddedLength(dimension) || siteCount < 1) {
       throw new IllegalArgumentException(
@@ -134,8 +180,10 @@ public record Calibration(
     for (int value : aggregate) {
       squaredNorm += (double) value * value;
     }
+    int maxError = findModulusSwitch().map(ModulusSwitch::getMaxError).orElse(0);
+    double rootLength = Math.sqrt(aggregate.length);
     double noiseNorm =
-        getStandardDeviation(siteCount) * (Math.sqrt(aggregate.length) + TAIL_DEVIATIONS);
+        getStandardDeviation(siteCount) * (rootLength + TAIL_DEVIATIONS) + maxError * rootLength;
     return Math.sqrt(squaredNorm) <= siteCount * getBound() / quantizationStep + noiseNorm;
   }
 
@@ -147,6 +195,25 @@ public record Calibration(
   static long computeMaxSquaredNorm(int dimension) {
     long root = BigInteger.valueOf(4L * dimension).sqrt().longValueExact();
     return (computeIntegerTerm(dimension) + root) / 4;
+  }
+
+  private Optional<ModulusSwitch> findModulusSwitch() {
+    Modulus prime = Modulus.of(modulus);
+    return uploadBits == prime.getBitWidth()
+        ? Optional.empty()
+        : Optional.of(new ModulusSwitch(prime, uploadBits));
+  }
+
+  /** One bit below the modulus's width always qualifies, because its errors are at most 1. */
+  private static int findMinUploadBits(int sigma, int step, int modulus) {
+    double deviation = new Quantizer(step).computeStandardDeviation(sigma);
+    double maxVariance = (MAX_DEVIATION_FACTOR * MAX_DEVIATION_FACTOR - 1) * deviation * deviation;
+    Modulus prime = Modulus.of(modulus);
+    int bitWidth = ModulusSwitch.MIN_BIT_WIDTH;
+    while (new ModulusSwitch(prime, bitWidth).getErrorVariance() > maxVariance) {
+      bitWidth++;
+    }
+    return bitWidth;
   }
 
   private static void checkSizes(int dimension, int rosterSize, int floor) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.masking.Modulus;
+import org.nareva.masking.ModulusSwitch;
 import org.nareva.masking.Ring;
 
 class CalibrationTest {
@@ -50,31 +51,48 @@ class CalibrationTest {
     assertThat(calibration.quantizationStep()).isEqualTo(minStep).isLessThanOrEqualTo(maxStep);
 
     // docs/quantization.md derives the norm check's error probability from this ratio.
+    Modulus modulus = Modulus.of(calibration.modulus());
+    var modulusSwitch = new ModulusSwitch(modulus, calibration.uploadBits());
+    double variance = Math.pow(calibration.withoutModulusSwitch().getStandardDeviation(1), 2);
     double normBound =
         rosterSize * calibration.getBound() / minStep
             + calibration.getStandardDeviation(rosterSize) * (Math.sqrt(Ring.DEGREE) + 12);
-    assertThat(normBound / Math.sqrt(Ring.DEGREE)).isLessThan(0.0528 * calibration.modulus());
+    assertThat(normBound / Math.sqrt(Ring.DEGREE) + modulusSwitch.getMaxError())
+        .isLessThan(0.061 * calibration.modulus());
+
+    assertThat(calibration.getStandardDeviation(1))
+        .isLessThanOrEqualTo(1.022 * Math.sqrt(variance));
+    double narrowerVariance =
+        new ModulusSwitch(modulus, calibration.uploadBits() - 1).getErrorVariance();
+    assertThat(Math.sqrt(1 + narrowerVariance / variance)).isGreaterThan(1.022);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "1400, 934, 3, 2160, 22230, 2587, 12289",
-    "1400, 700, 3, 2160, 25669, 2839, 12289",
-    "48, 32, 8, 5, 2457, 67, 12289",
-    "8, 8, 3, 2160, 243512, 1351, 12289",
-    "1400, 934, 8, 5, 449, 49, 249857"
+    "1400, 934, 3, 2160, 22230, 2587, 12289, 11",
+    "1400, 700, 3, 2160, 25669, 2839, 12289, 11",
+    "48, 32, 8, 5, 2457, 67, 12289, 9",
+    "8, 8, 3, 2160, 243512, 1351, 12289, 7",
+    "1400, 934, 8, 5, 449, 49, 249857, 16"
   })
   void matchesTheDocumentedExamples(
-      int rosterSize, int floor, double epsilon, int rounds, int sigma, int step, int modulus) {
+      int rosterSize,
+      int floor,
+      double epsilon,
+      int rounds,
+      int sigma,
+      int step,
+      int modulus,
+      int uploadBits) {
     long allowance = new Budget(epsilon, 1e-6, rounds).getAllowance();
     assertThat(Calibration.compute(4_000_000, rosterSize, floor, allowance))
-        .isEqualTo(new Calibration(4_000_000, rosterSize, floor, sigma, step, modulus));
+        .isEqualTo(new Calibration(4_000_000, rosterSize, floor, sigma, step, modulus, uploadBits));
   }
 
   /** The bound is 40 * 4096.5 / 67 + 36.673 * sqrt(40) * (sqrt(2048) + 12) = 15,725.3. */
   @Test
   void checksTheNormInUnitsOfTheStep() {
-    var calibration = new Calibration(1, 48, 32, 2457, 67, 12289);
+    var calibration = new Calibration(1, 48, 32, 2457, 67, 12289, 14);
     int[] aggregate = new int[Ring.DEGREE];
     aggregate[5] = -15_725;
     assertThat(calibration.isWithinNormBound(aggregate, 40)).isTrue();
@@ -82,11 +100,31 @@ class CalibrationTest {
     assertThat(calibration.isWithinNormBound(aggregate, 40)).isFalse();
   }
 
+  /** At 9 bits m is 12: 2,445.7 + sqrt(40 (36.673^2 + 48.36)) (sqrt(2048) + 12) + 12 sqrt(2048). */
+  @Test
+  void normBoundAndDeviationIncludeTheSwitchingError() {
+    var calibration = new Calibration(1, 48, 32, 2457, 67, 12289, 9);
+    int[] aggregate = new int[Ring.DEGREE];
+    aggregate[5] = 16_505;
+    assertThat(calibration.isWithinNormBound(aggregate, 40)).isTrue();
+    aggregate[5]++;
+    assertThat(calibration.isWithinNormBound(aggregate, 40)).isFalse();
+    assertThat(calibration.getStandardDeviation(1)).isBetween(37.32, 37.33);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "8", "10", "15"})
+  void rejectsUploadBitsOtherThanDerivedOrFull(int uploadBits) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Calibration(1, 48, 32, 2457, 67, 12289, uploadBits))
+        .withMessageContaining("uploadBits must be 9 or 14");
+  }
+
   @ParameterizedTest
   @CsvSource({"8, 3", "25, 3", "42, 5", "1000, 2", "1000, 0", "1000, -1"})
   void rejectsInadmissibleStep(int sigma, int step) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new Calibration(1, 8, 8, sigma, step, 249_857))
+        .isThrownBy(() -> new Calibration(1, 8, 8, sigma, step, 249_857, 18))
         .withMessageContaining("quantizationStep");
   }
 
@@ -111,11 +149,12 @@ class CalibrationTest {
   @Test
   void rejectsUnsafeParameters() {
     int q = Calibration.compute(1, 8, 8, Long.MAX_VALUE).modulus();
-    assertThat(new Calibration(1, 8, 8, 8, 1, q).getHonestCount()).isEqualTo(7);
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 8, 7, 1, q));
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 7, 8, 1, q));
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(0, 8, 8, 8, 1, q));
-    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 80, 8, 8, 1, q));
+    int bits = Modulus.of(q).getBitWidth();
+    assertThat(new Calibration(1, 8, 8, 8, 1, q, bits).getHonestCount()).isEqualTo(7);
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 8, 7, 1, q, bits));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 8, 7, 8, 1, q, bits));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(0, 8, 8, 8, 1, q, bits));
+    assertThatIllegalArgumentException().isThrownBy(() -> new Calibration(1, 80, 8, 8, 1, q, bits));
     assertThatIllegalArgumentException().isThrownBy(() -> Calibration.compute(1, 8, 8, 0));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Calibration.compute(1 << 30, 1400, 8, 1))

@@ -23,8 +23,8 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SiteShares;
 
 /**
- * The file that a site or a region uploads: the masked vector, packed at the modulus's width, then
- * a serialized {@link ShareBundle}.
+ * The file that a site or a region uploads: the masked vector, packed at the width of its {@link
+ * PayloadKind}, then a serialized {@link ShareBundle}.
  *
  * <p>The vector is processed in chunks that fit the L2 cache, through one pair of buffers. Invalid
  * content throws {@link RefusedException}; only a storage failure throws {@link IOException}.
@@ -40,29 +40,42 @@ public final class PayloadFormat {
     void accept(int[] values, int offset, int count);
   }
 
-  /** Writes a payload. Does not flush or close {@code output}. */
-  public static void write(OutputStream output, RoundSpec spec, int[] residues, ShareBundle shares)
+  /**
+   * Writes a payload, which for {@code SITE} rounds the residues. Does not flush or close {@code
+   * output}.
+   */
+  public static void write(
+      OutputStream output, RoundSpec spec, PayloadKind kind, int[] residues, ShareBundle shares)
       throws IOException {
-    writeVector(output, spec, residues, (_, _, _) -> {});
+    writeVector(output, spec, kind, residues, (_, _, _) -> {});
     output.write(shares.toByteArray());
   }
 
   /**
-   * As {@link #write}, for the vector that is {@code release} masked with {@code key}. Returns that
-   * vector's fingerprint, and leaves {@code release} unchanged.
+   * As {@link #write}, for the vector that is {@code release} masked with {@code key}. Returns the
+   * lifted vector's fingerprint. Adds the rounding errors of modulus switching to {@code release},
+   * which then holds the site's contribution.
    */
   public static int[] writeMasked(
       OutputStream output, RoundSpec spec, int[] release, int[] key, ShareBundle shares)
       throws IOException {
     Mask.Cursor mask = spec.createMask().startApplying(key);
+    Packing packing = spec.createPacking(PayloadKind.SITE);
     Fingerprint fingerprint = spec.createFingerprint();
     int[] sum = new int[Fingerprint.LENGTH];
     writeVector(
         output,
         spec,
+        PayloadKind.SITE,
         release,
         (values, offset, count) -> {
           mask.transformNext(values, 0, count);
+          try {
+            packing.roundResidues(values, count, release, offset);
+          } catch (IllegalStateException e) {
+            throw new RefusedException(
+                Reason.INTEGRITY_FAILURE, "modulus switching failed: " + e.getMessage());
+          }
           fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE);
         });
     output.write(shares.toByteArray());
@@ -78,10 +91,12 @@ public final class PayloadFormat {
     return verifyAndRead(file, spec, headers, (_, _, _) -> {});
   }
 
-  /** As {@link #verify}; also requires that {@code key} unmasks the vector to {@code release}. */
+  /**
+   * As {@link #verify}; also requires that {@code key} unmasks the vector to {@code contribution}.
+   */
   public static void verifyMasked(
-      Path file, RoundSpec spec, Header header, int[] release, int[] key) throws IOException {
-    checkLength(release, spec);
+      Path file, RoundSpec spec, Header header, int[] contribution, int[] key) throws IOException {
+    checkLength(contribution, spec);
     Mask.Cursor mask = spec.createMask().startRemoving(key);
     verifyAndRead(
         file,
@@ -90,24 +105,26 @@ public final class PayloadFormat {
         (values, offset, count) -> {
           mask.transformNext(values, 0, count);
           require(
-              Arrays.equals(values, 0, count, release, offset, offset + count),
+              Arrays.equals(values, 0, count, contribution, offset, offset + count),
               Reason.INTEGRITY_FAILURE,
-              "the masked values do not open to the release");
+              "the masked values do not open to the contribution");
         });
   }
 
   /** Adds the payload's vector to {@code sum}. After an exception, {@code sum} is undefined. */
-  public static void addTo(int[] sum, Path file, RoundSpec spec) throws IOException {
+  public static void addTo(int[] sum, Path file, RoundSpec spec, PayloadKind kind)
+      throws IOException {
     checkLength(sum, spec);
     try (FileChannel channel = FileChannel.open(file)) {
       readVector(
           channel,
           spec,
+          kind,
           (values, offset, count) -> Vectors.add(spec.getModulus(), sum, offset, values, 0, count));
     }
   }
 
-  /** Returns {@code fingerprint} of the payload's vector. */
+  /** Returns {@code fingerprint} of a summary's vector. */
   public static int[] computeFingerprint(Path file, RoundSpec spec, Fingerprint fingerprint)
       throws IOException {
     int[] sum = new int[Fingerprint.LENGTH];
@@ -115,6 +132,7 @@ public final class PayloadFormat {
       readVector(
           channel,
           spec,
+          PayloadKind.SUMMARY,
           (values, offset, count) ->
               fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE));
     }
@@ -128,6 +146,7 @@ public final class PayloadFormat {
     writeVector(
         output,
         spec,
+        PayloadKind.SUMMARY,
         aggregate,
         (values, _, count) -> {
           for (int index = 0; index < count; index++) {
@@ -141,10 +160,12 @@ public final class PayloadFormat {
     Modulus modulus = spec.getModulus();
     int[] aggregate = new int[spec.getPaddedLength()];
     try (FileChannel channel = FileChannel.open(file)) {
-      Documents.requireSize(channel.size(), spec.getVectorSize(), "packed aggregate");
+      Documents.requireSize(
+          channel.size(), spec.getVectorSize(PayloadKind.SUMMARY), "packed aggregate");
       readVector(
           channel,
           spec,
+          PayloadKind.SUMMARY,
           (values, offset, count) -> {
             for (int index = 0; index < count; index++) {
               aggregate[offset + index] = modulus.center(values[index]);
@@ -154,10 +175,11 @@ public final class PayloadFormat {
     return aggregate;
   }
 
-  /** Reads the trailer of a payload that was verified earlier. */
-  public static ShareBundle readShares(Path file, RoundSpec spec) throws IOException {
+  /** Reads the trailer of a payload of {@code siteCount} sites that was verified earlier. */
+  public static ShareBundle readShares(Path file, RoundSpec spec, int siteCount)
+      throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      return readTrailer(channel, spec, spec.getCalibration().rosterSize());
+      return readTrailer(channel, spec, siteCount);
     }
   }
 
@@ -171,6 +193,7 @@ public final class PayloadFormat {
       readVector(
           channel,
           spec,
+          PayloadKind.fromSiteCount(headers.size()),
           (values, offset, count) -> {
             fingerprint.accumulate(actual, values, count, offset / Ring.DEGREE);
             consumer.accept(values, offset, count);
@@ -186,11 +209,15 @@ public final class PayloadFormat {
 
   /** Packs a copy of each chunk, after {@code transformer} has seen it. */
   private static void writeVector(
-      OutputStream output, RoundSpec spec, int[] vector, ChunkConsumer transformer)
+      OutputStream output,
+      RoundSpec spec,
+      PayloadKind kind,
+      int[] vector,
+      ChunkConsumer transformer)
       throws IOException {
     checkLength(vector, spec);
-    Packing packing = spec.createPacking();
-    byte[] bytes = allocateChunk(spec);
+    Packing packing = spec.createPacking(kind);
+    byte[] bytes = allocateChunk(spec, packing);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int[] values = new int[Math.min(CHUNK_LENGTH, vector.length)];
     for (int offset = 0; offset < vector.length; offset += CHUNK_LENGTH) {
@@ -235,11 +262,11 @@ public final class PayloadFormat {
         "the payload's trailer has an unknown field");
   }
 
-  private static ShareBundle readTrailer(FileChannel channel, RoundSpec spec, int maxSiteCount)
+  private static ShareBundle readTrailer(FileChannel channel, RoundSpec spec, int siteCount)
       throws IOException {
     long size = channel.size();
-    Documents.requireSize(size, spec.getMaxPayloadSize(maxSiteCount), "payload");
-    long vectorSize = spec.getVectorSize();
+    Documents.requireSize(size, spec.getMaxPayloadSize(siteCount), "payload");
+    long vectorSize = spec.getVectorSize(PayloadKind.fromSiteCount(siteCount));
     require(
         size >= vectorSize,
         Reason.MALFORMED,
@@ -252,11 +279,12 @@ public final class PayloadFormat {
     return Documents.parse(ShareBundle.parser(), trailer, trailer.size(), "payload trailer");
   }
 
-  private static void readVector(FileChannel channel, RoundSpec spec, ChunkConsumer consumer)
+  private static void readVector(
+      FileChannel channel, RoundSpec spec, PayloadKind kind, ChunkConsumer consumer)
       throws IOException {
-    Packing packing = spec.createPacking();
+    Packing packing = spec.createPacking(kind);
     int length = spec.getPaddedLength();
-    ByteBuffer buffer = ByteBuffer.wrap(allocateChunk(spec));
+    ByteBuffer buffer = ByteBuffer.wrap(allocateChunk(spec, packing));
     int[] values = new int[Math.min(CHUNK_LENGTH, length)];
     long position = 0;
     for (int offset = 0; offset < length; offset += CHUNK_LENGTH) {
@@ -286,9 +314,9 @@ public final class PayloadFormat {
     }
   }
 
-  private static byte[] allocateChunk(RoundSpec spec) {
+  private static byte[] allocateChunk(RoundSpec spec, Packing packing) {
     int count = Math.min(CHUNK_LENGTH, spec.getPaddedLength());
-    return new byte[Math.toIntExact(spec.createPacking().getPackedSize(count))];
+    return new byte[Math.toIntExact(packing.getPackedSize(count))];
   }
 
   private static void checkLength(int[] vector, RoundSpec spec) {

@@ -33,7 +33,7 @@ public final class RoundSpec {
   /** The only mechanism that sites release under. */
   public static final int CURRENT_MECHANISM = 2;
 
-  /** Has no failure coordinate. */
+  /** Has no failure coordinate and no modulus switching. */
   private static final int FORMAT_1_MECHANISM = 0;
 
   static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
@@ -100,6 +100,7 @@ public final class RoundSpec {
     requireField("sigma", actual.getSigma(), expected.getSigma());
     requireField("quantization_step", actual.getQuantizationStep(), expected.getQuantizationStep());
     requireField("modulus", actual.getModulus(), expected.getModulus());
+    requireField("upload_bits", actual.getUploadBits(), expected.getUploadBits());
     require(
         actual.equals(expected),
         Reason.INVALID_SPEC,
@@ -132,6 +133,9 @@ public final class RoundSpec {
         modelHash.size(),
         Hashes.LENGTH);
     Calibration calibration = calibrate(roster, checkedIn);
+    if (mechanism == FORMAT_1_MECHANISM) {
+      calibration = calibration.withoutModulusSwitch();
+    }
     require(
         roundKeys.size() >= Roster.KEY_THRESHOLD,
         Reason.TOO_FEW_KEY_HOLDERS,
@@ -167,6 +171,7 @@ public final class RoundSpec {
             .setSigma(calibration.sigma())
             .setQuantizationStep(calibration.quantizationStep())
             .setModulus(calibration.modulus())
+            .setUploadBits(mechanism == FORMAT_1_MECHANISM ? 0 : calibration.uploadBits())
             .addAllRoundKeys(documents.values())
             .build();
     return new Terms(message, calibration, List.copyOf(keys.values()));
@@ -235,8 +240,15 @@ public final class RoundSpec {
     return new Fingerprint(modulus, hash.toByteArray());
   }
 
+  /** Returns the lossless packing. */
   public Packing createPacking() {
     return new Packing(modulus);
+  }
+
+  public Packing createPacking(PayloadKind kind) {
+    return kind == PayloadKind.SITE
+        ? new Packing(modulus, calibration.uploadBits())
+        : createPacking();
   }
 
   public boolean hasFailureCoordinate() {
@@ -249,14 +261,15 @@ public final class RoundSpec {
   }
 
   /** Returns the size of the packed vector in bytes. */
-  public long getVectorSize() {
-    return createPacking().getPackedSize(getPaddedLength());
+  public long getVectorSize(PayloadKind kind) {
+    return createPacking(kind).getPackedSize(getPaddedLength());
   }
 
   /** Returns an upper bound on the size of a payload that holds the shares of that many sites. */
   public long getMaxPayloadSize(int siteCount) {
     long sharesSize = holderKeys.size() * (ShareSealing.getMaxSealedSize(this) + FIELD_OVERHEAD);
-    return getVectorSize() + siteCount * (sharesSize + maxSiteIdSize + 2 * FIELD_OVERHEAD);
+    return getVectorSize(PayloadKind.fromSiteCount(siteCount))
+        + siteCount * (sharesSize + maxSiteIdSize + 2 * FIELD_OVERHEAD);
   }
 
   /** Returns whether {@code values} has {@code expectedLength} elements, all in [0, q). */

@@ -201,7 +201,7 @@ public final class SiteHeader {
     long payloadSize = header.getPayload().getSize();
     requireField(
         header.getPayload().getHash().size() == Hashes.LENGTH
-            && payloadSize > spec.getVectorSize()
+            && payloadSize > spec.getVectorSize(PayloadKind.SITE)
             && payloadSize <= spec.getMaxPayloadSize(1),
         header,
         "payload has an invalid hash length or size");

@@ -20,8 +20,10 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.masking.ModulusSwitch;
 import org.nareva.protocol.testing.TestFederation;
 import org.nareva.protocol.testing.TestFederation.Contribution;
+import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SiteShares;
@@ -52,14 +54,14 @@ class PayloadFormatTest {
       Path file = writeFile(contribution.payload());
       assertThat(PayloadFormat.verify(file, spec, List.of(contribution.getHeader())).getSitesList())
           .containsExactly(contribution.shares());
-      PayloadFormat.addTo(sum, file, spec);
+      PayloadFormat.addTo(sum, file, spec, PayloadKind.SITE);
     }
     Path summary = writeFile(createPayload(spec, sum, shares));
 
     assertThat(sum).isEqualTo(sumMasked(spec, contributions));
     assertThat(PayloadFormat.verify(summary, spec, getHeaders(contributions)).getSitesList())
         .isEqualTo(shares);
-    assertThat(PayloadFormat.readShares(summary, spec).getSitesList()).isEqualTo(shares);
+    assertThat(PayloadFormat.readShares(summary, spec, 8).getSitesList()).isEqualTo(shares);
   }
 
   @Test
@@ -88,6 +90,32 @@ class PayloadFormatTest {
   }
 
   @Test
+  void sitePayloadIsSwitchedAndOpensToReleasePlusRoundingError() throws IOException {
+    int[] release = new int[spec.getPaddedLength()];
+    int[] contribution = release.clone();
+    var output = new ByteArrayOutputStream();
+    ShareBundle bundle = ShareBundle.newBuilder().addSites(first.shares()).build();
+
+    int[] fingerprint = PayloadFormat.writeMasked(output, spec, contribution, first.key(), bundle);
+
+    int uploadBits = spec.getMessage().getUploadBits();
+    assertThat(output.size())
+        .isEqualTo(release.length / 8 * uploadBits + bundle.getSerializedSize());
+    int maxError = new ModulusSwitch(spec.getModulus(), uploadBits).getMaxError();
+    assertThat(Arrays.stream(contribution).map(Math::abs).max()).hasValue(maxError);
+    Header header =
+        first.getHeader().toBuilder()
+            .clearFingerprint()
+            .addAllFingerprint(Ints.asList(fingerprint))
+            .build();
+    Path file = writeFile(output.toByteArray());
+    PayloadFormat.verifyMasked(file, spec, header, contribution, first.key());
+    assertRefused(
+        Reason.INTEGRITY_FAILURE,
+        () -> PayloadFormat.verifyMasked(file, spec, header, release, first.key()));
+  }
+
+  @Test
   void refusesSummaryThatOmitsOneListedVector() {
     int[] sumOfSeven = sumMasked(spec, contributions.subList(0, 7));
 
@@ -110,13 +138,15 @@ class PayloadFormatTest {
   @Test
   void refusesValueOutsideTheModulus() {
     byte[] payload = first.payload().clone();
-    int vectorSize = (int) spec.getVectorSize();
+    int vectorSize = (int) spec.getVectorSize(PayloadKind.SITE);
     Arrays.fill(payload, vectorSize - 4, vectorSize, (byte) 0xff);
 
     assertRefused(Reason.MALFORMED, () -> verifyFirst(payload));
     assertRefused(
         Reason.MALFORMED,
-        () -> PayloadFormat.addTo(new int[spec.getPaddedLength()], writeFile(payload), spec));
+        () ->
+            PayloadFormat.addTo(
+                new int[spec.getPaddedLength()], writeFile(payload), spec, PayloadKind.SITE));
   }
 
   @Test
@@ -128,22 +158,25 @@ class PayloadFormatTest {
 
     assertRefused(
         Reason.MALFORMED, () -> PayloadFormat.verify(file, spec, List.of(first.getHeader())));
-    assertRefused(Reason.MALFORMED, () -> PayloadFormat.readShares(file, spec));
+    assertRefused(Reason.MALFORMED, () -> PayloadFormat.readShares(file, spec, 1));
   }
 
   @Test
   void refusesTruncatedVector() {
-    byte[] truncated = Arrays.copyOf(first.payload(), (int) spec.getVectorSize() - 1);
+    byte[] truncated =
+        Arrays.copyOf(first.payload(), (int) spec.getVectorSize(PayloadKind.SITE) - 1);
 
     assertRefused(
         Reason.MALFORMED,
-        () -> PayloadFormat.addTo(new int[spec.getPaddedLength()], writeFile(truncated), spec));
+        () ->
+            PayloadFormat.addTo(
+                new int[spec.getPaddedLength()], writeFile(truncated), spec, PayloadKind.SITE));
   }
 
   @Test
   void refusesEveryFuzzedPayload() {
     Random random = new Random(1);
-    int vectorSize = (int) spec.getVectorSize();
+    int vectorSize = (int) spec.getVectorSize(PayloadKind.SITE);
     for (int iteration = 0; iteration < 1000; iteration++) {
       // Half of the mutations fall on the end of the vector and the trailer's framing.
       byte[] mutated =

@@ -50,7 +50,8 @@ class RoundSpecTest {
   void onlyTheCurrentMechanismAddsABlockToADimensionThatFillsItsLast(@TempDir Path directory) {
     var full = new TestFederation(directory, 2048, 8, List.of(8));
     RoundSpec current = full.createSpec(2, MODEL_HASH, full.createRoundKeys(2));
-    ByteString format1 = current.getMessage().toBuilder().clearMechanism().build().toByteString();
+    ByteString format1 =
+        current.getMessage().toBuilder().clearMechanism().clearUploadBits().build().toByteString();
 
     assertThat(current.getPaddedLength()).isEqualTo(4096);
     assertThat(RoundSpec.verify(format1, full.getRoster()).getPaddedLength()).isEqualTo(2048);
@@ -80,6 +81,9 @@ class RoundSpecTest {
         Named.of("lower floor with the higher floor's noise", s -> s.setCheckedIn(0).setFloor(12)),
         Named.of("other modulus", s -> s.setModulus(65537)),
         Named.of("larger step", s -> s.setQuantizationStep(s.getQuantizationStep() + 2)),
+        Named.of("narrower upload", s -> s.setUploadBits(s.getUploadBits() - 1)),
+        Named.of("no upload_bits", Spec.Builder::clearUploadBits),
+        Named.of("format 1 with upload_bits", Spec.Builder::clearMechanism),
         Named.of("no step", Spec.Builder::clearQuantizationStep),
         Named.of("other dimension", s -> s.setDimension(3001)),
         Named.of("other federation", s -> s.setFederation("other")),

@@ -35,7 +35,7 @@ class ServerStepTest {
         new TestFederation(
                 directory.resolve("federation"), DIMENSION, SITE_COUNT, List.of(SITE_COUNT))
             .getRoster();
-    var calibration = new Calibration(DIMENSION, SITE_COUNT, SITE_COUNT, 77, 9, 12_289);
+    var calibration = new Calibration(DIMENSION, SITE_COUNT, SITE_COUNT, 77, 9, 12_289, 14);
     double clipNorm = roster.getSettings().clipNorm();
     float[] update = new float[DIMENSION];
     update[0] = (float) clipNorm;
@@ -69,7 +69,7 @@ class ServerStepTest {
         new TestFederation(directory, DIMENSION, SITE_COUNT, List.of(SITE_COUNT))
             .getRoster()
             .getSettings();
-    var calibration = new Calibration(DIMENSION, SITE_COUNT, SITE_COUNT, 77, 9, 12_289);
+    var calibration = new Calibration(DIMENSION, SITE_COUNT, SITE_COUNT, 77, 9, 12_289, 14);
     int[] aggregate = new int[Release.getLength(DIMENSION)];
     for (int failureCount : new int[] {0, SITE_COUNT}) {
       aggregate[DIMENSION] = (int) (failureCount / calibration.getUnit());

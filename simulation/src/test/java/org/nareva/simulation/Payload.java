@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ShareBundle;
@@ -20,7 +21,11 @@ record Payload(BlobRef reference, int[] vector, List<SiteShares> shares) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       PayloadFormat.write(
-          output, spec, vector, ShareBundle.newBuilder().addAllSites(shares).build());
+          output,
+          spec,
+          PayloadKind.fromSiteCount(shares.size()),
+          vector,
+          ShareBundle.newBuilder().addAllSites(shares).build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -12,6 +12,7 @@ import org.nareva.masking.Mask;
 import org.nareva.masking.Ring;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
@@ -168,6 +169,7 @@ final class SimulatedSite {
     int[] key = scheduler.mutation == Mutation.SKIP_MASK ? new int[Ring.DEGREE] : sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
+    spec.createPacking(PayloadKind.SITE).roundResidues(masked, masked.length, release, 0);
     List<ByteString> shares = sharedKey.sealedShares();
     Payload payload =
         Payload.create(

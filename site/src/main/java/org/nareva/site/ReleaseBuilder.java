@@ -44,9 +44,11 @@ final class ReleaseBuilder {
 
   /**
    * Masks {@code release} with a new key, writes the payload to the outbox, and returns its header.
+   * Adds the rounding errors of modulus switching to {@code release}.
    *
    * <p>One bad payload makes the whole round fail, so the site checks its own first: the shares
-   * interpolate to the key, and the file has the header's fingerprint and opens to the release.
+   * interpolate to the key, each rounding error is within its bound, and the file has the header's
+   * fingerprint and opens to exactly the release plus those errors.
    */
   Signed writePayload(int[] release, RoundSpec spec, long totalSpent) throws IOException {
     return WRITING.call(() -> writeCheckedPayload(release, spec, totalSpent));

@@ -48,8 +48,10 @@ final class ScheduledRelease {
       var builder = new ReleaseBuilder(site.config(), site.outbox());
       int[] release = workspace.getReleaseBuffer();
       PlatformTask.run(() -> builder.addNoise(release, draw.spec()));
+      Signed header =
+          PlatformTask.call(() -> builder.writePayload(release, draw.spec(), draw.totalSpent()));
       site.listener().accept(new SiteEvent.ReleaseDrawn(round, release));
-      return PlatformTask.call(() -> builder.writePayload(release, draw.spec(), draw.totalSpent()));
+      return header;
     }
   }
 

@@ -45,8 +45,9 @@ public sealed interface SiteEvent {
   }
 
   /**
-   * A release exists in memory and is not yet recorded. {@code release} is secret, and is
-   * overwritten after the listener returns.
+   * A release is masked and not yet recorded. {@code release} includes the rounding errors of
+   * modulus switching, so it is exactly the site's contribution to the aggregate. It is secret, and
+   * is overwritten after the listener returns.
    */
   @SuppressWarnings("ArrayRecordComponent") // A copy would take 16 MB.
   record ReleaseDrawn(long round, int[] release) implements SiteEvent {}

@@ -87,6 +87,7 @@ class ReleaseTimingTest {
         spec.toBuilder()
             .setSigma(spec.getSigma() + sigmaChange)
             .setMechanism(mechanism)
+            .clearUploadBits()
             .build()
             .toByteString();
     site.region.publishView(view.toBuilder().setSpec(invalid).build(), site.federation.model);

@@ -29,6 +29,7 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
@@ -83,7 +84,7 @@ class SiteRoundTest {
               .orElseThrow();
     }
     int[] values = new int[spec.getPaddedLength()];
-    PayloadFormat.addTo(values, payload, spec);
+    PayloadFormat.addTo(values, payload, spec, PayloadKind.SITE);
     int[] key = new Shamir(spec.getModulus(), Roster.KEY_THRESHOLD).interpolate(points, shares);
     spec.createMask().remove(values, key);
 

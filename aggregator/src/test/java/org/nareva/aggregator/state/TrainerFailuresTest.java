@@ -24,7 +24,7 @@ class TrainerFailuresTest {
     // Sites, epsilon, planned rounds, failing sites, first failing round, most rounds to a pause.
     "36, 8, 10, 36, 1, 2",
     "36, 8, 10, 18, 1, 7",
-    "36, 3, 100, 36, 1, 70",
+    "36, 3, 100, 36, 1, 73",
     "1400, 3, 2160, 1400, 500, 2",
     "1400, 3, 2160, 700, 500, 9",
     "1400, 3, 2160, 280, 500, 130"

@@ -6,10 +6,13 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.PayloadSampled;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
+import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.bench.history.HistoryEvent.SpecInfo;
 import org.nareva.bench.history.SiteObserver;
 
@@ -23,6 +26,10 @@ record MaskingCheck(HistoryIndex history, Findings findings) {
 
   void run() {
     Map<List<Long>, Contribution> contributionsByMask = new HashMap<>();
+    Set<String> sites =
+        history.getEvents(SiteStarted.class).stream()
+            .map(SiteStarted::site)
+            .collect(Collectors.toSet());
     for (PayloadSampled sample : history.getEvents(PayloadSampled.class)) {
       SpecInfo spec = history.findSpec(sample.round());
       if (spec == null) {
@@ -30,7 +37,11 @@ record MaskingCheck(HistoryIndex history, Findings findings) {
             Rule.INCOMPLETE_HISTORY, "no site received a spec for round %d", sample.round());
         continue;
       }
-      long[] values = unpackValues(sample, spec);
+      long[] values =
+          sites.contains(sample.child()) && spec.uploadBits() != 0
+              ? liftCodes(unpackValues(sample, spec, spec.uploadBits()), spec)
+              : unpackValues(
+                  sample, spec, Integer.SIZE - Integer.numberOfLeadingZeros(spec.modulus()));
       checkUniform(sample, "values", values, spec);
       Contribution contribution = history.findContribution(sample.child(), sample.round());
       if (sample.offset() != 0 || contribution == null) {
@@ -76,9 +87,15 @@ record MaskingCheck(HistoryIndex history, Findings findings) {
         .toArray();
   }
 
+  private static long[] liftCodes(long[] codes, SpecInfo spec) {
+    long codeCount = (1L << spec.uploadBits()) - 1;
+    return Arrays.stream(codes)
+        .map(code -> (code * spec.modulus() + codeCount / 2) / codeCount)
+        .toArray();
+  }
+
   /** Decodes the 16 interleaved bit streams, leaving out whatever follows the vector. */
-  private static long[] unpackValues(PayloadSampled sample, SpecInfo spec) {
-    int width = Integer.SIZE - Integer.numberOfLeadingZeros(spec.modulus());
+  private static long[] unpackValues(PayloadSampled sample, SpecInfo spec, int width) {
     long paddedLength = (long) Math.ceilDiv(spec.dimension() + 1, BLOCK_LENGTH) * BLOCK_LENGTH;
     long firstStreamBit = Math.ceilDiv(sample.offset(), STREAM_COUNT * Integer.BYTES) * 32;
     long firstIndex = Math.ceilDiv(firstStreamBit, width) * STREAM_COUNT;

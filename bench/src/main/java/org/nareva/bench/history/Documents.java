@@ -50,7 +50,8 @@ final class Documents {
         spec.getFloor(),
         spec.getSigma(),
         spec.getQuantizationStep(),
-        spec.getModulus());
+        spec.getModulus(),
+        spec.getUploadBits());
   }
 
   static HeaderInfo parseHeader(Signed signed) throws InvalidProtocolBufferException {

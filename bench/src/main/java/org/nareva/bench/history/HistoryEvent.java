@@ -24,7 +24,8 @@ public sealed interface HistoryEvent {
       int floor,
       int sigma,
       int quantizationStep,
-      int modulus) {}
+      int modulus,
+      int uploadBits) {}
 
   /** An event that a site's observer reports. */
   sealed interface SiteObservation extends HistoryEvent {

@@ -33,7 +33,8 @@ class PrivacyFormulasTest {
             floor,
             calibration.sigma(),
             calibration.quantizationStep(),
-            calibration.modulus());
+            calibration.modulus(),
+            calibration.uploadBits());
 
     assertThat(PrivacyFormulas.computeCost(spec))
         .isCloseTo((double) calibration.getCost(), withinPercentage(0.05));

@@ -190,8 +190,8 @@ final class MockFederation implements AutoCloseable {
     int[] sum = sumReleases(drafts);
     ByteString payload =
         round.scenario() == Scenario.UNMASKED_SUMMARY
-            ? round.pack(sum)
-            : round.packMasked(sum, region);
+            ? round.pack(sum, MockRound.SUMMARY_PACKING)
+            : round.packMasked(sum, region, MockRound.SUMMARY_PACKING);
     Receipt receipt = Receipt.newBuilder().setRound(round.number()).setChildId(region).build();
     MockCalls.runServerCall(
         national, AggregatorGrpc.getUploadMethod(), round.createChunks(payload, 0), receipt);

@@ -23,6 +23,8 @@ record MockRound(long number, Scenario scenario, int quantizationStep) {
       Calibration.compute(DIMENSION, 17, 8, BUDGET.getAllowance());
   static final int CHUNK_SIZE = 256 * 1024;
   private static final Modulus MODULUS = Modulus.of(CALIBRATION.modulus());
+  static final Packing SITE_PACKING = new Packing(MODULUS, CALIBRATION.uploadBits());
+  static final Packing SUMMARY_PACKING = new Packing(MODULUS);
 
   MockRound(long number, Scenario scenario) {
     this(number, scenario, selectQuantizationStep(scenario));
@@ -41,6 +43,7 @@ record MockRound(long number, Scenario scenario, int quantizationStep) {
         .setSigma(CALIBRATION.sigma())
         .setQuantizationStep(quantizationStep)
         .setModulus(CALIBRATION.modulus())
+        .setUploadBits(CALIBRATION.uploadBits())
         .build();
   }
 
@@ -58,15 +61,16 @@ record MockRound(long number, Scenario scenario, int quantizationStep) {
     return createRef(getSpec().toByteString()).getHash();
   }
 
-  ByteString packMasked(int[] release, String keyLabel) {
+  /** Adds the rounding errors of {@code packing} to {@code release}. */
+  ByteString packMasked(int[] release, String keyLabel, Packing packing) {
     int[] values = release.clone();
     var mask = new Mask(MODULUS, getSpecHash().toByteArray());
     mask.apply(values, mask.sampleKey(Keystream.fromSeed(new byte[32], keyLabel)));
-    return pack(values);
+    packing.roundResidues(values, values.length, release, 0);
+    return pack(values, packing);
   }
 
-  ByteString pack(int[] values) {
-    var packing = new Packing(MODULUS);
+  ByteString pack(int[] values, Packing packing) {
     ByteBuffer buffer = ByteBuffer.allocate((int) packing.getPackedSize(values.length));
     packing.pack(Arrays.stream(values).map(MODULUS::reduce).toArray(), 0, values.length, buffer);
     return ByteString.copyFrom(buffer.array());

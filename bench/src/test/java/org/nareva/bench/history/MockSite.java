@@ -152,13 +152,14 @@ final class MockSite implements AutoCloseable {
         scenario == Scenario.NO_NOISE
             ? new int[Release.getLength(DIMENSION)]
             : Release.create(update, 1, 1, CALIBRATION, Keystream.fromSeed(new byte[32], label));
-    observer.accept(new SiteEvent.ReleaseDrawn(round.number(), release));
     ByteString vector =
         switch (scenario) {
-          case UNMASKED_UPLOAD -> round.pack(release);
-          case SHARED_KEY -> round.packMasked(release, "key/region-0-site-1/1");
-          default -> round.packMasked(release, "key/" + label);
+          case UNMASKED_UPLOAD -> round.pack(release, MockRound.SITE_PACKING);
+          case SHARED_KEY ->
+              round.packMasked(release, "key/region-0-site-1/1", MockRound.SITE_PACKING);
+          default -> round.packMasked(release, "key/" + label, MockRound.SITE_PACKING);
         };
+    observer.accept(new SiteEvent.ReleaseDrawn(round.number(), release));
     ByteString payload = vector.concat(createTrailer(scenario, update));
     long cost = CALIBRATION.getCost() * (scenario == Scenario.UNDERSTATED_COST ? 99 : 100) / 100;
     Header header =

@@ -13,6 +13,7 @@ import org.nareva.client.GroupClient;
 import org.nareva.masking.Keystream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
@@ -74,10 +75,13 @@ final class ScriptedSite implements AutoCloseable {
     RoundSpec spec = draft.spec;
     String id = config.getSelf().id();
     SiteShares.Builder shares = SiteShares.newBuilder().setSiteId(id);
+    int length = draft.values.length;
+    spec.createPacking(PayloadKind.SITE).roundResidues(draft.values, length, new int[length], 0);
     try (OutputStream output = Files.newOutputStream(payloadFile)) {
       PayloadFormat.write(
           output,
           spec,
+          PayloadKind.SITE,
           draft.values,
           ShareBundle.newBuilder().addSites(shares.addAllSealedShares(draft.shares)).build());
     }

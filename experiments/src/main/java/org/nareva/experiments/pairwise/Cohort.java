@@ -48,10 +48,11 @@ final class Cohort {
     graph = new MaskGraph(keysBySite.navigableKeySet(), neighborCount, hash);
     calibration =
         Calibration.compute(
-            settings.dimension(),
-            roster.getSites().size(),
-            floor,
-            settings.budget().getAllowance());
+                settings.dimension(),
+                roster.getSites().size(),
+                floor,
+                settings.budget().getAllowance())
+            .withoutModulusSwitch();
   }
 
   static PublicKeys verifyKeys(Roster roster, long round, int site, Signed signed) {

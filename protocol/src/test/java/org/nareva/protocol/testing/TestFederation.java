@@ -21,6 +21,7 @@ import org.nareva.privacy.Budget;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundKeys;
 import org.nareva.protocol.RoundSpec;
@@ -50,7 +51,7 @@ public final class TestFederation {
   private final FederationDirectory directory;
   private final Map<String, NodeConfig> nodes = new ConcurrentHashMap<>();
 
-  /** One site's release, with the secrets that a real site discards. */
+  /** One site's release, rounding errors included, with the secrets that a real site discards. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Contribution(
       Signed document, SiteShares shares, int[] release, int[] key, int[] masked, byte[] payload) {
@@ -122,6 +123,7 @@ public final class TestFederation {
     int[] key = sharedKey.key();
     int[] masked = release.clone();
     mask.apply(masked, key);
+    spec.createPacking(PayloadKind.SITE).roundResidues(masked, masked.length, release, 0);
     List<ByteString> sealedShares = sharedKey.sealedShares();
     SiteShares shares =
         SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(sealedShares).build();
@@ -152,7 +154,11 @@ public final class TestFederation {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       PayloadFormat.write(
-          output, spec, residues, ShareBundle.newBuilder().addAllSites(shares).build());
+          output,
+          spec,
+          PayloadKind.fromSiteCount(shares.size()),
+          residues,
+          ShareBundle.newBuilder().addAllSites(shares).build());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
