@@ -26,7 +26,7 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.RoundResult;
 
 class PartialPartitionTest {
-  private static final int DIMENSION = 300_000;
+  private static final int DIMENSION = 600_000;
 
   /** In bytes: after a payload's first chunk, and before its end. */
   private static final int PARTITION_OFFSET = 400_000;
