@@ -10,6 +10,8 @@ from numpy.typing import NDArray
 RUN_COUNT = 2000
 RHO_BY_EPSILON = {3: 0.185, 8: 1.052}
 TOLERATED_FRACTION = 0.1
+# The largest factor by which modulus switching raises the deviation of a total.
+MAX_SWITCHING_FACTOR = 1.022
 # Sites, epsilon, planned rounds, failing fraction, healthy rounds before the failures.
 CASES = [
     (36, 8, 10, 1.0, 0),
@@ -62,6 +64,7 @@ def main() -> None:
         floor = max(8, math.ceil(2 * site_count / 3))
         honest_count = floor - math.ceil(floor / 10)
         variance = 2 * round_count / (RHO_BY_EPSILON[epsilon] * honest_count * site_count)
+        variance *= MAX_SWITCHING_FACTOR**2
         fractions = generator.normal(0, math.sqrt(variance), (round_count, RUN_COUNT))
         fractions[healthy_count:] += fraction
         print(case, end="")

@@ -18,7 +18,8 @@ public record RotatedScheme(HadamardRotation rotation, Calibration calibration, 
   public static RotatedScheme create(
       int dimension, HadamardRotation rotation, int rosterSize, int floor, long allowance) {
     int length = HadamardRotation.getRotatedLength(dimension, rotation.segmentLength());
-    Calibration calibration = Calibration.compute(length, rosterSize, floor, allowance);
+    Calibration calibration =
+        Calibration.compute(length, rosterSize, floor, allowance).withoutModulusSwitch();
     // A rotated coordinate of the signal is sub-Gaussian. Rounding adds under 1 grid unit a site.
     double maxRoundingError = (double) rosterSize / calibration.quantizationStep();
     double maxSignal = rosterSize * calibration.getBound() / calibration.quantizationStep();
