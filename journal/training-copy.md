@@ -16,9 +16,9 @@ in units of 0.00001. The runs hash into 65,536 weights, with the noise of the fu
 | Diabetes, 36 sites, averaging | 40 | -17 ± 13 | -38 ± 30 | -178 ± 83 |
 | 48 sites, epsilon 8, 10 rounds, calibrated | 10 | +4 ± 6 | -41 ± 11 | -71 ± 19 |
 | The same, averaging | 10 | 0 ± 6 | -9 ± 14 | -29 ± 35 |
-| 1,400 sites, calibrated, version 5 | 4 | -11 ± 15 | +7 ± 23 | -128 ± 42 |
-| The same, version 40 | 3 | +5 ± 4 | +1 ± 11 | -60 ± 12 |
-| 1,400 sites, averaging, version 40 | 4 | 0 ± 0 | +1 ± 2 | +3 ± 3 |
+| 1,400 sites, calibrated, version 5 | 6 | -6 ± 12 | -2 ± 22 | -101 ± 42 |
+| The same, version 40 | 6 | +4 ± 3 | -8 ± 6 | -78 ± 23 |
+| 1,400 sites, averaging, version 40 | 6 | +1 ± 0 | +2 ± 2 | +2 ± 3 |
 
 A rounding error in a frequent feature shifts the mean prediction that sites report, and so the next intercept. The root mean square of
 log(predicted / observed) under the calibrated optimizer:
@@ -27,7 +27,7 @@ log(predicted / observed) under the calibrated optimizer:
 | --- | --- | --- | --- | --- |
 | Diabetes | 0.091 | 0.092 | 0.098 | 0.108 |
 | 48 sites | 0.073 | 0.076 | 0.072 | 0.094 |
-| 1,400 sites, version 40 | 0.011 | 0.011 | 0.014 | 0.052 |
+| 1,400 sites, version 40 | 0.012 | 0.013 | 0.013 | 0.055 |
 
 **Choice: 0.5.** A step of 1 would save a straggler another 0.18 s, but two of its rows are within one standard error of the limit. A step of 2 exceeds it, so
 0.25 MB is out of reach this way. A step of 0.25 takes 1.31 MB, because more weights leave the 4-bit range and are stored exactly. Version 0 takes 0.25 MB.
@@ -49,4 +49,7 @@ encode, without the check for sparsity, and 14 to 18 ms to read.
 
 On 24 sites with 10 Mbit/s stragglers, the last download of rounds 2 and 3 ended at 3.5 and 3.3 s before, and at 1.1 and 1.1 s after.
 
-**Not measured:** runs longer than 40 rounds. A weight then changes by less than a step in a round, so its rounding error persists for several rounds.
+**Long runs.** Late in a run a weight changes by less than a step in a round, so its rounding error persists. In two runs of 1,400 sites, the AUC of version 700 changed by
++0.00003 and -0.00002.
+
+**Limit.** The national tier cannot see which trainer a site uses. An own trainer in a federation that starts from the built-in model, with more than 524,288 weights, gets the rounded weights too.

@@ -3,11 +3,13 @@ package org.nareva.protocol;
 import static org.nareva.protocol.Documents.require;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.nareva.masking.Fingerprint;
+import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
@@ -70,6 +72,28 @@ public final class RoundSpec {
     return deriveTerms(roster, CURRENT_MECHANISM, round, modelHash, checkedIn, roundKeys)
         .message()
         .toByteString();
+  }
+
+  /**
+   * Returns a spec of round 0, whose bytes {@link #verify} refuses. The private keys of its holder
+   * keys are discarded.
+   *
+   * @throws IllegalArgumentException if the roster has no calibration for {@code dimension}
+   */
+  public static RoundSpec createForWarmUp(Roster roster, int dimension) {
+    Settings settings = roster.getSettings();
+    int siteCount = roster.getSites().size();
+    int floor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), siteCount);
+    Calibration calibration =
+        Calibration.compute(dimension, siteCount, floor, settings.budget().getAllowance());
+    List<HolderKey> keys = new ArrayList<>();
+    for (Member holder : roster.getKeyHolders()) {
+      ByteString publicKey = ShareSealing.generateKeyPair(Keystream.createSecret()).getPublicKey();
+      keys.add(new HolderKey(holder, keys.size() + 1, publicKey));
+    }
+    Spec message = Spec.newBuilder().setMechanism(CURRENT_MECHANISM).build();
+    return new RoundSpec(
+        message.toByteString(), new Terms(message, calibration, List.copyOf(keys)), roster);
   }
 
   /** Derives the spec again from the roster and refuses any difference. */

@@ -21,10 +21,6 @@ import org.nareva.protocol.v1.SiteShares;
 
 /** Turns a rounded update into a release, and a release into a payload and its signed header. */
 final class ReleaseBuilder {
-  private static final int SERIAL_RELEASE_COUNT = 4;
-  private static final SlowStart DRAWING = new SlowStart(SERIAL_RELEASE_COUNT);
-  private static final SlowStart WRITING = new SlowStart(SERIAL_RELEASE_COUNT);
-
   private final NodeConfig config;
   private final Outbox outbox;
 
@@ -34,12 +30,8 @@ final class ReleaseBuilder {
   }
 
   /** Turns {@code rounded} into a release, in place. */
-  void addNoise(int[] rounded, RoundSpec spec) throws IOException {
-    DRAWING.call(
-        () -> {
-          Release.addNoise(rounded, spec.getCalibration(), Keystream.createSecret());
-          return rounded;
-        });
+  void addNoise(int[] rounded, RoundSpec spec) {
+    Release.addNoise(rounded, spec.getCalibration(), Keystream.createSecret());
   }
 
   /**
@@ -51,11 +43,6 @@ final class ReleaseBuilder {
    * fingerprint and opens to exactly the release plus those errors.
    */
   Signed writePayload(int[] release, RoundSpec spec, long totalSpent) throws IOException {
-    return WRITING.call(() -> writeCheckedPayload(release, spec, totalSpent));
-  }
-
-  private Signed writeCheckedPayload(int[] release, RoundSpec spec, long totalSpent)
-      throws IOException {
     String siteId = config.getSelf().id();
     var sharedKey = ShareSealing.createSharedKey(spec, siteId, Keystream.createSecret());
     int[] key = sharedKey.key();

@@ -69,6 +69,7 @@ public final class SiteNode implements AutoCloseable {
     DirectoryLock lock = DirectoryLock.acquire(directory);
     try {
       var outbox = new Outbox(directory);
+      ReleaseWarmUp.runAtStartUp(config, outbox);
       var models = new ModelCache(directory);
       var training = new Training(config, plan);
       Optional<RecordsMonitor> recordsMonitor = RecordsMonitor.create(config, training);

@@ -31,7 +31,6 @@ final class Training implements AutoCloseable {
           "the model's tensor names or shapes differ from those of the trainer's trial model");
 
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
-  private static final SlowStart READING = new SlowStart(2);
 
   private final NodeConfig config;
   private final int dimension;
@@ -73,7 +72,7 @@ final class Training implements AutoCloseable {
   /** Reads a finite model of the trainer's layout, or refuses it with {@code INVALID_MODEL}. */
   FloatTensors readModel(Path file, float[] buffer) throws IOException {
     lastModelRefused = true;
-    FloatTensors model = READING.call(() -> readCheckedModel(file, buffer));
+    FloatTensors model = readCheckedModel(file, buffer);
     lastModelRefused = false;
     return model;
   }

@@ -36,7 +36,6 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
-import org.nareva.site.SlowStart;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Refusals;
 import org.slf4j.Logger;

@@ -1,4 +1,4 @@
-package org.nareva.site;
+package org.nareva.experiments.pairwise;
 
 import java.io.IOException;
 import java.util.concurrent.locks.ReentrantLock;
@@ -10,9 +10,9 @@ import java.util.concurrent.locks.ReentrantLock;
  * slower when several cores run it at once. That affects only a process that hosts many sites:
  * journal/site-cost.md.
  */
-public final class SlowStart {
+final class SlowStart {
   @FunctionalInterface
-  public interface Computation<T> {
+  interface Computation<T> {
     T compute() throws IOException;
   }
 
@@ -21,12 +21,12 @@ public final class SlowStart {
   /** Guarded by {@code lock}. */
   private int remainingSerialCount;
 
-  public SlowStart(int serialCount) {
+  SlowStart(int serialCount) {
     remainingSerialCount = serialCount;
   }
 
   /** {@code computation} must not wait for another site. */
-  public <T> T call(Computation<T> computation) throws IOException {
+  <T> T call(Computation<T> computation) throws IOException {
     lock.lock();
     try {
       if (remainingSerialCount > 0) {

@@ -1,0 +1,87 @@
+package org.nareva.site;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.nareva.masking.Vectors;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingCopy;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.NodeConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Builds and discards small releases of zeros at start-up, so that the JIT compiles that code
+ * before the first round. It reads no record, and sends and records nothing.
+ *
+ * <p>Unoptimized code updates shared profiling counters, and is many times slower when several
+ * sites run it at once: journal/site-warm-up.md.
+ */
+final class ReleaseWarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReleaseWarmUp.class);
+
+  private static final int MAX_DIMENSION = 250_000;
+  private static final int MAX_RELEASE_COUNT = 16;
+
+  /** Only this many sites of a process run the warm-up. */
+  private static final int MAX_SITE_COUNT = 8;
+
+  private static final AtomicInteger STARTED_SITE_COUNT = new AtomicInteger();
+
+  private ReleaseWarmUp() {}
+
+  /** Processes about as many values as one release has, and at most 4 million. */
+  static void runAtStartUp(NodeConfig config, Outbox outbox) {
+    if (STARTED_SITE_COUNT.getAndIncrement() >= MAX_SITE_COUNT) {
+      return;
+    }
+    try {
+      buildReleases(config, outbox);
+    } catch (IOException | IllegalArgumentException failure) {
+      // A full disk, or a roster without a calibration. A round reports the same cause.
+      LOGGER.debug("{} skipped its warm-up", config.getSelf().id(), failure);
+    }
+  }
+
+  static void buildReleases(NodeConfig config, Outbox outbox) throws IOException {
+    int dimension = config.getRoster().getSettings().dimension();
+    int releaseCount = Math.min(MAX_RELEASE_COUNT, Math.ceilDiv(dimension, MAX_DIMENSION));
+    RoundSpec spec =
+        RoundSpec.createForWarmUp(config.getRoster(), Math.min(dimension, MAX_DIMENSION));
+    var builder = new ReleaseBuilder(config, outbox);
+    Path file = outbox.getPath(spec.getRound());
+    try {
+      for (int index = 0; index < releaseCount; index++) {
+        int[] release = new int[spec.getPaddedLength()];
+        builder.addNoise(release, spec);
+        if (index == 0) {
+          decodeTrainingCopies(file, release, spec.getCalibration(), releaseCount);
+        }
+        var _ = builder.writePayload(release, spec, /* totalSpent= */ 0);
+      }
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  /** Reads the training copy of a model of {@code noise}, {@code readCount} times. */
+  private static void decodeTrainingCopies(
+      Path file, int[] noise, Calibration calibration, int readCount) throws IOException {
+    int dimension = calibration.dimension();
+    var step =
+        new ServerOptimizer.Step(noise, dimension, 1, 1, calibration.getStandardDeviation(1));
+    Checkpoint checkpoint =
+        new ServerOptimizer(1)
+            .applyStep(ServerOptimizer.createInitial(dimension).optimizerState(), step);
+    Files.write(file, TrainingCopy.encodeWithStep(checkpoint, null, /* stepDeviations= */ 0.25));
+    float[] weights = new float[dimension];
+    for (int index = 0; index < readCount; index++) {
+      var _ = Vectors.isFinite(TrainingCopy.read(file, weights).values());
+    }
+    Files.delete(file);
+  }
+}
