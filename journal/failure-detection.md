@@ -53,6 +53,8 @@ One run of `workloads/default-timeouts.json`: 35 sites, 100,000 values, three si
 | 5 | | 0.9 | 5.4 | 32 |
 | 6 | A region of 9 paused at the opening | 1.5 | 11.1 | 23 |
 
+The demo used a timeout of 30 s below 8 cores. With the derived one, on 2 shared cores, it included all 43 eligible sites in rounds 1 to 3, through the failover. The run was stopped in round 4.
+
 ## Left
 
 - The spec still follows the check-ins. A site could state in each poll whether it would join the next round; the spec could then be committed with the opening.
