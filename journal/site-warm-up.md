@@ -18,6 +18,9 @@ and discarded keys. It reads no record, so its duration reveals none, and it tou
 The smaller copy accounts for the first column's 0.2 s, so the warm-up gains about 1.5 s at the median. Round 2's medians were 1.4 and 1.2 s, so round 1 is still about 1 s slower.
 That was not profiled. Spec verification, the ledger's first write, the workspaces' page faults and the benchmark's observers still run for the first time in it.
 
+One later run with modulus switching gave a median of 1.9 s and a last release at 3.3 s. On 32 cores, where 32 sites run at once, the gain is smaller: medians of 5.5 and 5.0 s, against 6.1 s
+with `SlowStart` and 1.3 s in round 2. The likely cause is contention in code that is still cold, which is the next thing to profile.
+
 [site-cost.md](site-cost.md) rejected a warm-up because it moves CPU time out of `cpu_s`, which excludes start-up. That still holds: `cpu_s.site` fell from
 23.6 to 22.4 s in these runs, and that is no saving. The warm-up also delays a site's start by the time of one cold release, which was not measured apart.
 
