@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nareva.model.Trainer;
+import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Phase;
@@ -87,7 +88,7 @@ class ReleaseTimingTest {
         spec.toBuilder()
             .setSigma(spec.getSigma() + sigmaChange)
             .setMechanism(mechanism)
-            .clearUploadBits()
+            .setUploadBits(mechanism == RoundSpec.CURRENT_MECHANISM ? spec.getUploadBits() : 0)
             .build()
             .toByteString();
     site.region.publishView(view.toBuilder().setSpec(invalid).build(), site.federation.model);

@@ -17,6 +17,7 @@ class HandoverPolicyTest {
     "false, true, true, true, false, false",
     "true, true, false, true, false, true",
     "true, false, true, true, true, false",
+    "false, true, true, false, true, true",
     "true, true, true, true, true, true"
   })
   void comparesUpstreamThenWitnessesThenChildren(
@@ -33,6 +34,9 @@ class HandoverPolicyTest {
     Reachability leader = createReachability(leaderUpstream, leaderWitnesses).build();
 
     assertThat(HandoverPolicy.isBetterLeader(peer, leader)).isEqualTo(expected);
+    if (expected) {
+      assertThat(HandoverPolicy.isBetterLeader(/* peer= */ leader, /* leader= */ peer)).isFalse();
+    }
   }
 
   private static Reachability.Builder createReachability(boolean upstream, boolean witnesses) {
