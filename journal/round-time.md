@@ -132,3 +132,29 @@ The first guess was a regression in the client's download retries. The stalls di
 - A site waits for the spec only if it has downloaded and trained within 0.4 to 1.4 s of the opening, which no straggler does with a 3 MB model. A download already resumes at its offset after a failover.
 - A silent `mid_upload` dropout holds its region for `site_timeout` after its last byte. If it is a straggler, that can end after the other stragglers' uploads.
 - The first approvals take 0.1 to 0.3 s longer than later ones, probably because that code is not yet compiled at the key holders.
+
+## In format 2
+
+Rounds of `main.json` in seconds, on 97 machines with delay. The last two rows ran alternately on one set of machines, and the first on another.
+
+| Code | Timeouts | Rounds |
+| --- | --- | --- |
+| `7e325ec`: the training duration, signatures, witnesses and national headers | 5 s | 18.7, 19.6, 15.1, 14.7, 15.0 |
+| `5d5af29` | 5 s | 17.2, 16.9, 15.3, 14.5, 16.4; 17.3, 20.9, 20.8, 15.6, 14.3; 15.3, 14.7, 14.4, 14.5, 13.6 |
+| `b9aedc0`: also derived versions, forwarding, 11-bit uploads, the quantized copy and the warm-up | Derived | 14.4, 14.3, 14.2, 12.4, 12.6; 13.8, 19.8, 27.3, 24.6, 28.7; 12.4, 14.4, 13.9, 12.1, 12.0 |
+
+The changes were not run apart at this size, but the timelines separate three. The last download fell from about 3.7 s to 1.2, unmasking to saved from 1.3 s to 0.7, and the first
+round's median release from 4.1 s to 1.9. Saved to read rose from about 0.1 s to 0.5, for signatures and witnesses.
+
+**A wrong guess:** that 3 s less on a straggler's link would take 3 s off the round. The median fell by 1.1 s. The last release still leaves at 3.1 to 4.0 s after the
+first round, because 70 sites share 8 cores. The median receipt did not move, and the 133-site region still seals last or second to last.
+
+**The worst round got worse.** In the second run, region 6 sealed 4, 14, 12 and 17 s after every other region, with no fault in it. Its logs were not kept. It fits one slow leader
+that stayed leader, as region 5 had earlier, but a fault in the new stall detection is not excluded.
+
+Next, in order:
+
+1. Reproduce that region's delay, and keep its logs.
+2. A data path that avoids the leader. None of the candidates has been built.
+3. Draw the noise and the mask before the spec, so that sites that share cores do not queue.
+4. Summaries that are not replicated one by one: last seal to last summary is 0.5 to 1.2 s.
