@@ -41,9 +41,9 @@ final class ReleaseWarmUp {
     }
     try {
       buildReleases(config, outbox);
-    } catch (IOException | IllegalArgumentException failure) {
-      // A full disk, or a roster without a calibration. A round reports the same cause.
-      LOGGER.debug("{} skipped its warm-up", config.getSelf().id(), failure);
+    } catch (IOException | RuntimeException failure) {
+      // The warm-up only saves time, so a full or corrupting disk must not stop the site.
+      LOGGER.warn("{} skipped its warm-up: {}", config.getSelf().id(), failure.toString());
     }
   }
 
