@@ -4,22 +4,23 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.nareva.storage.DurableFiles;
 
 /** The format marker of a replica's data directory, as docs/storage.md describes it. */
 final class DataDirectory {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private DataDirectory() {}
 
   /**
    * Marks a new directory as {@code config}'s, and refuses one that is marked otherwise. A
-   * directory of format 1 is readable as it is; its new marker keeps the older release out.
+   * directory of an older format is readable as it is; its new marker keeps the older release out.
    */
   static void checkFormat(GroupConfig config) throws IOException {
     Path file = config.dataDirectory().resolve("format");
     String expected = formatMarker(FORMAT_VERSION, config);
-    if (Files.notExists(file) || Files.readString(file).strip().equals(formatMarker(1, config))) {
+    if (Files.notExists(file) || isOlderMarker(Files.readString(file).strip(), config)) {
       DurableFiles.write(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
     }
     String actual = Files.readString(file).strip();
@@ -27,6 +28,11 @@ final class DataDirectory {
       throw new IOException(
           file + " says \"" + actual + "\", but \"" + expected + "\" is expected");
     }
+  }
+
+  private static boolean isOlderMarker(String marker, GroupConfig config) {
+    return IntStream.range(1, FORMAT_VERSION)
+        .anyMatch(format -> marker.equals(formatMarker(format, config)));
   }
 
   private static String formatMarker(int formatVersion, GroupConfig config) {

@@ -14,7 +14,7 @@ enum PeerMethod {
   GET_FAILOVER_STATUS(10),
   DISCARD_PROBE(20);
 
-  static final int PROTOCOL_VERSION = 2;
+  static final int PROTOCOL_VERSION = 3;
   private static final int CODES_PER_VERSION = 32;
 
   final byte code;

@@ -45,17 +45,8 @@ public final class GroupTransitions {
    */
   public static GroupState apply(Tier tier, GroupState state, Command command) {
     requireFormatVersion(command.getFormatVersion());
-    return RecoveryTransitions.updateControlRevision(
-        state, applyKind(tier, upgradeFormat(tier, state, command.getFormatVersion()), command));
-  }
-
-  /** Every replica upgrades its state at the same entry: the first of the newer format. */
-  private static GroupState upgradeFormat(Tier tier, GroupState state, int formatVersion) {
-    return formatVersion > state.getFormatVersion()
-        ? SpendTransitions.upgradeFromFormat1(tier, state).toBuilder()
-            .setFormatVersion(formatVersion)
-            .build()
-        : state;
+    GroupState upgraded = FormatMigrations.upgradeFormat(tier, state, command.getFormatVersion());
+    return RecoveryTransitions.updateControlRevision(state, applyKind(tier, upgraded, command));
   }
 
   private static GroupState applyKind(Tier tier, GroupState state, Command command) {

@@ -183,6 +183,21 @@ class GroupTransitionsTest {
                     region.createOpen(1, 9).setFormatVersion(Commands.FORMAT_VERSION + 1)));
   }
 
+  @Test
+  void upgradeFromFormat2DoesNotRepeatMigrationOfFormat1() {
+    GroupState.Builder stored = GroupState.newBuilder().setFormatVersion(2);
+    stored.getRoundBuilder().setNumber(5).setPhase(Phase.PHASE_ENDED);
+
+    GroupState fromFormat2 = FormatMigrations.upgradeFormat(Tier.NATIONAL, stored.build(), 3);
+    GroupState fromFormat1 =
+        FormatMigrations.upgradeFormat(Tier.NATIONAL, stored.setFormatVersion(1).build(), 3);
+
+    assertThat(fromFormat2.getFormatVersion()).isEqualTo(3);
+    assertThat(fromFormat2.getMissedRoundsList()).isEmpty();
+    assertThat(fromFormat1.getFormatVersion()).isEqualTo(3);
+    assertThat(fromFormat1.getMissedRoundsList()).hasSize(1);
+  }
+
   private void refuseRound(long round, boolean integrityFailure) {
     national.apply(national.createOpen(round, 1));
     Reason reason = integrityFailure ? Reason.INTEGRITY_FAILURE : Reason.BELOW_FLOOR;
