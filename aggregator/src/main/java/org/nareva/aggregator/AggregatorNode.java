@@ -9,11 +9,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.RosterUpdates;
+import org.nareva.aggregator.health.Handover;
+import org.nareva.aggregator.health.SlowLeaderMonitor;
+import org.nareva.aggregator.health.StatusHandlers;
 import org.nareva.aggregator.http.BatchedVersions;
 import org.nareva.aggregator.http.Dashboard;
 import org.nareva.aggregator.http.ReadApi;
+import org.nareva.aggregator.http.ReplicaDashboardSource;
+import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.rounds.LeaderLoop;
+import org.nareva.aggregator.rounds.NationalRole;
+import org.nareva.aggregator.rounds.RegionalRole;
+import org.nareva.aggregator.rounds.RoundHandlers;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.rpc.OperatorHandlers;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.transfers.Downloads;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.transfers.TransferHandlers;
+import org.nareva.aggregator.transfers.UploadChunkMarshaller;
+import org.nareva.aggregator.transfers.UploadValidator;
+import org.nareva.aggregator.transfers.Uploads;
+import org.nareva.aggregator.versions.VersionHandlers;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -24,11 +46,11 @@ public final class AggregatorNode implements AutoCloseable {
   /** In closing order. */
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
-  private final Replica replica;
+  private final LocalReplica replica;
   private Supplier<ReplicaStatus> status = ReplicaStatus::getDefaultInstance;
   private BooleanSupplier reachesUpstream = () -> false;
 
-  private AggregatorNode(Replica replica) {
+  private AggregatorNode(LocalReplica replica) {
     this.replica = replica;
     closers.push(replica::close);
   }
@@ -40,7 +62,7 @@ public final class AggregatorNode implements AutoCloseable {
       // Any replica may be the first leader, so a missing or wrong file must stop it now.
       var _ = config.readInitialModel();
     }
-    AggregatorNode node = new AggregatorNode(new Replica(config, options));
+    AggregatorNode node = new AggregatorNode(new LocalReplica(config, options));
     try {
       node.startServices(options);
     } catch (IOException | RuntimeException e) {
@@ -76,53 +98,51 @@ public final class AggregatorNode implements AutoCloseable {
   }
 
   private void startServices(AggregatorOptions options) throws IOException {
-    Presence presence = new Presence(replica.tier);
+    ChildMonitor children = new ChildMonitor(replica.tier);
     RunningSum sum = new RunningSum(replica);
-    TierDuties duties =
+    TierRole role =
         replica.tier == Tier.NATIONAL
-            ? new NationalDuties(replica, presence, sum)
-            : new RegionalDuties(replica, presence, sum);
-    closers.push(duties::close);
-    Intake intake = new Intake(replica, duties);
-    Uploads uploads = new Uploads(replica, intake, presence);
-    RosterUpdates rosters = new RosterUpdates(replica, duties);
+            ? new NationalRole(replica, children, sum)
+            : new RegionalRole(replica, children, sum);
+    closers.push(role::close);
+    UploadValidator validator = new UploadValidator(replica, role);
+    Uploads uploads = new Uploads(replica, validator, children);
+    RosterUpdates rosters = new RosterUpdates(replica, role);
     closers.push(rosters::close);
-    Handover handover = new Handover(replica, duties, presence);
+    Handover handover = new Handover(replica, role, children);
     closers.push(handover::close);
     SlowLeaderMonitor slowLeaderMonitor = new SlowLeaderMonitor(replica);
     closers.push(slowLeaderMonitor::close);
-    FileSource files = duties.openFileSource();
+    FileSource files = role.openFileSource();
     closers.push(files::close);
     // Members have their own queues, apart from those of the read API.
-    BatchedVersions versions = new BatchedVersions(duties);
+    BatchedVersions versions = new BatchedVersions(role.getVersionSource());
     closers.push(versions::close);
-    AggregatorService service =
-        new AggregatorService(
-            replica,
-            duties,
-            presence,
-            intake,
-            uploads,
-            new Downloads(replica, files),
-            versions,
-            rosters,
-            handover);
+    var authorizer = new Authorizer(replica, role, children);
+    var binder = new MethodBinder();
+    role.bindMethods(binder, authorizer);
+    new RoundHandlers(replica, authorizer).bindMethods(binder);
+    new VersionHandlers(authorizer, versions).bindMethods(binder);
+    new OperatorHandlers(replica, authorizer, rosters).bindMethods(binder);
+    var statusHandlers = new StatusHandlers(replica, authorizer, role, children, handover);
+    statusHandlers.bindMethods(binder);
     var marshaller = new UploadChunkMarshaller();
+    new TransferHandlers(
+            replica, authorizer, children, validator, uploads, new Downloads(replica, files))
+        .bindMethods(binder, marshaller);
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
     closers.push(
         RpcServer.start(
-                replica.config,
-                List.of(marshaller.install(service), duties.getService(), slowLeaderMonitor),
-                interceptors)
+                replica.config, List.of(binder, role.getService(), slowLeaderMonitor), interceptors)
             ::close);
-    status = service::createStatus;
+    status = statusHandlers::createStatus;
     reachesUpstream = handover::probeUpstream;
     Dashboard dashboard =
         replica.tier == Tier.NATIONAL
             ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
             : null;
-    closers.push(ReadApi.start(replica.config, duties, files, dashboard)::close);
-    closers.push(new LeaderLoop(replica, duties, sum, uploads, handover)::close);
+    closers.push(ReadApi.start(replica.config, role.getVersionSource(), files, dashboard)::close);
+    closers.push(new LeaderLoop(replica, role, sum, uploads, handover)::close);
   }
 }

@@ -6,12 +6,20 @@ import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.signing.SummaryVerifier;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.aggregator.unmasking.ManifestUnmasking;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.versions.VersionDeriver;
+import org.nareva.aggregator.versions.VersionWriter;
 import org.nareva.client.Blobs;
 import org.nareva.masking.Fingerprint;
 import org.nareva.model.FloatTensors;
@@ -39,7 +47,7 @@ public final class ScriptedLeader {
     AGGREGATE_WITH_EQUAL_FINGERPRINT
   }
 
-  private final Replica replica;
+  private final LocalReplica replica;
   private final VersionWriter writer;
 
   public ScriptedLeader(AggregatorNode node) throws ReflectiveOperationException {
@@ -95,7 +103,7 @@ public final class ScriptedLeader {
 
   /** Accepts a changed summary of the round that {@code regionalNode} has sealed. */
   public void acceptForgedSummary(AggregatorNode regionalNode) throws Exception {
-    Replica region = getReplica(regionalNode);
+    LocalReplica region = getReplica(regionalNode);
     Round round = region.readLinearizable().getRound();
     RoundSpec spec = region.getSpec(round.getSpec());
     ShareBundle.Builder shares = ShareBundle.newBuilder();
@@ -178,9 +186,9 @@ public final class ScriptedLeader {
         .toArray();
   }
 
-  private static Replica getReplica(AggregatorNode node) throws ReflectiveOperationException {
+  private static LocalReplica getReplica(AggregatorNode node) throws ReflectiveOperationException {
     Field field = AggregatorNode.class.getDeclaredField("replica");
     field.setAccessible(true);
-    return (Replica) field.get(node);
+    return (LocalReplica) field.get(node);
   }
 }

@@ -26,7 +26,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nareva.aggregator.GenerationSignatures;
+import org.nareva.aggregator.recovery.GenerationSignatures;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;

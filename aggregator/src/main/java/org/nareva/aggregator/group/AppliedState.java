@@ -1,0 +1,180 @@
+package org.nareva.aggregator.group;
+
+import com.google.protobuf.ByteString;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.state.Derivations;
+import org.nareva.aggregator.state.GroupTransitions;
+import org.nareva.aggregator.state.RoundHistory;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.BatchResult;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.replication.ReplicatedState;
+import org.nareva.storage.BlobId;
+
+/**
+ * Runs {@link GroupTransitions} on the Raft log and publishes each state as an immutable value.
+ *
+ * <p>The result of a command is empty, or a serialized {@code Refusal}.
+ */
+public final class AppliedState implements ReplicatedState {
+  /**
+   * A state with the {@link System#nanoTime} at which this replica entered its round and its phase.
+   * Every replica keeps these times, so a deadline survives a failover without any wall clock.
+   */
+  public record TimedState(GroupState state, long openedAtNanos, long phaseStartedAtNanos) {}
+
+  /** Raised by every command and leadership change. */
+  public final Signal stateChanged = new Signal();
+
+  /** Raised only when the round, its phase, the rosters or the leadership changes. */
+  public final Signal viewChanged = new Signal();
+
+  private final Tier tier;
+  private final Consumer<AggregatorEvent> listener;
+  private final BooleanSupplier isLeader;
+  private final Set<BlobId> versionArtifacts = ConcurrentHashMap.newKeySet();
+  private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
+
+  AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
+    this.tier = tier;
+    this.listener = listener;
+    this.isLeader = isLeader;
+  }
+
+  public TimedState getCurrent() {
+    return current;
+  }
+
+  /** Returns whether clients may download {@code id}. A child's payload is never served. */
+  public boolean isPublished(BlobId id) {
+    Round round = current.state().getRound();
+    return versionArtifacts.contains(id)
+        || (round.hasModel() && Blobs.toId(round.getModel()).equals(id));
+  }
+
+  @Override
+  public byte[] apply(byte[] bytes) {
+    Command command = Rounds.parseCommitted(Command.parser(), ByteString.copyFrom(bytes));
+    if (command.getBatchCount() == 0) {
+      return applyCommand(command);
+    }
+    BatchResult.Builder result = BatchResult.newBuilder();
+    command
+        .getBatchList()
+        .forEach(part -> result.addResults(ByteString.copyFrom(applyCommand(part))));
+    return result.build().toByteArray();
+  }
+
+  private byte[] applyCommand(Command command) {
+    GroupState before = current.state();
+    GroupState after;
+    try {
+      after = GroupTransitions.apply(tier, before, command);
+      after = tier == Tier.NATIONAL ? RoundHistory.update(before, after, command) : after;
+    } catch (RefusedException e) {
+      return e.getRefusal().toByteArray();
+    }
+    boolean leader = isLeader.getAsBoolean();
+    String kind = command.getKindCase().name().toLowerCase(Locale.ROOT);
+    listener.accept(new AggregatorEvent.Committed(after.getRound().getNumber(), kind, leader));
+    if (leader) {
+      TransitionEvents.derive(command, before, after).forEach(listener);
+    }
+    publishState(after);
+    return new byte[0];
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return current.state().toByteArray();
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    GroupState state = Rounds.parseCommitted(GroupState.parser(), ByteString.copyFrom(snapshot));
+    GroupTransitions.requireFormatVersion(state.getFormatVersion());
+    publishState(state);
+  }
+
+  @Override
+  public Set<BlobId> getPayloadsInUse() {
+    GroupState state = current.state();
+    Round round = state.getRound();
+    Set<BlobId> inUse = new HashSet<>(versionArtifacts);
+    Derivations.listPendingFiles(state).forEach(file -> inUse.remove(Blobs.toId(file)));
+    Derivations.listTemporaryFiles(state).forEach(file -> inUse.add(Blobs.toId(file)));
+    if (tier == Tier.REGIONAL && round.hasModel()) {
+      inUse.add(Blobs.toId(round.getModel()));
+    }
+    if (round.getPhase() != Phase.PHASE_ENDED) {
+      Rounds.getAcceptedChildren(round).forEach(child -> inUse.add(getPayloadId(child)));
+    }
+    return inUse;
+  }
+
+  @Override
+  public Set<BlobId> getPayloadsReserved() {
+    Round round = current.state().getRound();
+    Set<BlobId> reserved = new HashSet<>();
+    Derivations.listPendingFiles(current.state()).forEach(file -> reserved.add(Blobs.toId(file)));
+    if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+      round.getChildrenList().stream()
+          .filter(child -> child.hasOffer() && Rounds.isUndecided(child))
+          .forEach(child -> reserved.add(getPayloadId(child)));
+    }
+    return reserved;
+  }
+
+  @Override
+  public void handleLeadershipChange() {
+    stateChanged.raise();
+    viewChanged.raise();
+  }
+
+  private void publishState(GroupState next) {
+    TimedState previous = current;
+    updateVersionArtifacts(previous.state(), next);
+    int knownRosterCount = previous.state().getRostersCount();
+    Round previousRound = previous.state().getRound();
+    boolean newRound = next.getRound().getNumber() != previousRound.getNumber();
+    boolean newPhase = newRound || next.getRound().getPhase() != previousRound.getPhase();
+    long now = System.nanoTime();
+    current =
+        new TimedState(
+            next,
+            newRound ? now : previous.openedAtNanos(),
+            newPhase ? now : previous.phaseStartedAtNanos());
+    stateChanged.raise();
+    if (newPhase || next.getRostersCount() != knownRosterCount) {
+      viewChanged.raise();
+    }
+  }
+
+  private void updateVersionArtifacts(GroupState previous, GroupState next) {
+    if (StoredFiles.mayDiffer(previous, next)) {
+      Set<BlobId> files =
+          StoredFiles.listFiles(next).stream().map(Blobs::toId).collect(Collectors.toSet());
+      versionArtifacts.addAll(files);
+      versionArtifacts.retainAll(files);
+    }
+  }
+
+  private static BlobId getPayloadId(Child child) {
+    return Blobs.toId(child.getOffer().getPayload());
+  }
+}

@@ -1,0 +1,245 @@
+package org.nareva.aggregator.group;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.aggregator.recovery.TermConfirmation;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.replication.GroupConfig;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.Payloads;
+import org.nareva.replication.ReplicaGroup;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Channels;
+import org.nareva.transport.Tls;
+
+/** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
+public final class LocalReplica implements AutoCloseable {
+  /** With the flow-control window, this keeps what a site sends again under 2 MiB. */
+  private static final long REGIONAL_MAJORITY_LAG = 512 << 10;
+
+  /** National replicas are far apart, and a region's link sends this much again quickly. */
+  private static final long NATIONAL_MAJORITY_LAG = 8 << 20;
+
+  private static final long BATCH_INTERVAL_MILLIS = 100;
+
+  public final NodeConfig config;
+  public final Tier tier;
+  public final AppliedState applied;
+  public final ReplicaGroup group;
+  public final TermConfirmation confirmation;
+  public final Consumer<AggregatorEvent> listener;
+
+  private final Executor afterBatchInterval =
+      CompletableFuture.delayedExecutor(
+          BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
+  /**
+   * By the push targets of each payload, so that no check-in or reservation waits for a payload,
+   * and no acceptance for a relay.
+   */
+  private final Map<List<Set<String>>, CommandBatcher> batchers = new ConcurrentHashMap<>();
+
+  private volatile @Nullable RoundSpec verifiedSpec;
+
+  public LocalReplica(NodeConfig config, AggregatorOptions options) throws IOException {
+    this.config = config;
+    tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
+    listener = options.listener();
+    // The group replays its log before start() returns.
+    AtomicReference<Optional<ReplicaGroup>> started = new AtomicReference<>(Optional.empty());
+    applied =
+        new AppliedState(
+            tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
+    group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
+    started.set(Optional.of(group));
+    confirmation = new TermConfirmation(group::getTerm, applied);
+  }
+
+  /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
+  public Map<String, ManagedChannel> openPeerChannels() {
+    Member self = config.getSelf();
+    return getRoster().getReplicas(self.group()).stream()
+        .filter(peer -> !peer.id().equals(self.id()))
+        .collect(Collectors.toMap(Member::id, peer -> Channels.open(config, peer)));
+  }
+
+  public Roster getRoster() {
+    return config.getRoster();
+  }
+
+  public Schedule getSchedule() {
+    return getRoster().getSettings().schedule();
+  }
+
+  public GroupState getState() {
+    return applied.getCurrent().state();
+  }
+
+  public Round getRound() {
+    return getState().getRound();
+  }
+
+  public Payloads getPayloads() {
+    return group.getPayloads();
+  }
+
+  /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */
+  public Path getPayloadFile(Child child, boolean rehash) throws IOException {
+    BlobId id = Blobs.toId(child.getOffer().getPayload());
+    return rehash ? getPayloads().getVerified(id) : getPayloads().getFile(id);
+  }
+
+  /** Returns the shares of an accepted child, checked against their signed hashes. */
+  public ShareBundle readShares(Child child, RoundSpec spec) throws IOException {
+    int siteCount = child.getOffer().getHeadersCount();
+    try {
+      ShareBundle shares = PayloadFormat.readShares(getPayloadFile(child, false), spec, siteCount);
+      PayloadFormat.verifyShares(
+          shares, spec, SiteHeader.parseAll(child.getOffer().getHeadersList()));
+      return shares;
+    } catch (RefusedException _) {
+      // They passed this check before the acceptance, so the disk has damaged them.
+      return PayloadFormat.readShares(getPayloadFile(child, true), spec, siteCount);
+    }
+  }
+
+  /** Returns the spec, checked against this node's roster. The last result is cached. */
+  public RoundSpec getSpec(ByteString bytes) {
+    RoundSpec spec = verifiedSpec;
+    if (spec == null || !spec.getBytes().equals(bytes)) {
+      Roster roster = getRoster();
+      if (roster.getVersion() < getRound().getRosterVersion()) {
+        throw new RefusedException(Reason.BUSY, "the round's roster has not arrived yet");
+      }
+      spec = RoundSpec.verify(bytes, roster);
+      verifiedSpec = spec;
+    }
+    return spec;
+  }
+
+  public void requireLeader() {
+    if (!group.isLeader()) {
+      throw new RefusedException(Reason.NOT_LEADER, config.getSelf().id() + " is not the leader");
+    }
+  }
+
+  public void requireReady() {
+    if (!group.isReady()) {
+      throw new RefusedException(Reason.BUSY, config.getSelf().id() + " is still catching up");
+    }
+  }
+
+  public void commit(Command command) throws InterruptedException {
+    commit(command, List.of());
+  }
+
+  /**
+   * Commits {@code command} once a majority has fsynced {@code payloads}.
+   *
+   * @throws RefusedException with the state machine's refusal, or with a retryable reason if the
+   *     outcome is unknown
+   */
+  public void commit(Command command, List<BlobId> payloads) throws InterruptedException {
+    Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
+    byte[] result =
+        awaitResult(
+            tier == Tier.REGIONAL && !command.getChildId().isEmpty()
+                ? getBatcher(payloads).propose(stamped, payloads)
+                : group.propose(stamped.toByteArray(), payloads));
+    if (result.length > 0) {
+      throw new RefusedException(
+          Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
+    }
+  }
+
+  private CommandBatcher getBatcher(List<BlobId> payloads) {
+    return batchers.computeIfAbsent(
+        payloads.stream().map(getPayloads()::getPushTargets).toList(),
+        _ -> new CommandBatcher(group::propose, afterBatchInterval));
+  }
+
+  /** Returns a state that reflects every commit before this call. */
+  public GroupState readLinearizable() throws InterruptedException {
+    awaitResult(group.awaitLinearizable());
+    return getState();
+  }
+
+  /** Maps a failure of the group or its store to the refusal that tells a client to retry. */
+  public static RefusedException convertToRefusal(Throwable failure) {
+    return switch (failure) {
+      case RefusedException refusal -> refusal;
+      case NotLeaderException e -> new RefusedException(Reason.NOT_LEADER, "" + e.getMessage());
+      default -> new RefusedException(Reason.STORAGE_FAILURE, failure.toString());
+    };
+  }
+
+  @Override
+  public void close() {
+    group.close();
+  }
+
+  public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
+      throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw convertToRefusal(Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  private static GroupConfig createGroupConfig(NodeConfig config, boolean overrideFence) {
+    Member self = config.getSelf();
+    return new GroupConfig(
+        self.group(),
+        self.id(),
+        config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
+        config.getRaftListenAddress().toSocketAddress(),
+        peerId ->
+            config
+                .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())
+                .toSocketAddress(),
+        config.getDataDirectory(),
+        Tls.createKeyManager(config),
+        Tls.createTrustManager(
+            config::getRoster,
+            peer -> peer.role() == self.role() && peer.group().equals(self.group())),
+        self.role() == Role.NATIONAL ? NATIONAL_MAJORITY_LAG : REGIONAL_MAJORITY_LAG,
+        overrideFence);
+  }
+}

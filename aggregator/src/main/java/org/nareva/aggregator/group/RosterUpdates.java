@@ -1,0 +1,144 @@
+package org.nareva.aggregator.group;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.CommittedRoster;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterRules;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+
+/**
+ * Keeps this replica's roster current, and commits an operator's next one.
+ *
+ * <p>A national replica adopts the active roster of its own state. Every replica also asks its
+ * peers and the national replicas at intervals, and each national replica updates the key holders.
+ * Neither needs a leader: a replica that waits at the fence, or has lost its disk, may need the new
+ * roster to reach its peers at all.
+ */
+public final class RosterUpdates implements AutoCloseable {
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final LocalReplica replica;
+  private final GroupClient peers;
+  private final List<Thread> threads = new ArrayList<>();
+
+  public RosterUpdates(LocalReplica replica, TierRole role) {
+    this.replica = replica;
+    peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
+    startLoop(
+        "ExchangeRosters",
+        () -> {
+          peers.refreshRoster(INTERVAL);
+          role.exchangeRosters(INTERVAL);
+          Thread.sleep(INTERVAL);
+        });
+    if (replica.tier == Tier.NATIONAL) {
+      startLoop("AdoptRoster", this::followState);
+    }
+  }
+
+  /** Commits a roster that may follow the last one. Repeating it succeeds. */
+  public void publishRoster(ByteString content) throws IOException, InterruptedException {
+    GroupState state = replica.readLinearizable();
+    if (state.getRostersCount() == 0) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, "the first roster is not committed yet");
+    }
+    Roster next;
+    try {
+      next = replica.config.verifyRoster(content);
+      Roster last = readRoster(replica, Rosters.getLast(state));
+      if (last.getHash().equals(next.getHash())) {
+        return;
+      }
+      RosterRules.requireSuccessor(last, next);
+    } catch (IllegalArgumentException e) {
+      throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
+    }
+    commitRoster(state, next);
+  }
+
+  @Override
+  public void close() {
+    peers.close();
+    threads.forEach(Thread::interrupt);
+    // No write to the data directory may follow the release of its lock.
+    threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, INTERVAL));
+  }
+
+  private void followState() throws IOException, InterruptedException {
+    Signal.Subscription change = replica.applied.viewChanged.subscribe();
+    GroupState state = replica.getState();
+    Roster current = replica.getRoster();
+    CommittedRoster active = Rosters.getActive(state);
+    if (active.getVersion() > current.getVersion()) {
+      replica.config.adoptRoster(readRoster(replica, active).toBytes(), DurableFiles::write);
+      replica.applied.stateChanged.raise();
+    } else if (replica.group.isLeader()
+        && current.getVersion() > Rosters.getLast(state).getVersion()) {
+      // The first roster, or one that an administrator installed while the group had no leader.
+      commitRoster(state, current);
+    }
+    change.await(INTERVAL);
+  }
+
+  private void commitRoster(GroupState state, Roster roster)
+      throws IOException, InterruptedException {
+    BlobId file = replica.getPayloads().put(roster.toBytes()::writeTo);
+    CommittedRoster.Builder entry =
+        CommittedRoster.newBuilder()
+            .setVersion(roster.getVersion())
+            .setFile(Blobs.toRef(file))
+            .setPreviousVersion(Rosters.getLast(state).getVersion());
+    replica.commit(Commands.forRound(0).setAddRoster(entry).build(), List.of(file));
+  }
+
+  public static Roster readRoster(LocalReplica replica, CommittedRoster entry) throws IOException {
+    Path file = replica.getPayloads().getVerified(Blobs.toId(entry.getFile()));
+    return replica.config.verifyRoster(ByteString.copyFrom(Files.readAllBytes(file)));
+  }
+
+  private void startLoop(String name, Step step) {
+    threads.add(Thread.ofVirtual().name(name).start(() -> repeatStep(name, step)));
+  }
+
+  private void repeatStep(String name, Step step) {
+    Duration delay = RETRY_DELAY;
+    try {
+      while (true) {
+        try {
+          step.run();
+          delay = RETRY_DELAY;
+        } catch (IOException | RuntimeException e) {
+          Thread.sleep(delay);
+          delay = delay.compareTo(INTERVAL) < 0 ? delay.multipliedBy(2) : delay;
+          replica.listener.accept(new AggregatorEvent.StepFailed(name, e));
+        }
+      }
+    } catch (InterruptedException e) {
+      // The node is closing.
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.nareva.aggregator.recovery;
+
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.ContinuityRule;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.v1.ConfirmedTerm;
+import org.nareva.protocol.v1.ConfirmedTermRequest;
+import org.nareva.protocol.v1.ContinuityGrpc;
+import org.nareva.transport.Callers;
+
+/** Confirms each Raft term of a national replica from its peers, and answers their probes. */
+public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
+    implements AutoCloseable {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Keeps the connections open, so that a failover needs no handshake. */
+  private static final Duration IDLE_PROBE_INTERVAL = Duration.ofSeconds(10);
+
+  private final LocalReplica replica;
+  private final List<ManagedChannel> peers;
+  private final Thread thread;
+
+  public ContinuityProbe(LocalReplica replica) {
+    this.replica = replica;
+    peers = List.copyOf(replica.openPeerChannels().values());
+    thread = Thread.ofVirtual().name("continuity").start(this::runProbes);
+  }
+
+  @Override
+  public void getConfirmedTerm(
+      ConfirmedTermRequest request, StreamObserver<ConfirmedTerm> response) {
+    Callers.require(caller -> caller.role() == Role.NATIONAL);
+    response.onNext(
+        ConfirmedTerm.newBuilder().setTerm(replica.confirmation.getConfirmedTerm()).build());
+    response.onCompleted();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    peers.forEach(ManagedChannel::shutdownNow);
+  }
+
+  private void runProbes() {
+    try {
+      while (true) {
+        replica.applied.stateChanged.waitUntil(this::hasUnconfirmedTerm, IDLE_PROBE_INTERVAL);
+        if (!hasUnconfirmedTerm()) {
+          var _ = startCalls();
+        } else if (!tryConfirmTerm(replica.group.getTerm())) {
+          Thread.sleep(RETRY_DELAY);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The node is closing.
+    }
+  }
+
+  private boolean hasUnconfirmedTerm() {
+    return replica.group.isReady()
+        && replica.group.getTerm() > replica.confirmation.getConfirmedTerm();
+  }
+
+  private boolean tryConfirmTerm(long term) throws InterruptedException {
+    BlockingQueue<Long> replies = startCalls();
+    List<Long> confirmedTerms = new ArrayList<>(List.of(replica.confirmation.getConfirmedTerm()));
+    while (!ContinuityRule.confirmsTerm(term, peers.size() + 1, confirmedTerms)) {
+      if (confirmedTerms.size() > peers.size()) {
+        replica.confirmation.recordFailedProbe(term);
+        return false;
+      }
+      confirmedTerms.add(replies.take());
+    }
+    try {
+      // A leader has applied every earlier commit.
+      if (!replica.group.isLeader()) {
+        replica.readLinearizable();
+      }
+    } catch (RefusedException _) {
+      return false;
+    }
+    if (replica.group.getTerm() == term) {
+      replica.confirmation.confirmTerm(term);
+    }
+    return true;
+  }
+
+  /** Returns a queue that receives one term for each peer. */
+  private BlockingQueue<Long> startCalls() {
+    BlockingQueue<Long> replies = new LinkedBlockingQueue<>();
+    peers.forEach(peer -> Thread.startVirtualThread(() -> replies.add(fetchConfirmedTerm(peer))));
+    return replies;
+  }
+
+  private static long fetchConfirmedTerm(ManagedChannel peer) {
+    try {
+      return ContinuityGrpc.newBlockingStub(peer)
+          .withDeadlineAfter(CALL_TIMEOUT)
+          .getConfirmedTerm(ConfirmedTermRequest.getDefaultInstance())
+          .getTerm();
+    } catch (StatusRuntimeException _) {
+      return 0;
+    }
+  }
+}

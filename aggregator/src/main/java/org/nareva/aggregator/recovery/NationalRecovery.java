@@ -1,0 +1,205 @@
+package org.nareva.aggregator.recovery;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.RosterUpdates;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.RecordChains;
+import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.RecoveryPlanner.Answer;
+import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.aggregator.v1.FinishRecovery;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.aggregator.v1.RestoreRecords;
+import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.aggregator.versions.FileRecovery;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.Versions;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainHead;
+import org.nareva.protocol.v1.ChainPage;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt of a national leader to recover what the regions know and its group does not. {@link
+ * RecoveryPlanner} decides. Every step is safe to repeat, also by another leader.
+ */
+public final class NationalRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NationalRecovery.class);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+  /** How long the other regions may take after a quorum. Only they may store some files. */
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration STRAGGLER_TIMEOUT_WHEN_BEHIND = Duration.ofSeconds(10);
+
+  private final LocalReplica replica;
+  private final RegionClients regions;
+  private final Witnesses witnesses;
+  private final KeyHolders keyHolders;
+  private final Map<BlobRef, Roster> rostersByFile = new ConcurrentHashMap<>();
+
+  public NationalRecovery(
+      LocalReplica replica, RegionClients regions, Witnesses witnesses, KeyHolders keyHolders) {
+    this.replica = replica;
+    this.regions = regions;
+    this.witnesses = witnesses;
+    this.keyHolders = keyHolders;
+  }
+
+  public void recoverGroup(long term) throws IOException, InterruptedException {
+    GroupState before = replica.readLinearizable();
+    List<Answer> answers = collectAnswers(before);
+    awaitRosterCommit();
+    long generation = RecoveryPlanner.computeGeneration(before, answers);
+    witnesses.claimGeneration(generation);
+    Optional<Answer> source = RecoveryPlanner.selectChain(before, replica.getRoster(), answers);
+    if (source.isPresent()) {
+      restoreRecords(source.get().page());
+    }
+    new FileRecovery(replica, regions, answers).restoreFiles();
+    // A region that causes a recovery of a running group must prove that with a signed record.
+    boolean mayBeRestored = source.isPresent() || replica.confirmation.getConfirmedTerm() < term;
+    FinishRecovery finish =
+        RecoveryPlanner.planFinish(
+            replica.getState(),
+            replica.getRoster(),
+            generation,
+            mayBeRestored ? answers : List.of(),
+            keyHolders.fetchRounds());
+    replica.commit(
+        Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)),
+        RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());
+    replica.confirmation.confirmTerm(term);
+    if (source.isPresent() || finish.getUsedRound() > 0) {
+      LOGGER.warn(
+          "the national group was behind the regions: it had {} versions and now has {}, of which"
+              + " {} have lost their files; the next round is {}",
+          before.getVersionsCount(),
+          replica.getState().getVersionsCount(),
+          Rounds.parseVersion(finish.getRestoredVersion()).getLostVersionsCount(),
+          Math.max(finish.getUsedRound(), before.getRound().getNumber()) + 1);
+    }
+  }
+
+  private List<Answer> collectAnswers(GroupState state) throws InterruptedException {
+    try (var survey =
+        new RegionSurvey<Answer>(replica, "ReadChain", id -> fetchAnswer(state, id))) {
+      List<Answer> answers;
+      do {
+        while (!survey.waitUntil(
+            replies -> RecoveryPlanner.hasQuorum(state, replica.getRoster(), replies.values()),
+            PROGRESS_INTERVAL)) {
+          replica.confirmation.setDetail("no answer from " + survey.getUnansweredIds());
+        }
+        survey.waitUntil(
+            _ -> survey.getUnansweredIds().isEmpty(),
+            RecoveryPlanner.selectChain(state, replica.getRoster(), survey.getReplies().values())
+                    .isPresent()
+                ? STRAGGLER_TIMEOUT_WHEN_BEHIND
+                : STRAGGLER_TIMEOUT);
+        answers = List.copyOf(survey.getReplies().values());
+        // A straggler may have sent a roster with other regions.
+      } while (!RecoveryPlanner.hasQuorum(state, replica.getRoster(), answers));
+      return answers;
+    }
+  }
+
+  /** Reads and verifies one region's chain, and adopts the roster under which it was signed. */
+  private Answer fetchAnswer(GroupState state, String regionId)
+      throws IOException, InterruptedException {
+    GroupClient region = regions.getClient(regionId);
+    WitnessedPrefix witnessed = state.getRecovery().getWitnessed();
+    ChainPage page = fetchPage(region, witnessed.getCount());
+    if (!RecoveryPlanner.isPlausible(state, page.getStatus(), Instant.now())) {
+      throw new IOException("region " + regionId + " states an impossible round or generation");
+    }
+    ChainPage.Builder answer = page.toBuilder().clearRecords();
+    if (page.getStatus().getRecordCount() > 0) {
+      Roster roster = ChainHeads.verifyHead(replica, page.getHead(), region);
+      GenerationSignatures.verifyGeneration(
+          page.getHead(), page.getStatus().getGeneration(), roster);
+      rostersByFile.put(page.getHead().getRoster(), roster);
+      replica.config.adoptRoster(roster.toBytes(), DurableFiles::write);
+      List<ByteString> records = fetchRecords(region, page, witnessed.getCount());
+      if (RecordChains.isContinuation(
+          state.getVersionsList().subList(0, (int) witnessed.getCount()), records)) {
+        answer.addAllRecords(records);
+      }
+    } else {
+      answer.clearHead().clearIsConfirmed();
+    }
+    return new Answer(regionId, answer.build());
+  }
+
+  /** Returns the records from {@code firstNumber} to the head of {@code firstPage}. */
+  private static List<ByteString> fetchRecords(
+      GroupClient region, ChainPage firstPage, long firstNumber)
+      throws IOException, InterruptedException {
+    ByteString headRecord = firstPage.getHead().getVersion().getRecord();
+    long expectedCount = Versions.parse(headRecord).getNumber() + 1 - firstNumber;
+    if (expectedCount <= 0) {
+      return List.of();
+    }
+    List<ByteString> page = firstPage.getRecordsList();
+    List<ByteString> records = new ArrayList<>(page);
+    while (records.size() < expectedCount && !page.isEmpty()) {
+      page = fetchPage(region, firstNumber + records.size()).getRecordsList();
+      records.addAll(page);
+    }
+    if (records.size() != expectedCount || !records.getLast().equals(headRecord)) {
+      throw new IOException("a region's records do not end in its signed record");
+    }
+    return records;
+  }
+
+  private static ChainPage fetchPage(GroupClient region, long firstNumber)
+      throws InterruptedException {
+    ChainPageRequest request = ChainPageRequest.newBuilder().setFirstNumber(firstNumber).build();
+    return region.callLeader(WitnessGrpc.getReadChainMethod(), request, Witnesses.CALL_TIMEOUT);
+  }
+
+  /** {@link RosterUpdates} commits the roster that this replica has adopted. */
+  private void awaitRosterCommit() throws IOException, InterruptedException {
+    replica.applied.viewChanged.raise();
+    long version = replica.getRoster().getVersion();
+    if (!replica.applied.stateChanged.waitUntil(
+        () -> Rosters.getLast(replica.getState()).getVersion() >= version,
+        Witnesses.CALL_TIMEOUT)) {
+      throw new IOException("roster " + version + " is not committed yet");
+    }
+  }
+
+  private void restoreRecords(ChainPage chain) throws IOException, InterruptedException {
+    ChainHead head = chain.getHead();
+    Roster roster = Objects.requireNonNull(rostersByFile.get(head.getRoster()));
+    for (int index = 0; index < chain.getRecordsCount(); ) {
+      List<ByteString> page = RecordChains.getPage(chain.getRecordsList(), index);
+      BlobId rosterFile = replica.getPayloads().put(roster.toBytes()::writeTo);
+      var restore = RestoreRecords.newBuilder().addAllRecords(page).setHead(head);
+      replica.commit(
+          Commands.createRecovery(RecoveryCommand.newBuilder().setRestoreRecords(restore)),
+          List.of(rosterFile));
+      index += page.size();
+    }
+  }
+}

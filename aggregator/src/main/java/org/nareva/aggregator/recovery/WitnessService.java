@@ -1,0 +1,117 @@
+package org.nareva.aggregator.recovery;
+
+import static org.nareva.aggregator.rpc.MethodBinder.sendReply;
+
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.WitnessTransitions;
+import org.nareva.aggregator.v1.WitnessCommand;
+import org.nareva.aggregator.v1.WitnessState;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChainPage;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.ChainUpdate;
+import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.GenerationClaim;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.protocol.v1.WitnessStatus;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Callers;
+
+/** The gRPC service through which the national tier stores and reads a region's version chain. */
+public final class WitnessService extends WitnessGrpc.WitnessImplBase {
+  private final LocalReplica replica;
+  private final GroupClient national;
+
+  /** The last term in which this process stored the latest record. No backup may contain it. */
+  private volatile long confirmedTerm = -1;
+
+  public WitnessService(LocalReplica replica, GroupClient national) {
+    this.replica = replica;
+    this.national = national;
+  }
+
+  @Override
+  public void readChain(ChainPageRequest request, StreamObserver<ChainPage> response) {
+    requireNationalAtLeader();
+    sendReply(
+        response,
+        () -> {
+          boolean isConfirmed = confirmedTerm == replica.group.getTerm();
+          return WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber())
+              .toBuilder()
+              .setIsConfirmed(isConfirmed)
+              .build();
+        });
+  }
+
+  @Override
+  public void claimGeneration(GenerationClaim claim, StreamObserver<WitnessStatus> response) {
+    requireNationalAtLeader();
+    requirePlausibleGeneration(claim.getGeneration());
+    sendReply(
+        response,
+        () -> {
+          replica.commit(
+              Commands.createWitness(
+                  WitnessCommand.newBuilder().setClaimGeneration(claim.getGeneration())));
+          return WitnessTransitions.createStatus(replica.getState());
+        });
+  }
+
+  @Override
+  public void storeChain(ChainUpdate update, StreamObserver<ChainUpdateReply> response) {
+    requireNationalAtLeader();
+    requirePlausibleGeneration(update.getGeneration());
+    sendReply(
+        response,
+        () -> {
+          long term = replica.group.getTerm();
+          // The applied state is committed, so a repeated update needs no log entry.
+          WitnessState witness = replica.getState().getWitness();
+          if (!WitnessTransitions.storeChain(witness, update).equals(witness)) {
+            commitUpdate(witness, update);
+          }
+          ChainUpdateReply reply = WitnessTransitions.createReply(replica.getState(), update);
+          if (reply.getStored() && update.getHead().getIsLatest()) {
+            confirmedTerm = term;
+          }
+          return reply;
+        });
+  }
+
+  private void commitUpdate(WitnessState witness, ChainUpdate update)
+      throws IOException, InterruptedException {
+    Roster roster = ChainHeads.verifyHead(replica, update.getHead(), national);
+    GenerationSignatures.verifyGeneration(update.getHead(), update.getGeneration(), roster);
+    BlobId rosterFile =
+        update.getHead().getRoster().equals(witness.getHead().getRoster())
+            ? Blobs.toId(update.getHead().getRoster())
+            : replica.getPayloads().put(roster.toBytes()::writeTo);
+    replica.commit(
+        Commands.createWitness(WitnessCommand.newBuilder().setStoreChain(update)),
+        List.of(rosterFile));
+  }
+
+  private static void requirePlausibleGeneration(long generation) {
+    if (!RecoveryPlanner.isPlausibleGeneration(generation, Instant.now())) {
+      throw new RefusedException(
+          Reason.MALFORMED, "generation " + generation + " exceeds the Unix time in milliseconds");
+    }
+  }
+
+  private void requireNationalAtLeader() {
+    Callers.require(caller -> caller.role() == Role.NATIONAL);
+    replica.requireLeader();
+  }
+}

@@ -1,0 +1,199 @@
+package org.nareva.aggregator.recovery;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.SignatureCollector;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.RecordChains;
+import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.WitnessPolicy.Acknowledgement;
+import org.nareva.aggregator.state.WitnessQuorum;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ChainHead;
+import org.nareva.protocol.v1.ChainUpdate;
+import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.GenerationClaim;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.protocol.v1.WitnessStatus;
+
+/** Has the regions store the national leader's signed records. Thread-safe. */
+public final class Witnesses {
+  public static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A region that has lost its data gets the chain again within this time. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+
+  /** What a region must be sent again after it has changed. */
+  private record Revision(long generation, int recordCount, long roster, long controls) {}
+
+  private final LocalReplica replica;
+  private final RegionClients regions;
+  private final SignatureCollector signatures;
+  private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
+
+  /** The first head that was sent for each acknowledgement. */
+  private final Map<Acknowledgement, ChainHead> heads = new ConcurrentHashMap<>();
+
+  /** The last term in which each region caused a recovery. */
+  private final Map<String, Long> recoveryTerms = new ConcurrentHashMap<>();
+
+  public Witnesses(LocalReplica replica, RegionClients regions, SignatureCollector signatures) {
+    this.replica = replica;
+    this.regions = regions;
+    this.signatures = signatures;
+  }
+
+  /** Returns the actions that keep the regions and the witnessed prefix current. */
+  public Set<Action> decideActions(GroupState state) {
+    Set<Action> actions = new HashSet<>();
+    if (state.getVersionsCount() > 0) {
+      replica.getRoster().getRegionIds().forEach(id -> actions.add(new Action.UpdateWitness(id)));
+      WitnessPolicy.decideWitnessed(state, replica.getRoster(), Map.copyOf(acknowledgements))
+          .ifPresent(command -> actions.add(new Action.Propose(attachHead(command))));
+      long witnessedCount = state.getRecovery().getWitnessed().getCount();
+      heads.keySet().removeIf(acknowledgement -> acknowledgement.recordCount() < witnessedCount);
+    }
+    return actions;
+  }
+
+  private Command attachHead(Command setWitnessed) {
+    Command.Builder command = setWitnessed.toBuilder();
+    WitnessedPrefix.Builder prefix = command.getRecoveryBuilder().getSetWitnessedBuilder();
+    var acknowledgement =
+        new Acknowledgement(prefix.getGeneration(), prefix.getCount(), prefix.getRosterVersion());
+    prefix.setHead(Objects.requireNonNull(heads.get(acknowledgement)));
+    return command.build();
+  }
+
+  /** Keeps one region's chain current, until the thread is interrupted. */
+  public void updateWitness(String regionId) throws IOException, InterruptedException {
+    while (true) {
+      Revision sent = getRevision();
+      sendChain(regionId, replica.getState());
+      replica.applied.stateChanged.waitUntil(() -> !getRevision().equals(sent), REFRESH_INTERVAL);
+    }
+  }
+
+  /** Returns record {@code number} once it may be served, or else refuses with BUSY. */
+  public ByteString awaitWitnessed(long number) throws InterruptedException {
+    if (!replica.applied.stateChanged.waitUntil(
+        () -> WitnessPolicy.isWitnessed(replica.getState(), number), QUORUM_TIMEOUT)) {
+      throw new RefusedException(Reason.BUSY, "too few regions have stored version " + number);
+    }
+    return replica.getState().getVersions((int) number);
+  }
+
+  /** Refuses with BUSY if a version after {@code state} could not be served now. */
+  public void requireAvailable(GroupState state) throws InterruptedException {
+    if (!replica.confirmation.isConfirmed() || !WitnessPolicy.mayExtendChain(state)) {
+      throw new RefusedException(Reason.BUSY, "too few regions have stored the earlier versions");
+    }
+    claimGeneration(state.getRecovery().getGeneration());
+  }
+
+  /**
+   * Returns once a write quorum of regions has committed a claim of {@code generation}.
+   *
+   * @throws RefusedException BUSY if too few regions answer in time
+   */
+  void claimGeneration(long generation) throws InterruptedException {
+    GenerationClaim claim = GenerationClaim.newBuilder().setGeneration(generation).build();
+    WitnessQuorum quorum = WitnessQuorum.create(replica.getState(), replica.getRoster());
+    try (var survey =
+        new RegionSurvey<WitnessStatus>(
+            replica,
+            "ClaimGeneration",
+            id ->
+                regions
+                    .getClient(id)
+                    .callLeader(WitnessGrpc.getClaimGenerationMethod(), claim, CALL_TIMEOUT))) {
+      if (!survey.waitUntil(replies -> quorum.isWriteQuorum(replies.keySet()), QUORUM_TIMEOUT)) {
+        throw new RefusedException(
+            Reason.BUSY,
+            "too few regions can store a version; no answer from " + survey.getUnansweredIds());
+      }
+    }
+  }
+
+  /** Sends the last record, and earlier ones until they attach to the region's chain. */
+  private void sendChain(String regionId, GroupState state)
+      throws IOException, InterruptedException {
+    for (long number = state.getVersionsCount() - 1L; number < state.getVersionsCount(); ) {
+      List<ByteString> page = RecordChains.getPage(state.getVersionsList(), number);
+      ChainHead head = createHead(page.getLast());
+      ChainUpdate update =
+          GenerationSignatures.signUpdate(
+              replica.config.getIdentity(), WitnessPolicy.createUpdate(state, page, head));
+      ChainUpdateReply reply =
+          regions
+              .getClient(regionId)
+              .callLeader(WitnessGrpc.getStoreChainMethod(), update, CALL_TIMEOUT);
+      requestRecoveryIfBehind(regionId, reply.getStatus());
+      if (reply.getStored()) {
+        number += page.size();
+        long rosterVersion = update.getHead().getVersion().getRosterVersion();
+        var acknowledgement = new Acknowledgement(update.getGeneration(), number, rosterVersion);
+        heads.putIfAbsent(acknowledgement, update.getHead());
+        acknowledgements.put(regionId, acknowledgement);
+        replica.applied.stateChanged.raise();
+      } else {
+        number =
+            WitnessPolicy.findRetryNumber(state, number, reply.getStatus())
+                .orElseThrow(
+                    () ->
+                        new IOException(
+                            "region %s stores %d served versions of generation %d that conflict with this group's"
+                                .formatted(
+                                    regionId,
+                                    reply.getStatus().getWitnessedCount(),
+                                    reply.getStatus().getGeneration())));
+      }
+    }
+  }
+
+  /** A region that missed the recovery may be ahead. Each can cause one recovery in a term. */
+  private void requestRecoveryIfBehind(String regionId, WitnessStatus status) {
+    long term = replica.group.getTerm();
+    if (RecoveryPlanner.isBehind(replica.getState(), status)
+        && !Objects.equals(recoveryTerms.put(regionId, term), term)
+        && replica.group.isLeader()) {
+      replica.confirmation.requestRecovery(term);
+    }
+  }
+
+  private ChainHead createHead(ByteString record) throws IOException, InterruptedException {
+    SignedVersion signed = signatures.collectSignatures(record);
+    return replica.getState().getRostersList().stream()
+        .filter(roster -> roster.getVersion() == signed.getRosterVersion())
+        .map(
+            roster -> ChainHead.newBuilder().setVersion(signed).setRoster(roster.getFile()).build())
+        .findAny()
+        .orElseThrow(
+            () -> new IOException("roster " + signed.getRosterVersion() + " is not committed yet"));
+  }
+
+  private Revision getRevision() {
+    GroupState state = replica.getState();
+    return new Revision(
+        state.getRecovery().getGeneration(),
+        state.getVersionsCount(),
+        replica.getRoster().getVersion(),
+        state.getRecovery().getControlRevision());
+  }
+}

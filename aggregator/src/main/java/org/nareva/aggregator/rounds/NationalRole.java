@@ -1,0 +1,322 @@
+package org.nareva.aggregator.rounds;
+
+import com.google.common.collect.Maps;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.nareva.aggregator.group.AppliedState;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.recovery.ContinuityProbe;
+import org.nareva.aggregator.recovery.NationalRecovery;
+import org.nareva.aggregator.recovery.RegionClients;
+import org.nareva.aggregator.recovery.RegionSurvey;
+import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.rpc.OperatorHandlers;
+import org.nareva.aggregator.serving.FileSource;
+import org.nareva.aggregator.signing.NationalVersions;
+import org.nareva.aggregator.signing.SignatureCollector;
+import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.signing.SummaryVerifier;
+import org.nareva.aggregator.signing.VersionSigner;
+import org.nareva.aggregator.spend.SpendRegistry;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.WitnessQuorum;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.aggregator.unmasking.ShareRelay;
+import org.nareva.aggregator.unmasking.VersionPublisher;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.Summary;
+import org.nareva.aggregator.versions.DerivationScheduler;
+import org.nareva.aggregator.versions.ModelPublisher;
+import org.nareva.aggregator.versions.NationalFileSource;
+import org.nareva.aggregator.versions.VersionDeriver;
+import org.nareva.aggregator.versions.VersionWriter;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ShareBatchReply;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.VersionReply;
+
+/** The national tier: its children are regions, and it drives the key holders. */
+public final class NationalRole implements TierRole {
+  /** Keys are fetched again until the spec, since a holder that restarts has a new one. */
+  private static final Duration KEY_REFRESH_INTERVAL = Duration.ofMillis(500);
+
+  /** Without a check_in_window, the wait for the last two holders in each of two requests. */
+  private static final Duration KEY_LINGER = Duration.ofMillis(300);
+
+  private static final Duration KEY_RETRY_DELAY = Duration.ofMillis(100);
+
+  private record CollectedKeys(long round, List<Signed> keys) {}
+
+  /** The latest change in the number of sites that have checked in. */
+  private record CheckInProgress(long round, int siteCount, Duration sinceOpening) {}
+
+  private final LocalReplica replica;
+  private final ChildMonitor children;
+  private final ShareRelay shareRelay;
+  private final VersionPublisher versionPublisher;
+  private final NationalVersions versions;
+  private final KeyHolders keyHolders;
+  private final VersionWriter versionWriter;
+  private final ModelPublisher publisher;
+  private final VersionDeriver deriver;
+  private final DerivationScheduler derivationScheduler;
+  private final VersionSigner signer;
+  private final SignatureCollector signatures;
+  private final RegionClients regions;
+  private final Witnesses witnesses;
+  private final ContinuityProbe continuity;
+  private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
+  private CheckInProgress checkIns = new CheckInProgress(0, 0, Duration.ZERO);
+
+  public NationalRole(LocalReplica replica, ChildMonitor children, RunningSum sum) {
+    this.children = children;
+    this.replica = replica;
+    keyHolders = new KeyHolders(replica.config);
+    versionWriter = new VersionWriter(replica);
+    var summaryVerifier = new SummaryVerifier(replica.getPayloads());
+    deriver = new VersionDeriver(replica, summaryVerifier);
+    derivationScheduler = new DerivationScheduler(replica, summaryVerifier, deriver);
+    signer = new VersionSigner(replica, deriver);
+    signatures = new SignatureCollector(replica, signer);
+    regions = new RegionClients(replica.config);
+    witnesses = new Witnesses(replica, regions, signatures);
+    publisher = new ModelPublisher(replica, witnesses);
+    continuity = new ContinuityProbe(replica);
+    shareRelay = new ShareRelay(replica, keyHolders);
+    versionPublisher =
+        new VersionPublisher(replica, keyHolders, shareRelay, sum, versionWriter, deriver);
+    versions = new NationalVersions(replica, signatures, witnesses);
+  }
+
+  @Override
+  public VersionSource getVersionSource() {
+    return versions;
+  }
+
+  @Override
+  public void bindMethods(MethodBinder binder, Authorizer authorizer) {
+    var spends = new SpendRegistry(replica);
+    binder.bindUnary(
+        AggregatorGrpc.getGetSpendMethod(),
+        request -> spends.getSpend(authorizer.requireChildAtLeader(), request.getSiteId()));
+    binder.bindUnary(
+        AggregatorGrpc.getRecordHeadersMethod(),
+        batch -> spends.recordHeaders(authorizer.requireChildAtLeader(), batch));
+
+    binder.bindUnary(
+        AggregatorGrpc.getForwardSharesMethod(),
+        batch -> {
+          shareRelay.relayBatch(authorizer.requireChildAtLeader(), batch);
+          return ShareBatchReply.getDefaultInstance();
+        });
+
+    binder.bindUnary(
+        AggregatorGrpc.getGetBaseVersionMethod(),
+        request -> {
+          authorizer.requireChildAtLeader();
+          return VersionReply.newBuilder()
+              .setVersion(versions.getBaseVersion(request.getRound()))
+              .build();
+        });
+
+    binder.bindUnary(
+        AggregatorGrpc.getSignVersionMethod(),
+        request -> {
+          authorizer.requirePeer();
+          return signer.signRecord(request.getRecord());
+        });
+
+    OperatorHandlers.bindPublishModel(binder, authorizer, publisher);
+  }
+
+  @Override
+  public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)
+      throws InterruptedException {
+    shareRelay.checkShares(offer, shares, spec);
+  }
+
+  @Override
+  public BindableService getService() {
+    return continuity;
+  }
+
+  @Override
+  public String getChildId(Member caller) {
+    if (caller.role() != Role.REGION) {
+      throw new RefusedException(Reason.UNAUTHORIZED, caller.id() + " is not a regional replica");
+    }
+    return caller.group();
+  }
+
+  @Override
+  public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    Summary summary =
+        Summary.newBuilder()
+            .setRegionId(childId)
+            .setPayload(offer.getPayload())
+            .setSignature(offer.getSignature())
+            .build();
+    SummarySignatures.verifySummary(summary, spec, replica.getRoster());
+    return shareRelay.verifyHeaders(childId, offer.getHeadersList(), spec);
+  }
+
+  @Override
+  public void setLeading(boolean leading) {
+    children.resetSilence();
+    collectedKeys = new CollectedKeys(0, List.of());
+  }
+
+  @Override
+  public Set<Action> decide(
+      AppliedState.TimedState timed,
+      long activeSinceNanos,
+      long nowNanos,
+      boolean mayBePartitioned) {
+    if (!replica.confirmation.isConfirmed()) {
+      return replica.confirmation.needsRecovery()
+          ? Set.of(new Action.Recover(replica.group.getTerm()))
+          : Set.of();
+    }
+    // A recovery may have finished since the caller read its state.
+    AppliedState.TimedState confirmed = replica.applied.getCurrent();
+    Set<Action> actions = witnesses.decideActions(confirmed.state());
+    if (WitnessPolicy.mayExtendChain(confirmed.state())) {
+      actions.addAll(decideRound(confirmed, activeSinceNanos, nowNanos));
+    }
+    return actions;
+  }
+
+  private Set<Action> decideRound(
+      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
+    if (publisher.isWaiting(nowNanos)
+        && timed.state().getVersionsCount() > 0
+        && !Rounds.isInProgress(timed.state().getRound())) {
+      return Set.of();
+    }
+    Roster roster = replica.getRoster();
+    Round round = timed.state().getRound();
+    if (Rounds.isInProgress(round) && roster.getVersion() > round.getRosterVersion()) {
+      String detail = "roster " + roster.getVersion() + " was installed during the round";
+      return Set.of(
+          new Action.Propose(
+              Commands.createRefusal(round.getNumber(), Reason.INVALID_SPEC, detail)));
+    }
+    if (roster.getVersion() != Rosters.getActive(timed.state()).getVersion()) {
+      // RosterUpdates is about to adopt the committed roster, or to commit this one.
+      return Set.of();
+    }
+    Duration sinceOpening = Duration.ofNanos(nowNanos - timed.openedAtNanos());
+    int siteCount = Rounds.countCheckedInSites(round);
+    if (checkIns.round() != round.getNumber() || checkIns.siteCount() != siteCount) {
+      checkIns = new CheckInProgress(round.getNumber(), siteCount, sinceOpening);
+    }
+    Liveness liveness = children.classifyChildren(round, replica.getSchedule(), activeSinceNanos);
+    CollectedKeys collected = collectedKeys;
+    return NationalPolicy.decide(
+        timed.state(),
+        new NationalPolicy.Inputs(
+            roster,
+            collected.round() == timed.state().getRound().getNumber()
+                ? collected.keys()
+                : List.of(),
+            sinceOpening,
+            Duration.ofNanos(
+                Math.min(nowNanos - timed.phaseStartedAtNanos(), nowNanos - activeSinceNanos)),
+            checkIns.sinceOpening(),
+            liveness));
+  }
+
+  @Override
+  public void perform(Action action) throws IOException, InterruptedException {
+    switch ((Action.National) action) {
+      case Action.Initialize _ -> versionWriter.saveInitial();
+      case Action.Recover recovery ->
+          new NationalRecovery(replica, regions, witnesses, keyHolders)
+              .recoverGroup(recovery.term());
+      case Action.UpdateWitness update -> witnesses.updateWitness(update.regionId());
+      case Action.CollectKeys collection -> collectKeys(collection.round());
+      case Action.Publish publication -> versionPublisher.publishVersion(publication.round());
+    }
+  }
+
+  @Override
+  public FileSource openFileSource() {
+    return new NationalFileSource(replica, deriver);
+  }
+
+  @Override
+  public boolean reachesUpstream(Duration timeout) throws InterruptedException {
+    return keyHolders.reachesThreshold(timeout);
+  }
+
+  @Override
+  public boolean reachesWitnesses(boolean recovering, Duration timeout)
+      throws InterruptedException {
+    WitnessQuorum quorum = WitnessQuorum.create(replica.getState(), replica.getRoster());
+    try (var survey =
+        new RegionSurvey<>(
+            replica, "GetStatus", id -> regions.getClient(id).reachesLeader(timeout))) {
+      return survey.waitUntil(
+          replies -> {
+            Set<String> reachedIds = Maps.filterValues(replies, reached -> reached).keySet();
+            return quorum.isWriteQuorum(reachedIds)
+                && (!recovering || quorum.isReadQuorum(reachedIds));
+          },
+          timeout);
+    }
+  }
+
+  @Override
+  public void exchangeRosters(Duration timeout) throws InterruptedException {
+    keyHolders.updateRosters();
+  }
+
+  @Override
+  public void close() {
+    derivationScheduler.close();
+    continuity.close();
+    regions.close();
+    signatures.close();
+    keyHolders.close();
+  }
+
+  private void collectKeys(long round) throws InterruptedException {
+    // In round 1, holders may still be starting.
+    boolean usesShortLinger = round > 1 && replica.getSchedule().checkInWindow() == null;
+    for (long attempt = 1; ; attempt++) {
+      Duration linger = usesShortLinger ? KEY_LINGER : KeyHolders.KEY_TIMEOUT;
+      List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
+      // A refresh must not drop a holder that has already answered, and is only slow.
+      usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
+      // Each key missing from the spec is one failure fewer that the round survives, so a holder
+      // that was only slow is asked a second time.
+      if (attempt > 1 || keys.size() == Roster.KEY_HOLDER_COUNT) {
+        collectedKeys = new CollectedKeys(round, keys);
+        replica.applied.stateChanged.raise();
+      }
+      Thread.sleep(usesShortLinger ? KEY_RETRY_DELAY : KEY_REFRESH_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package org.nareva.aggregator.signing;
+
+import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ChainRequest;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.VersionChain;
+
+/** Answers reads of saved versions at a national replica. */
+public final class NationalVersions implements VersionSource {
+  /** In bytes: about 500 records. */
+  private static final int CHAIN_REPLY_SIZE = 256 << 10;
+
+  private final LocalReplica replica;
+  private final SignatureCollector signatures;
+  private final Witnesses witnesses;
+
+  public NationalVersions(
+      LocalReplica replica, SignatureCollector signatures, Witnesses witnesses) {
+    this.replica = replica;
+    this.signatures = signatures;
+    this.witnesses = witnesses;
+  }
+
+  @Override
+  public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
+    return signatures.collectSignatures(readRecord(number));
+  }
+
+  @Override
+  public VersionChain getChain(ChainRequest request) throws InterruptedException {
+    VersionChain.Builder chain =
+        VersionChain.newBuilder().addRecords(readRecord(OptionalLong.of(request.getLast())));
+    GroupState state = replica.getState();
+    int size = 0;
+    for (long number = request.getLast() - 1;
+        number >= Math.max(0, request.getFirst()) && size < CHAIN_REPLY_SIZE;
+        number--) {
+      ByteString record = state.getVersions((int) number);
+      chain.addRecords(record);
+      size += record.size();
+    }
+    return chain.build();
+  }
+
+  public SignedVersion getBaseVersion(long round) throws InterruptedException {
+    GroupState state = replica.getState();
+    Rounds.requirePhase(state.getRound(), round, Phase.PHASE_OPEN, Phase.PHASE_SEALED);
+    return signatures.collectSignatures(state.getVersionsList().getLast());
+  }
+
+  private ByteString readRecord(OptionalLong number) throws InterruptedException {
+    replica.requireReady();
+    GroupState state = replica.getState();
+    if (number.isEmpty() || !WitnessPolicy.isWitnessed(state, number.getAsLong())) {
+      long term = replica.confirmation.awaitConfirmed();
+      state = replica.readLinearizable();
+      // The read must be of a confirmed term, and an election may have begun during it.
+      while (term != replica.group.getTerm()) {
+        term = replica.confirmation.awaitConfirmed();
+        state = replica.readLinearizable();
+      }
+    }
+    if (state.getVersionsCount() == 0) {
+      throw new RefusedException(Reason.BUSY, "version 0 is not saved yet");
+    }
+    long latest = state.getVersionsCount() - 1L;
+    long requested = number.orElse(latest);
+    if (requested < 0 || requested > latest) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "version " + requested + " does not exist; the latest is " + latest);
+    }
+    return witnesses.awaitWitnessed(requested);
+  }
+}

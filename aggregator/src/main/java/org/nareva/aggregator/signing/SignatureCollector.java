@@ -1,0 +1,203 @@
+package org.nareva.aggregator.signing;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.Signal;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.Versions;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaSignature;
+import org.nareva.protocol.v1.SignatureRequest;
+import org.nareva.protocol.v1.SignedVersion;
+
+/**
+ * Collects a national majority's signatures on committed records, and caches them. Thread-safe.
+ *
+ * <p>Signatures are not stored: any majority can make them again, and does so after a restart or a
+ * change of its keys. They are collected in the background, so that a replica can serve numbered
+ * versions without its peers.
+ */
+public final class SignatureCollector implements AutoCloseable {
+  private static final Duration COLLECTION_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A peer that validates a supplied model reads all of it. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final Duration PREFETCH_INTERVAL = Duration.ofSeconds(1);
+
+  private final LocalReplica replica;
+  private final VersionSigner signer;
+  private final Map<String, ManagedChannel> peerChannels;
+  private final Map<ByteString, SignatureSet> setsByRecord = new ConcurrentHashMap<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  public SignatureCollector(LocalReplica replica, VersionSigner signer) {
+    this.replica = replica;
+    this.signer = signer;
+    peerChannels = replica.openPeerChannels();
+    threads.execute(this::runPrefetchLoop);
+  }
+
+  /**
+   * Returns {@code record} with the signatures of a majority of the current roster.
+   *
+   * @throws RefusedException BUSY if no majority signs in time
+   */
+  public SignedVersion collectSignatures(ByteString record) throws InterruptedException {
+    SignatureSet set = setsByRecord.computeIfAbsent(record, SignatureSet::new);
+    long deadlineNanos = System.nanoTime() + COLLECTION_TIMEOUT.toNanos();
+    while (true) {
+      Signal.Subscription change = set.changed.subscribe();
+      Roster roster = replica.getRoster();
+      SignedVersion signed = set.toSignedVersion(roster);
+      if (signed.getSignaturesCount() >= VersionSignatures.getQuorumSize(roster)) {
+        return signed;
+      }
+      roster.getReplicas(Roster.NATIONAL_GROUP).forEach(member -> startRequest(set, member.id()));
+      long remainingNanos = deadlineNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        throw new RefusedException(
+            Reason.BUSY,
+            "no national majority has signed version %d: %s"
+                .formatted(Versions.parse(record).getNumber(), set.failuresByReplica));
+      }
+      change.await(Duration.ofNanos(remainingNanos));
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    peerChannels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private void startRequest(SignatureSet set, String replicaId) {
+    if (set.hasSignatureOf(replicaId) || !set.pendingReplicaIds.add(replicaId)) {
+      return;
+    }
+    try {
+      threads.execute(() -> runRequest(set, replicaId));
+    } catch (RejectedExecutionException _) {
+      throw new RefusedException(Reason.BUSY, "the replica is stopping");
+    }
+  }
+
+  private void runRequest(SignatureSet set, String replicaId) {
+    try {
+      try {
+        set.addSignature(requestSignature(set.record, replicaId), replica.getRoster());
+        set.failuresByReplica.remove(replicaId);
+      } catch (IOException | RuntimeException e) {
+        set.failuresByReplica.put(replicaId, String.valueOf(e.getMessage()));
+        Thread.sleep(RETRY_DELAY);
+      }
+    } catch (InterruptedException _) {
+      // The node is closing.
+    } finally {
+      set.pendingReplicaIds.remove(replicaId);
+      set.changed.raise();
+    }
+  }
+
+  private ReplicaSignature requestSignature(ByteString record, String replicaId)
+      throws IOException, InterruptedException {
+    ManagedChannel channel = peerChannels.get(replicaId);
+    if (channel == null) {
+      return signer.signRecord(record);
+    }
+    return AggregatorGrpc.newBlockingStub(channel)
+        .withDeadlineAfter(REQUEST_TIMEOUT)
+        .signVersion(SignatureRequest.newBuilder().setRecord(record).build())
+        .toBuilder()
+        .setReplicaId(replicaId)
+        .build();
+  }
+
+  private void runPrefetchLoop() {
+    try {
+      while (true) {
+        Signal.Subscription change = replica.applied.viewChanged.subscribe();
+        if (replica.group.isReady()) {
+          prefetchSignatures(replica.getState().getVersionsList().reversed());
+        }
+        change.await(PREFETCH_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      // The node is closing.
+    }
+  }
+
+  private void prefetchSignatures(List<ByteString> records) throws InterruptedException {
+    try {
+      for (ByteString record : records) {
+        collectSignatures(record);
+      }
+    } catch (RefusedException e) {
+      // A follower without a majority is expected to fail, and its group reports that outage.
+      if (replica.group.isLeader()) {
+        replica.listener.accept(new AggregatorEvent.StepFailed("SignVersion", e));
+      }
+    }
+  }
+
+  /** The signatures of one record that are valid in the roster of the last call. */
+  private static final class SignatureSet {
+    final ByteString record;
+    final Signal changed = new Signal();
+    final Set<String> pendingReplicaIds = ConcurrentHashMap.newKeySet();
+    final Map<String, String> failuresByReplica = new ConcurrentHashMap<>();
+    private final Map<String, ReplicaSignature> signaturesByReplica = new TreeMap<>();
+    private long rosterVersion;
+
+    SignatureSet(ByteString record) {
+      this.record = record;
+    }
+
+    synchronized boolean hasSignatureOf(String replicaId) {
+      return signaturesByReplica.containsKey(replicaId);
+    }
+
+    synchronized void addSignature(ReplicaSignature signature, Roster roster) {
+      applyRoster(roster);
+      if (!VersionSignatures.isValid(signature, record, roster)) {
+        throw new RefusedException(
+            Reason.INVALID_SIGNATURE, "its key is not that of roster " + roster.getVersion());
+      }
+      signaturesByReplica.put(signature.getReplicaId(), signature);
+    }
+
+    synchronized SignedVersion toSignedVersion(Roster roster) {
+      applyRoster(roster);
+      return SignedVersion.newBuilder()
+          .setRecord(record)
+          .addAllSignatures(signaturesByReplica.values())
+          .setRosterVersion(rosterVersion)
+          .build();
+    }
+
+    private void applyRoster(Roster roster) {
+      if (roster.getVersion() != rosterVersion) {
+        rosterVersion = roster.getVersion();
+        signaturesByReplica
+            .values()
+            .removeIf(signature -> !VersionSignatures.isValid(signature, record, roster));
+      }
+    }
+  }
+}

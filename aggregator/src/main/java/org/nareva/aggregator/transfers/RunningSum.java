@@ -1,0 +1,122 @@
+package org.nareva.aggregator.transfers;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.masking.Fingerprint;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.v1.Phase;
+
+/**
+ * The leader's sum of the accepted payloads: one vector, whatever the number of children.
+ *
+ * <p>It is a cache of the replicated state. A new leader rebuilds it from the stored payloads, and
+ * any failure during an addition discards it.
+ */
+public final class RunningSum {
+  private static final Duration IDLE_WAIT = Duration.ofSeconds(10);
+  private static final int[] EMPTY = {};
+
+  private final LocalReplica replica;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Set<String> addedChildren = new HashSet<>();
+  private long roundNumber;
+  private int[] sum = EMPTY;
+
+  /** A round in which a stored payload proved damaged. Its payloads are hashed again. */
+  private volatile long damagedRound;
+
+  public RunningSum(LocalReplica replica) {
+    this.replica = replica;
+  }
+
+  /** Adds payloads as they are accepted, until interrupted, and then releases the vector. */
+  public void accumulate(long number) throws IOException, InterruptedException {
+    try {
+      while (true) {
+        Signal.Subscription change = replica.applied.stateChanged.subscribe();
+        Round round = replica.getRound();
+        if (round.getNumber() != number || round.getPhase() == Phase.PHASE_ENDED) {
+          return;
+        }
+        addMissing(round);
+        change.await(IDLE_WAIT);
+      }
+    } finally {
+      discard(number);
+    }
+  }
+
+  /**
+   * Returns the masked sum of a sealed round, checked against the signed fingerprints. The caller
+   * must not modify it.
+   */
+  public int[] getTotal(Round round) throws IOException, InterruptedException {
+    Rounds.requireSealed(round, round.getNumber());
+    int[] total = addMissing(round);
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    Fingerprint fingerprint = spec.createFingerprint();
+    int[] expected =
+        SiteHeader.sumFingerprints(SiteHeader.parseAll(Rounds.getAcceptedHeaders(round)), spec);
+    if (!Arrays.equals(fingerprint.compute(total), expected)) {
+      damagedRound = round.getNumber();
+      discard(round.getNumber());
+      throw new IOException("the sum of round " + round.getNumber() + " fails its fingerprint");
+    }
+    return total;
+  }
+
+  private int[] addMissing(Round round) throws IOException, InterruptedException {
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    lock.lockInterruptibly();
+    long number = round.getNumber();
+    try {
+      if (roundNumber != number) {
+        addedChildren.clear();
+        sum = new int[spec.getPaddedLength()];
+      }
+      // Zero marks the sum as invalid until every addition below has completed.
+      roundNumber = 0;
+      for (Child child : Rounds.getAcceptedChildren(round)) {
+        if (addedChildren.add(child.getId())) {
+          PayloadFormat.addTo(
+              sum,
+              replica.getPayloadFile(child, damagedRound == number),
+              spec,
+              PayloadKind.fromSiteCount(child.getOffer().getHeadersCount()));
+        }
+      }
+      roundNumber = number;
+      return sum;
+    } catch (RefusedException e) {
+      damagedRound = number;
+      throw new IOException("a stored payload of round " + number + " is damaged", e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void discard(long number) {
+    lock.lock();
+    try {
+      if (roundNumber <= number) {
+        roundNumber = 0;
+        sum = EMPTY;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package org.nareva.aggregator.transfers;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.GroupTransitions;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Reservation;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.storage.BlobId;
+
+/** Checks a child's offer and payload, and commits the reservation, acceptance or rejection. */
+public final class UploadValidator {
+  /** A summary's verification mostly waits for the key holders. */
+  private static final int NATIONAL_PERMIT_COUNT = 32;
+
+  /** Bounds the buffers and share bundles in memory, whatever the number of children. */
+  private final Semaphore verificationPermits;
+
+  private final LocalReplica replica;
+  private final TierRole role;
+
+  public UploadValidator(LocalReplica replica, TierRole role) {
+    this.replica = replica;
+    this.role = role;
+    verificationPermits =
+        new Semaphore(
+            replica.tier == Tier.NATIONAL
+                ? NATIONAL_PERMIT_COUNT
+                : Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
+  }
+
+  Reservation reserveOffer(String childId, Offer offer) throws IOException, InterruptedException {
+    Round round = replica.getRound();
+    Optional<Receipt> receipt =
+        findReceipt(round, offer.getRound(), childId)
+            .filter(_ -> Rounds.hasReserved(Rounds.getChild(round, childId), offer));
+    if (receipt.isPresent()) {
+      return Reservation.newBuilder()
+          .setOffset(offer.getPayload().getSize())
+          .setReceipt(receipt.get())
+          .build();
+    }
+    Rounds.requireCollecting(round, offer.getRound());
+    Child child = Rounds.getChild(round, childId);
+    boolean repeated = Rounds.hasReserved(child, offer) && !child.hasRefusal();
+    // Only a repeated reservation can have bytes; the upload's first chunk corrects a wrong guess.
+    long offset = repeated ? replica.getPayloads().getResumeOffset(getPayloadId(offer)) : 0;
+    if (!repeated) {
+      commitOffer(round, child, offer);
+    } else if (offset == 0) {
+      // The call that reserved the offer may have failed before the tier above recorded it.
+      LocalReplica.awaitResult(role.recordUpstream(offer));
+    }
+    return Reservation.newBuilder().setOffset(offset).build();
+  }
+
+  /** Commits the offer in this group and at the tier above, in parallel. */
+  private void commitOffer(Round round, Child child, Offer offer) throws InterruptedException {
+    Command command = Commands.forChild(round.getNumber(), child.getId()).setReserve(offer).build();
+    try {
+      verifyOffer(child.getId(), offer, replica.getSpec(round.getSpec()));
+      // An offer that this group would refuse must not be recorded in place of the reserved one.
+      var _ = GroupTransitions.apply(replica.tier, replica.getState(), command);
+      CompletableFuture<?> upstreamCommit = role.recordUpstream(offer);
+      replica.commit(command);
+      LocalReplica.awaitResult(upstreamCommit);
+    } catch (RefusedException e) {
+      // A second, different offer must not cancel the reserved one.
+      boolean keepsChild = child.hasOffer() || e.getReason() == Reason.CONFLICTING_HEADER;
+      throw keepsChild ? e : rejectChild(round.getNumber(), child.getId(), e);
+    }
+  }
+
+  /** Verifies a complete payload whose hash matches its offer, and commits its acceptance. */
+  Receipt acceptPayload(Round round, Child child, Path payload)
+      throws IOException, InterruptedException {
+    Offer offer = child.getOffer();
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    List<Header> headers = SiteHeader.parseAll(offer.getHeadersList());
+    verificationPermits.acquire();
+    try {
+      role.checkShares(offer, verifyPayload(payload, offer, spec, headers), spec);
+    } catch (RefusedException e) {
+      throw rejectChild(round.getNumber(), child.getId(), e);
+    } finally {
+      verificationPermits.release();
+    }
+    replica.commit(
+        Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build(),
+        List.of(getPayloadId(offer)));
+    return createReceipt(round, child);
+  }
+
+  /** Commits a final refusal of the child, so that the round stops waiting, and returns it. */
+  RefusedException rejectChild(long round, String childId, RefusedException refusal)
+      throws InterruptedException {
+    if (!refusal.isRetryable() && refusal.getReason() != Reason.ROUND_CLOSED) {
+      replica.commit(Commands.forChild(round, childId).setReject(refusal.getRefusal()).build());
+    }
+    return refusal;
+  }
+
+  /** Returns the child's receipt if {@code round} is round {@code number} and has accepted it. */
+  static Optional<Receipt> findReceipt(Round round, long number, String childId) {
+    return round.getNumber() == number && number > 0
+        ? Optional.of(Rounds.getChild(round, childId))
+            .filter(Child::getAccepted)
+            .map(child -> createReceipt(round, child))
+        : Optional.empty();
+  }
+
+  private ShareBundle verifyPayload(Path payload, Offer offer, RoundSpec spec, List<Header> headers)
+      throws IOException {
+    try {
+      return PayloadFormat.verify(payload, spec, headers);
+    } catch (RefusedException e) {
+      // The child is at fault only if the bytes that failed are the bytes that it sent.
+      if (!BlobId.compute(payload).equals(getPayloadId(offer))) {
+        replica.getPayloads().discard(getPayloadId(offer));
+        throw new IOException("the stored copy of an uploaded payload is corrupt", e);
+      }
+      throw e;
+    }
+  }
+
+  private void verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    int siteCount = role.verifyOffer(childId, offer, spec).size();
+    long size = getPayloadId(offer).size();
+    long vectorSize = spec.getVectorSize(PayloadKind.fromSiteCount(siteCount));
+    if (size <= vectorSize || size > spec.getMaxPayloadSize(siteCount)) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "payload size %d is outside (%d, %d]"
+              .formatted(size, vectorSize, spec.getMaxPayloadSize(siteCount)));
+    }
+  }
+
+  private static BlobId getPayloadId(Offer offer) {
+    return Blobs.toId(offer.getPayload());
+  }
+
+  private static Receipt createReceipt(Round round, Child child) {
+    return Receipt.newBuilder()
+        .setRound(round.getNumber())
+        .setChildId(child.getId())
+        .setPayload(child.getOffer().getPayload())
+        .build();
+  }
+}

@@ -1,0 +1,257 @@
+package org.nareva.aggregator.unmasking;
+
+import com.google.common.collect.ImmutableMap;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundKeys;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RoundKeyRequest;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.ShareDelivery;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.transport.Channels;
+import org.nareva.transport.Refusals;
+
+/** The national tier's connections to the key holders. */
+public final class KeyHolders implements AutoCloseable {
+  /** The deadline of a call that makes a holder verify or add the shares of many sites. */
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+
+  public static final Duration KEY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STATUS_LINGER = Duration.ofMillis(500);
+
+  /** How long a summary's acceptance waits for the slowest holders once 5 have answered. */
+  private static final Duration RELAY_LINGER = Duration.ofMillis(100);
+
+  private final NodeConfig config;
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+  public KeyHolders(NodeConfig config) {
+    this.config = config;
+  }
+
+  /**
+   * Returns the valid keys of the holders that answer within {@code linger} of the fifth, in roster
+   * order.
+   */
+  public List<Signed> fetchRoundKeys(long round, Duration linger) throws InterruptedException {
+    Roster roster = config.getRoster();
+    List<Member> holders = roster.getKeyHolders();
+    RoundKeyRequest request =
+        RoundKeyRequest.newBuilder().setRound(round).setRosterVersion(roster.getVersion()).build();
+    return callAll(
+        holders.size(),
+        linger,
+        index -> {
+          Member holder = holders.get(index);
+          Signed key = fetchRoundKey(holder, request, roster);
+          if (!RoundKeys.verify(key, roster, round).getHolderId().equals(holder.id())) {
+            throw new RefusedException(Reason.INVALID_SPEC, holder.id() + " sent another's key");
+          }
+          return key;
+        });
+  }
+
+  /** Sends the roster to each holder that has a lower one, and drops removed holders' channels. */
+  public void updateRosters() throws InterruptedException {
+    Roster roster = config.getRoster();
+    channels.forEach(
+        (id, channel) -> {
+          if (roster.findMember(id).isEmpty() && channels.remove(id, channel)) {
+            channel.shutdownNow();
+          }
+        });
+    if (roster.getVersion() == 1) {
+      return;
+    }
+    List<Member> holders = roster.getKeyHolders();
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    callAll(
+        holders.size(),
+        KEY_TIMEOUT,
+        index -> {
+          Member holder = holders.get(index);
+          KeyHolderStatus status = call(holder, KEY_TIMEOUT, stub -> stub.getStatus(request));
+          return status.getRosterVersion() < roster.getVersion()
+              ? sendRoster(holder, roster)
+              : status;
+        });
+  }
+
+  /** Returns whether 5 holders answer within {@code timeout}. */
+  public boolean reachesThreshold(Duration timeout) throws InterruptedException {
+    return fetchStatuses(timeout, Duration.ZERO).size() >= Roster.KEY_THRESHOLD;
+  }
+
+  /** Returns the round of each holder that answers. */
+  public List<Long> fetchRounds() throws InterruptedException {
+    return fetchStatuses(KEY_TIMEOUT, STATUS_LINGER).stream()
+        .map(KeyHolderStatus::getRound)
+        .toList();
+  }
+
+  private List<KeyHolderStatus> fetchStatuses(Duration timeout, Duration linger)
+      throws InterruptedException {
+    List<Member> holders = config.getRoster().getKeyHolders();
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    return callAll(
+        holders.size(),
+        linger,
+        index -> call(holders.get(index), timeout, stub -> stub.getStatus(request)));
+  }
+
+  private Signed fetchRoundKey(Member holder, RoundKeyRequest request, Roster roster) {
+    try {
+      return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.ROUND_NOT_READY) {
+        throw e;
+      }
+      sendRoster(holder, roster);
+      return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
+    }
+  }
+
+  private KeyHolderStatus sendRoster(Member holder, Roster roster) {
+    RosterFile file = RosterFile.newBuilder().setContent(roster.toBytes()).build();
+    return call(holder, CALL_TIMEOUT, stub -> stub.setRoster(file));
+  }
+
+  /**
+   * Gives each holder its shares of a summary, and returns the sites that each reports as
+   * unopenable, by holder id. It waits for every holder unless 5 have opened all shares. One that
+   * does not answer gets the shares again before it approves.
+   */
+  Map<String, Set<String>> relayShares(RoundSpec spec, List<Signed> headers, ShareBundle shares)
+      throws InterruptedException {
+    List<Map.Entry<String, Set<String>>> reports =
+        callAll(
+            spec.getHolderKeys().size(),
+            replies ->
+                ShareVerdict.hasCleanQuorum(replies.stream().map(Map.Entry::getValue).toList()),
+            RELAY_LINGER,
+            index ->
+                Map.entry(
+                    spec.getHolderKeys().get(index).holder().id(),
+                    deliverShares(spec, index, headers, shares)));
+    return ImmutableMap.copyOf(reports);
+  }
+
+  /**
+   * Sends the holder at {@code keyIndex} of the spec its shares, and returns what it cannot open.
+   */
+  Set<String> deliverShares(
+      RoundSpec spec, int keyIndex, List<Signed> headers, ShareBundle shares) {
+    ShareDelivery.Builder delivery =
+        ShareDelivery.newBuilder().setSpec(spec.getBytes()).addAllHeaders(headers);
+    shares.getSitesList().forEach(site -> delivery.addSealedShares(site.getSealedShares(keyIndex)));
+    Member holder = spec.getHolderKeys().get(keyIndex).holder();
+    Set<String> reported =
+        new HashSet<>(
+            call(holder, CALL_TIMEOUT, stub -> stub.deliverShares(delivery.build()))
+                .getUnopenableSitesList());
+    return shares.getSitesList().stream()
+        .map(site -> site.getSiteId())
+        .filter(reported::contains)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Makes one call.
+   *
+   * @throws RefusedException with the holder's refusal, or BUSY if it cannot be reached
+   */
+  <T> T call(
+      Member holder, Duration timeout, Function<KeyHolderGrpc.KeyHolderBlockingStub, T> method) {
+    ManagedChannel channel =
+        channels.computeIfAbsent(holder.id(), _ -> Channels.open(config, holder));
+    try {
+      return method.apply(KeyHolderGrpc.newBlockingStub(channel).withDeadlineAfter(timeout));
+    } catch (StatusRuntimeException e) {
+      throw Refusals.find(e)
+          .orElseGet(() -> new RefusedException(Reason.BUSY, e.getStatus().getCode().name()));
+    }
+  }
+
+  @Override
+  public void close() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private static <T> List<T> callAll(int count, Duration linger, IntFunction<T> call)
+      throws InterruptedException {
+    return callAll(count, results -> results.size() >= Roster.KEY_THRESHOLD, linger, call);
+  }
+
+  /**
+   * Runs {@code count} calls at once and returns the successful results in index order. Once they
+   * satisfy {@code isQuorum} it waits at most {@code linger} for the others, which then continue
+   * unobserved.
+   */
+  private static <T> List<T> callAll(
+      int count, Predicate<Collection<T>> isQuorum, Duration linger, IntFunction<T> call)
+      throws InterruptedException {
+    record Reply<R>(int index, Optional<R> result) {}
+    BlockingQueue<Reply<T>> queue = new LinkedBlockingQueue<>();
+    IntStream.range(0, count)
+        .forEach(
+            index ->
+                Thread.startVirtualThread(
+                    () -> {
+                      Optional<T> result = Optional.empty();
+                      try {
+                        result = Optional.of(call.apply(index));
+                      } catch (RefusedException e) {
+                        // A holder that is down or refuses is left out; the caller counts the rest.
+                      } finally {
+                        queue.add(new Reply<>(index, result));
+                      }
+                    }));
+    Map<Integer, T> results = new TreeMap<>();
+    long lingerEndNanos = 0;
+    for (int received = 0; received < count; received++) {
+      boolean hasQuorum = isQuorum.test(results.values());
+      Reply<T> reply =
+          hasQuorum
+              ? queue.poll(lingerEndNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+              : queue.take();
+      if (reply == null) {
+        break;
+      }
+      reply.result().ifPresent(result -> results.put(reply.index(), result));
+      if (!hasQuorum) {
+        lingerEndNanos = System.nanoTime() + linger.toNanos();
+      }
+    }
+    return new ArrayList<>(results.values());
+  }
+}

@@ -1,0 +1,77 @@
+package org.nareva.aggregator.unmasking;
+
+import java.io.IOException;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.PayloadKind;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.ReplicaSignature;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.storage.BlobId;
+
+/** Writes a sealed region's summary and delivers it to the national tier. */
+public final class SummarySender {
+  private final LocalReplica replica;
+  private final GroupClient national;
+  private final RunningSum sum;
+
+  public SummarySender(LocalReplica replica, GroupClient national, RunningSum sum) {
+    this.replica = replica;
+    this.national = national;
+    this.sum = sum;
+  }
+
+  public void deliverSummary(long number) throws IOException, InterruptedException {
+    Round round = replica.getRound();
+    Rounds.requireSealed(round, number);
+    BlobId summary = writeSummary(round);
+    ReplicaSignature signature =
+        SummarySignatures.signSummary(
+            replica.config.getIdentity(), Blobs.toRef(summary), replica.getSpec(round.getSpec()));
+    Command.Builder outcome = Commands.forRound(number);
+    try {
+      national.deliver(
+          Offer.newBuilder()
+              .setRound(number)
+              .setPayload(Blobs.toRef(summary))
+              .setSignature(signature)
+              .addAllHeaders(Rounds.getAcceptedHeaders(round))
+              .build(),
+          replica.getPayloads().getFile(summary));
+      outcome.setConfirmDelivery(Commands.MARKER);
+    } catch (RefusedException e) {
+      outcome.setRefuse(e.getRefusal());
+    } finally {
+      replica.getPayloads().discard(summary);
+    }
+    replica.commit(outcome.build());
+  }
+
+  /** Every leader writes the same bytes, so a successor resumes its predecessor's upload. */
+  private BlobId writeSummary(Round round) throws IOException, InterruptedException {
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    int[] total = sum.getTotal(round);
+    return replica
+        .getPayloads()
+        .put(
+            output -> {
+              PayloadFormat.write(
+                  output, spec, PayloadKind.SUMMARY, total, ShareBundle.getDefaultInstance());
+              // Concatenated bundles are one bundle, so only one site's shares are in memory.
+              for (Child site : Rounds.getAcceptedChildren(round)) {
+                replica.readShares(site, spec).writeTo(output);
+              }
+            });
+  }
+}

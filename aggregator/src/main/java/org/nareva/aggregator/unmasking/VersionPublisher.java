@@ -1,0 +1,66 @@
+package org.nareva.aggregator.unmasking;
+
+import java.io.IOException;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.versions.VersionDeriver;
+import org.nareva.aggregator.versions.VersionWriter;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
+
+/** Unmasks a sealed round and saves its version, or commits its refusal. */
+public final class VersionPublisher {
+  private final LocalReplica replica;
+  private final KeyHolders keyHolders;
+  private final ShareRelay shareRelay;
+  private final RunningSum sum;
+  private final VersionWriter versionWriter;
+  private final VersionDeriver deriver;
+
+  public VersionPublisher(
+      LocalReplica replica,
+      KeyHolders keyHolders,
+      ShareRelay shareRelay,
+      RunningSum sum,
+      VersionWriter versionWriter,
+      VersionDeriver deriver) {
+    this.replica = replica;
+    this.keyHolders = keyHolders;
+    this.shareRelay = shareRelay;
+    this.sum = sum;
+    this.versionWriter = versionWriter;
+    this.deriver = deriver;
+  }
+
+  public void publishVersion(long number) throws IOException, InterruptedException {
+    GroupState state = replica.getState();
+    Round round = state.getRound();
+    Rounds.requireSealed(round, number);
+    if (!Rounds.getAcceptedChildren(round).stream().allMatch(Child::hasOfferSignature)) {
+      // No replica would sign the version of a round that was in progress during the upgrade.
+      replica.commit(
+          Commands.createRefusal(
+              number, Reason.INVALID_SIGNATURE, "a summary of format 1 has no signature"));
+      return;
+    }
+    ManifestUnmasking.Outcome outcome;
+    try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
+      int[] maskedTotal = sum.getTotal(round);
+      try {
+        outcome = unmasking.unmask(maskedTotal);
+      } catch (RefusedException e) {
+        // Summaries that each had a quorum of holders may have none in common.
+        shareRelay.commitVerdict(
+            number, unmasking.getShareReports(), Rounds.countAcceptedSites(round));
+        replica.commit(Commands.forRound(number).setRefuse(e.getRefusal()).build());
+        return;
+      }
+    }
+    versionWriter.saveNext(state, outcome, deriver);
+  }
+}

@@ -1,0 +1,210 @@
+package org.nareva.aggregator.versions;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.state.RecoveryTransitions;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
+import org.nareva.model.RiskCalibration;
+import org.nareva.model.Safetensors;
+import org.nareva.model.TensorLayout;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.OperatorApprovals;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.Versions;
+import org.nareva.protocol.v1.PublishChunk;
+import org.nareva.protocol.v1.PublishReply;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
+
+/**
+ * Saves an operator's supplied or republished model as the next version, between two rounds.
+ *
+ * <p>A request that arrives during a round is refused and retried. Each attempt renews a lease
+ * during which the leader opens no round, so the request succeeds even if rounds run back to back,
+ * and an abandoned one leaves nothing behind. The lease affects progress only.
+ */
+public final class ModelPublisher {
+  private static final Duration LEASE = Duration.ofSeconds(5);
+
+  private final LocalReplica replica;
+  private final Witnesses witnesses;
+  private final VersionWriter versionWriter;
+  private volatile long leaseEndNanos = System.nanoTime();
+
+  public ModelPublisher(LocalReplica replica, Witnesses witnesses) {
+    this.replica = replica;
+    this.witnesses = witnesses;
+    versionWriter = new VersionWriter(replica);
+  }
+
+  /** Returns whether an operator is waiting for the interval between two rounds. */
+  public boolean isWaiting(long nowNanos) {
+    return nowNanos - leaseEndNanos < 0;
+  }
+
+  public Call openCall(String operatorId) {
+    return new Call(operatorId);
+  }
+
+  /** One attempt. It holds at most one model's file in memory. */
+  public final class Call {
+    private final String operatorId;
+    private @Nullable PublishRequest request;
+    private ByteString file = ByteString.EMPTY;
+
+    private Call(String operatorId) {
+      this.operatorId = operatorId;
+    }
+
+    public void receiveChunk(PublishChunk chunk) {
+      if (request == null) {
+        request = validateRequest(chunk.getRequest());
+      } else if (!chunk.getData().isEmpty()
+          && chunk.getData().size() <= request.getFile().getSize() - file.size()) {
+        file = file.concat(chunk.getData());
+      } else {
+        throw new RefusedException(Reason.MALFORMED, "a chunk is empty or exceeds the file's size");
+      }
+      leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+    }
+
+    public PublishReply finish() throws IOException, InterruptedException {
+      if (request == null) {
+        throw new RefusedException(Reason.MALFORMED, "the call has no request");
+      }
+      GroupState state = replica.getState();
+      if (Rounds.findPublished(state, request.getRequestId()).isEmpty()) {
+        Rounds.requireBetweenRounds(state);
+        witnesses.requireAvailable(state);
+        ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
+        if ((request.hasFile() && file.isEmpty())
+            || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
+          return PublishReply.newBuilder().setPreviousHash(previousHash).build();
+        }
+        Version.Builder version =
+            request.hasFile()
+                ? prepareSupplied(state, request, file)
+                : prepareRepublished(state, request);
+        versionWriter.savePublished(
+            state,
+            version
+                .setOperatorId(operatorId)
+                .setRequestId(request.getRequestId())
+                .setOperatorApproval(request.getApproval()));
+      }
+      leaseEndNanos = System.nanoTime();
+      ByteString record =
+          Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow();
+      if (!witnesses.awaitWitnessed(Rounds.parseVersion(record).getNumber()).equals(record)) {
+        throw new RefusedException(Reason.BUSY, "a recovery has replaced the version");
+      }
+      return PublishReply.newBuilder().setVersion(record).build();
+    }
+  }
+
+  private PublishRequest validateRequest(PublishRequest request) {
+    if (request.getRequestId().size() != Versions.REQUEST_ID_SIZE
+        || !(request.hasFile() || request.hasRepublishedVersion())) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "the request needs a source and a request_id of " + Versions.REQUEST_ID_SIZE + " bytes");
+    }
+    long size = request.getFile().getSize();
+    long maxSize = Safetensors.computeMaxSize(getDimension(), Float.BYTES);
+    if (request.hasFile() && (size < 1 || size > maxSize)) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the file has %d bytes, expected 1 to %d".formatted(size, maxSize));
+    }
+    int versionCount = replica.getState().getVersionsCount();
+    long number = request.getRepublishedVersion();
+    if (number < 0 || number >= Math.max(1, versionCount)) {
+      throw new RefusedException(Reason.NOT_FOUND, "version " + number + " does not exist");
+    }
+    if (request.hasRepublishedVersion()
+        && !RecoveryTransitions.hasFiles(replica.getState(), number)) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "the files of version " + number + " were lost in a restore");
+    }
+    return request;
+  }
+
+  private Version.Builder prepareSupplied(GroupState state, PublishRequest request, ByteString file)
+      throws IOException, InterruptedException {
+    if (!Hashes.compute(file).equals(request.getFile().getHash())) {
+      throw new RefusedException(Reason.HASH_MISMATCH, "the file does not have the request's hash");
+    }
+    FloatTensors model;
+    try {
+      model = ModelFile.requireFinite(Safetensors.readFloats(file.newInput(), file.size()));
+      ModelDescription.requirePublishable(model, replica.getRoster().getSettings().records());
+    } catch (InvalidTensorFileException e) {
+      throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
+    }
+    checkLayout(state, request, model.layout());
+    return versionWriter.putSupplied(model).setOrigin(Version.Origin.SUPPLIED);
+  }
+
+  private Version.Builder prepareRepublished(GroupState state, PublishRequest request)
+      throws IOException {
+    Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
+    FloatTensors weights =
+        Safetensors.readFloats(replica.getPayloads().getVerified(Blobs.toId(earlier.getWeights())));
+    checkLayout(state, request, weights.layout());
+    // Repairs this replica's copy, from which the others get theirs if they lack one.
+    replica.getPayloads().getVerified(Blobs.toId(earlier.getOptimizerState()));
+    Version.Builder version = versionWriter.createVersion();
+    if (earlier.hasTrainingCopy()) {
+      replica.getPayloads().getVerified(Blobs.toId(earlier.getTrainingCopy()));
+      version.setTrainingCopy(earlier.getTrainingCopy());
+    }
+    return version
+        .setWeights(earlier.getWeights())
+        .setRiskCalibration(RiskCalibration.fromWeights(weights).getLabel())
+        .setOptimizerState(earlier.getOptimizerState())
+        .setOrigin(Version.Origin.REPUBLISHED)
+        .setRepublishedVersion(earlier.getNumber());
+  }
+
+  /** Sites decline a layout that their trainers do not expect, which stops training. */
+  private void checkLayout(GroupState state, PublishRequest request, TensorLayout layout)
+      throws IOException {
+    if (layout.getValueCount() != getDimension()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "the model has %d values, but the federation's dimension is %d"
+              .formatted(layout.getValueCount(), getDimension()));
+    }
+    if (request.getAllowNewLayout()) {
+      return;
+    }
+    Optional<String> difference = layout.findMissing(readLayout(Rounds.getLatestVersion(state)));
+    if (difference.isPresent()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "unlike the latest version, the model has "
+              + difference.get()
+              + "; add --new-layout once every site's trainer expects the new tensors");
+    }
+  }
+
+  private TensorLayout readLayout(Version version) throws IOException {
+    return Safetensors.readLayout(
+        replica.getPayloads().getVerified(Blobs.toId(version.getWeights())));
+  }
+
+  private int getDimension() {
+    return replica.getRoster().getSettings().dimension();
+  }
+}
