@@ -50,3 +50,13 @@ A patient-level guarantee would need every row to be read by itself. Three decis
 Comparing numeric codes by value undid what spreadsheets do, but merged `250.1` with `250.10`. Encoding 2 compares text, and a declared code system restores what it safely can.
 It still reads `3.0` as `3` below 100, because pandas writes an integer column that way once it has a missing value, and no ICD-9 diagnosis is that short.
 Of 30,000 random cells, every one that 0.1.0 accepted (about 23,500) has the same features under encoding 1.
+
+## Encoding 3
+
+Encoding 2 gave wrong scores with no message for `470.0`, `="470"`, `t` and `WAHR`, and read `1.015` as 1015 beside a column of `"0,95"`.
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| Ambiguous numbers | A majority for each column fixes the reported file, but one patient's row can still tip it. The row's other numbers alone repeat the reported bug within a row. A key for the decimal separator would belong to each hospital, not the roster. | The field separator and the row must agree, and a single separator is never thousands. The cost: `"1,234"` now needs an export without grouping. A first version also rejected `1.125` in a tab-separated row with no other fraction, which is an ordinary file; now the other rows can only warn or reject. |
+| `470.0` against ICD-9's `250.0` | Rejecting the row needs a code system to fix, which a running federation cannot add. | Equal, unless a code system is declared. Two billable ICD-9 codes never differ only in trailing zeros. |
+| Released encodings | Their weights were trained on `t` and `470.0` as they are. | The features stay, with a warning. Cells that had no score before are now read under every encoding. |

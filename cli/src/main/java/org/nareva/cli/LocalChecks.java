@@ -178,7 +178,7 @@ final class LocalChecks {
 
   private static Diagnosis diagnoseRecords(CsvSummary summary) {
     String detail =
-        summary.describeSkippedRows().stream()
+        summary.listWarnings().stream()
             .map(message -> "; " + message)
             .collect(Collectors.joining("", summary.getRecordCount() + " valid rows", ""));
     if (summary.getMinorityClassCount() == 0) {

@@ -51,7 +51,7 @@ abstract class ScoringCommand extends VersionCommand {
       CalibrationWarning.printIfUnreliable(spec.commandLine().getErr(), calibration);
     }
     PrintWriter out = spec.commandLine().getOut();
-    for (String message : scoreRecords(weights.values(), schema, out).describeSkippedRows()) {
+    for (String message : scoreRecords(weights.values(), schema, out).listWarnings()) {
       spec.commandLine().getErr().println(Output.toSingleLine(csvFile + ": " + message));
     }
     if (out.checkError()) {

@@ -1,17 +1,21 @@
 package org.nareva.model;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The canonical spellings of one column's categories or codes, so that every site hashes one value
  * to one feature. Saved models depend on an implementation, so a changed rule needs a new {@link
  * RecordSchema#encoding}.
  */
-sealed interface CellEncoding permits CellEncodingV1, CellEncodingV2 {
-  static CellEncoding createForColumn(RecordSchema schema, String column) {
-    return schema.encoding() == RecordSchema.FIRST_ENCODING
-        ? new CellEncodingV1()
-        : new CellEncodingV2(schema.findCodeSystem(column).orElse(null));
+sealed interface CellEncoding permits CellEncodingV1, CellEncodingV2, CellEncodingV3 {
+  /** {@code system} is null if the column declares none. */
+  static CellEncoding create(int encoding, @Nullable CodeSystem system) {
+    return switch (encoding) {
+      case 1 -> new CellEncodingV1();
+      case 2 -> new CellEncodingV2(system);
+      default -> new CellEncodingV3(new CellEncodingV2(system));
+    };
   }
 
   /** Returns the empty string for a missing value. */

@@ -64,9 +64,9 @@ public final class CsvRecords implements RecordSource {
   public CsvSummary readRecords(Consumer<EncodedRecord> records, Consumer<SkippedRow> skippedRows)
       throws IOException {
     CsvTable table = CsvTable.open(file, schema, labelled);
-    var encoder = new RowEncoder(table, schema);
     var record = new EncodedRecord(dimension);
     var summary = new CsvSummary();
+    var encoder = new RowEncoder(table, schema, summary);
     Consumer<SkippedRow> skipRow = skippedRows.andThen(summary::addSkippedRow);
     Consumer<EncodedRecord> addRecord = records.andThen(summary::addRecord);
     table.visitRows(

@@ -2,7 +2,9 @@ package org.nareva.model;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows of one pass over a CSV file, and decides whether the file is usable. */
@@ -14,6 +16,7 @@ public final class CsvSummary {
   private static final int MAX_SKIPPED_PERCENT = 10;
 
   private final List<SkippedRow> examples = new ArrayList<>();
+  private final Map<String, String> warningsByColumn = new LinkedHashMap<>();
   private long recordCount;
   private long positiveCount;
   private long skippedRowCount;
@@ -21,6 +24,7 @@ public final class CsvSummary {
   private boolean lastRowIncomplete;
   private @Nullable SkippedRow firstInvalidRow;
   private @Nullable SkippedRow firstInvalidLabel;
+  private @Nullable String firstError;
 
   CsvSummary() {}
 
@@ -42,9 +46,11 @@ public final class CsvSummary {
     return lastRowIncomplete;
   }
 
-  /** Returns one message for each of the first skipped rows, and one that counts the rest. */
-  public List<String> describeSkippedRows() {
-    List<String> messages = new ArrayList<>();
+  /**
+   * Describes each column's first doubtful cell and the first skipped rows, and counts the rest.
+   */
+  public List<String> listWarnings() {
+    List<String> messages = new ArrayList<>(warningsByColumn.values());
     examples.forEach(row -> messages.add("skipped " + row));
     if (skippedRowCount > examples.size()) {
       messages.add("skipped " + (skippedRowCount - examples.size()) + " more rows");
@@ -56,6 +62,21 @@ public final class CsvSummary {
     recordCount++;
     positiveCount += record.isPositive() ? 1 : 0;
     lastRowIncomplete = false;
+  }
+
+  void addWarning(long line, String column, String detail) {
+    warningsByColumn.computeIfAbsent(column, _ -> describeCell(line, column, detail));
+  }
+
+  /** Makes {@link #requireUsable} fail. */
+  void addError(long line, String column, String detail) {
+    if (firstError == null) {
+      firstError = describeCell(line, column, detail);
+    }
+  }
+
+  private static String describeCell(long line, String column, String detail) {
+    return "line %d, column \"%s\": %s".formatted(line, column, detail);
   }
 
   void addSkippedRow(SkippedRow row) {
@@ -73,6 +94,9 @@ public final class CsvSummary {
 
   /** Rejects a file whose errors are systematic, because its remaining rows would be biased. */
   void requireUsable(Path file) throws InvalidRecordsException {
+    if (firstError != null) {
+      throw new InvalidRecordsException(file, firstError);
+    }
     if (skippedRowCount == 0) {
       if (recordCount == 0) {
         throw new InvalidRecordsException(file, "no records below the header");

@@ -4,115 +4,92 @@ import static org.nareva.model.NumberNotation.DECIMAL_COMMA;
 import static org.nareva.model.NumberNotation.DECIMAL_POINT;
 
 import java.io.IOException;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.regex.Pattern;
 
-/**
- * Parses the numeric cells of one table. Not thread-safe.
- *
- * <p>A cell is read by itself, unless it has two values, such as 1.234. Only then do the other rows
- * decide, by a large majority, so that one mistyped number cannot change the rest.
- */
+/** Parses numeric cells. */
 final class NumberParser {
   /**
    * A cell's number.
    *
    * @param comparator "&lt;" or "&gt;" if {@code value} is a limit of measurement, and otherwise
    *     empty
+   * @param isAmbiguous whether {@code value} depends on the {@link NotationResolver}
    */
-  record Measurement(double value, String comparator) {}
+  record Measurement(double value, String comparator, boolean isAmbiguous) {}
 
-  /** Includes the special missing values of SAS and Stata, .a to .z. */
-  private static final Pattern MISSING_NUMBER = Pattern.compile("[-–—]++|na|none|\\.[a-z_]");
+  /** Selects the notation of a number that has a different value in each, such as 1.234. */
+  interface NotationResolver {
+    Optional<NumberNotation> findNotation(String text) throws IOException;
+  }
+
+  /** Includes the special missing values of SAS and Stata, .a to .z, and HL7's null flavors. */
+  private static final Pattern MISSING_NUMBER =
+      Pattern.compile(
+          "[-–—]++|\\.[a-z_]|[nk]\\.? ?[ad]\\.?|none|missing|unknown|unk|ni|nask|asku|nav"
+              + "|not (?:done|recorded|measured|available|applicable)");
 
   private static final Pattern COMPARATOR = Pattern.compile("^(?:[<>]=?|[≤≥]) ?");
-  private static final int MAJORITY_RATIO = 10;
 
-  /** A comma-separated file has decimal points unless more than 1 row in this many disagrees. */
-  private static final int OUTLIER_RATIO = 100;
+  /** A laboratory's abnormal flag. The letters are case-sensitive, because "12 h" is a duration. */
+  private static final Pattern ABNORMAL_FLAG =
+      Pattern.compile(" ?[(\\[]?(?:(?:HH?|LL?|AA?|(?i:high|low))[*!]?|[*!↑↓]{1,2})[)\\]]?$");
 
-  private final CsvTable table;
-  private final int firstColumn;
-  private final int endColumn;
-  private boolean scanned;
-  private long rowCount;
-  private long pointRowCount;
-  private long commaRowCount;
-
-  /** The numeric columns are those in [firstColumn, endColumn). */
-  NumberParser(CsvTable table, int firstColumn, int endColumn) {
-    this.table = table;
-    this.firstColumn = firstColumn;
-    this.endColumn = endColumn;
-  }
+  private NumberParser() {}
 
   /** Returns nothing for a missing value. */
-  Optional<Measurement> parseCell(String cell) throws IOException, InvalidCellException {
-    String text = CellText.normalize(cell);
-    if (CellEncodingV2.isMissing(text) || MISSING_NUMBER.matcher(text).matches()) {
+  static Optional<Measurement> parseCell(String cell, NotationResolver resolver)
+      throws IOException, InvalidCellException {
+    String original = CellText.normalizeSpacing(CellText.unwrapText(cell));
+    if (isMissing(original.toLowerCase(Locale.ROOT))) {
       return Optional.empty();
     }
-    String comparator =
-        switch (text.charAt(0)) {
-          case '<', '≤' -> "<";
-          case '>', '≥' -> ">";
-          default -> "";
-        };
-    return Optional.of(new Measurement(parseNumber(removeComparator(text)), comparator));
+    String text = ABNORMAL_FLAG.matcher(original).replaceFirst("").toLowerCase(Locale.ROOT);
+    if (text.endsWith("+")) {
+      text = ">=" + text.substring(0, text.length() - 1).strip();
+    }
+    String number = removeComparator(text);
+    OptionalDouble withPoint = DECIMAL_POINT.parseNumber(number);
+    OptionalDouble withComma = DECIMAL_COMMA.parseNumber(number);
+    boolean isAmbiguous =
+        withPoint.isPresent() && withComma.isPresent() && !withPoint.equals(withComma);
+    boolean hasPoint =
+        isAmbiguous ? resolveNotation(number, resolver) == DECIMAL_POINT : withPoint.isPresent();
+    double value =
+        (hasPoint ? withPoint : withComma)
+            .orElseThrow(() -> new InvalidCellException("expected a number or an empty cell"));
+    return Optional.of(new Measurement(value, parseComparator(text), isAmbiguous));
   }
 
-  private static String removeComparator(String text) {
+  static String removeComparator(String text) {
     return COMPARATOR.matcher(text).replaceFirst("");
   }
 
-  private double parseNumber(String text) throws IOException, InvalidCellException {
-    OptionalDouble withPoint = DECIMAL_POINT.parseNumber(text);
-    OptionalDouble withComma = DECIMAL_COMMA.parseNumber(text);
-    if (withPoint.isEmpty()) {
-      return withComma.orElseThrow(
-          () -> new InvalidCellException("expected a number or an empty cell"));
-    }
-    boolean hasOneValue = withComma.isEmpty() || withComma.equals(withPoint);
-    return (hasOneValue || findNotation(text) == DECIMAL_POINT ? withPoint : withComma)
-        .getAsDouble();
+  private static boolean isMissing(String text) {
+    return CellEncodingV2.isMissing(text)
+        || CellText.isSpreadsheetError(text)
+        || MISSING_NUMBER.matcher(text).matches();
   }
 
-  private NumberNotation findNotation(String text) throws IOException, InvalidCellException {
-    if (!scanned) {
-      table.visitRows((_, cells) -> countNotations(cells), _ -> {});
-      scanned = true;
-    }
-    // Locales with a decimal comma rarely separate fields by commas.
-    boolean hasPointsByDefault =
-        table.getSeparator() == ','
-            && text.indexOf(',') < 0
-            && OUTLIER_RATIO * commaRowCount <= rowCount;
-    if (hasPointsByDefault || pointRowCount > MAJORITY_RATIO * commaRowCount) {
-      return DECIMAL_POINT;
-    }
-    if (commaRowCount > MAJORITY_RATIO * pointRowCount) {
-      return DECIMAL_COMMA;
-    }
-    throw new InvalidCellException(
-        "a number such as 1,234 or 1.234 is ambiguous in this file; remove the thousands"
-            + " separator, or write another count of decimals than 3");
+  private static String parseComparator(String text) {
+    return switch (text.charAt(0)) {
+      case '<', '≤' -> "<";
+      case '>', '≥' -> ">";
+      default -> "";
+    };
   }
 
-  private void countNotations(String[] cells) {
-    boolean hasPoint = false;
-    boolean hasComma = false;
-    for (int column = firstColumn; column < endColumn; column++) {
-      String text = removeComparator(CellText.normalize(cells[column]));
-      if (text.indexOf('.') >= 0 || text.indexOf(',') >= 0) {
-        boolean validWithPoint = DECIMAL_POINT.parseNumber(text).isPresent();
-        boolean validWithComma = DECIMAL_COMMA.parseNumber(text).isPresent();
-        hasPoint |= validWithPoint && !validWithComma;
-        hasComma |= validWithComma && !validWithPoint;
-      }
-    }
-    rowCount++;
-    pointRowCount += hasPoint ? 1 : 0;
-    commaRowCount += hasComma ? 1 : 0;
+  private static NumberNotation resolveNotation(String number, NotationResolver resolver)
+      throws IOException, InvalidCellException {
+    return resolver
+        .findNotation(number)
+        .orElseThrow(
+            () ->
+                new InvalidCellException(
+                    "a number such as 1,234 or 1.234 is ambiguous in this file; export without"
+                        + " thousands separators, and with decimal points and commas between"
+                        + " fields, or decimal commas and semicolons"));
   }
 }

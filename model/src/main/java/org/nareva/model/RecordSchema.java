@@ -40,7 +40,7 @@ public record RecordSchema(
   /** The encoding of format-1 rosters and models, which compares numeric codes by value. */
   public static final int FIRST_ENCODING = 1;
 
-  public static final int LATEST_ENCODING = 2;
+  public static final int LATEST_ENCODING = 3;
 
   public RecordSchema {
     positiveValues = List.copyOf(positiveValues);
@@ -75,7 +75,7 @@ public record RecordSchema(
       }
     }
     if (encoding < FIRST_ENCODING || encoding > LATEST_ENCODING) {
-      throw new IllegalArgumentException("encoding must be 1 or 2, got " + encoding);
+      throw new IllegalArgumentException("encoding must be 1, 2 or 3, got " + encoding);
     }
     if (encoding == FIRST_ENCODING && !codeSystems.isEmpty()) {
       throw new IllegalArgumentException(
@@ -134,6 +134,11 @@ public record RecordSchema(
         Objects.requireNonNullElse(codeLists, List.of()),
         Objects.requireNonNullElse(codeSystems, Map.of()),
         Objects.requireNonNullElse(encoding, FIRST_ENCODING));
+  }
+
+  /** Returns whether no row affects how another row's cells are read. */
+  public boolean hasIndependentRows() {
+    return encoding >= 3;
   }
 
   List<String> listFeatureColumns() {

@@ -4,25 +4,44 @@ import static org.nareva.model.FeatureHash.combine;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.nareva.model.NumberParser.Measurement;
 import org.nareva.model.SkippedRow.Kind;
 
-/** Converts the rows of one table to hashed features. Not thread-safe. */
+/**
+ * Converts the rows of one table to hashed features. From encoding 3, a row's result depends on
+ * that row and the header only. Not thread-safe.
+ */
 final class RowEncoder {
   /** Counts each cached cell and each of its features. */
   private static final int MAX_CACHE_SIZE = 200_000;
 
   private static final int MAX_CACHED_CELL_LENGTH = 32;
 
+  private static final String THOUSANDS_WARNING =
+      "a number such as 1,234 or 1.234 is read as 1234, because of the notation of other rows;"
+          + " export without thousands separators, and with one decimal separator";
+  private static final String FRACTION_WARNING =
+      "a number such as 1,234 or 1.234 is read as a decimal fraction, which the other rows do not"
+          + " confirm; export without thousands separators, and with one decimal separator";
+  private static final String CONFLICT_ERROR =
+      "a number such as 1,234 or 1.234 is ambiguous, because other rows have another decimal"
+          + " separator; export without thousands separators, and with one decimal separator";
+  private static final String SPELLING_WARNING =
+      "under this federation's records.encoding, spellings such as 470.0, =\"470\", WAHR and #NV"
+          + " are other categories than 470, 1 and an empty cell; export the plain spelling";
+
   private record Feature(long hash, float value) {}
 
   private final CsvTable table;
-  private final NumberParser numbers;
+  private final MajorityNotation majorityNotation;
+  private final CsvSummary summary;
   private final RecordSchema schema;
   private final List<String> columns;
   private final int firstNumeric;
@@ -37,17 +56,25 @@ final class RowEncoder {
 
   private final Map<String, Boolean> labelsByCell = new HashMap<>();
   private int cacheSize;
+  private long currentLine;
 
-  RowEncoder(CsvTable table, RecordSchema schema) {
+  /** {@code summary} receives the warnings about cells that are valid. */
+  RowEncoder(CsvTable table, RecordSchema schema, CsvSummary summary) {
+    this.summary = summary;
     this.table = table;
     this.schema = schema;
     columns = schema.listFeatureColumns();
     firstNumeric = schema.categorical().size();
     firstCodeList = firstNumeric + schema.numeric().size();
-    numbers = new NumberParser(table, firstNumeric, firstCodeList);
+    majorityNotation = new MajorityNotation(table, firstNumeric, firstCodeList);
     columnHashes = columns.stream().mapToLong(RowEncoder::hashColumn).toArray();
     encodings =
-        columns.stream().map(column -> CellEncoding.createForColumn(schema, column)).toList();
+        columns.stream()
+            .map(
+                column ->
+                    CellEncoding.create(
+                        schema.encoding(), schema.findCodeSystem(column).orElse(null)))
+            .toList();
     positiveValues = CellEncodingV1.normalizeValues(schema.positiveValues());
     negativeValues = CellEncodingV1.normalizeValues(schema.negativeValues());
     while (featuresByCell.size() < columnHashes.length) {
@@ -59,9 +86,10 @@ final class RowEncoder {
   Optional<SkippedRow> encodeRow(long line, String[] cells, EncodedRecord record)
       throws IOException {
     record.reset(line);
+    currentLine = line;
     for (int column = 0; column < columnHashes.length; column++) {
       try {
-        for (Feature feature : getFeatures(cells[column], column)) {
+        for (Feature feature : getFeatures(cells, column)) {
           record.addFeature(feature.hash(), feature.value());
         }
       } catch (InvalidCellException e) {
@@ -82,6 +110,11 @@ final class RowEncoder {
     Boolean positive = labelsByCell.get(cell);
     if (positive == null) {
       String label = CellEncodingV1.normalizeValue(cell);
+      if (!positiveValues.contains(label) && !negativeValues.contains(label)) {
+        label =
+            CellEncodingV3.normalizeBoolean(
+                CellEncodingV1.normalizeValue(CellText.unwrapText(cell)));
+      }
       positive = positiveValues.contains(label);
       if (!positive && !negativeValues.contains(label)) {
         throw new InvalidCellException(
@@ -99,20 +132,89 @@ final class RowEncoder {
     }
   }
 
-  private List<Feature> getFeatures(String cell, int column)
+  private List<Feature> getFeatures(String[] cells, int column)
       throws IOException, InvalidCellException {
+    String cell = cells[column];
     List<Feature> features = featuresByCell.get(column).get(cell);
-    if (features == null) {
-      if (column < firstNumeric) {
-        features = List.of(encodeCategory(encodings.get(column).normalizeCategory(cell), column));
-      } else if (column < firstCodeList) {
-        features = encodeNumber(cell, column);
-      } else {
-        features = encodeCodes(cell, column);
-      }
-      cacheCell(featuresByCell.get(column), cell, features, features.size());
+    if (features != null) {
+      return features;
     }
+    if (column >= firstNumeric && column < firstCodeList) {
+      Measurement measurement =
+          NumberParser.parseCell(cell, text -> findNotation(text, cells, column)).orElse(null);
+      features = encodeNumber(measurement, column);
+      if (measurement != null && measurement.isAmbiguous() && schema.hasIndependentRows()) {
+        return features; // It depends on this row's other cells, so it must not be cached.
+      }
+    } else {
+      features = encodeText(cell, column);
+      warnOfSpelling(cell, column, features);
+    }
+    cacheCell(featuresByCell.get(column), cell, features, features.size());
     return features;
+  }
+
+  /** From encoding 3, the other rows can only raise a warning or reject the file. */
+  private Optional<NumberNotation> findNotation(String text, String[] cells, int column)
+      throws IOException {
+    NumberNotation decimal = NumberNotation.fromDecimalSeparator(text);
+    Optional<NumberNotation> majority = majorityNotation.findNotation(text);
+    boolean isThousandsLikely = majority.isPresent() && majority.get() != decimal;
+    if (!schema.hasIndependentRows()) {
+      if (isThousandsLikely) {
+        summary.addWarning(currentLine, columns.get(column), THOUSANDS_WARNING);
+      }
+      return majority;
+    }
+    if (!listRowNotations(cells).equals(Set.of(decimal))) {
+      return Optional.empty();
+    }
+    if (isThousandsLikely) {
+      summary.addError(currentLine, columns.get(column), CONFLICT_ERROR);
+    } else if (majority.isEmpty()) {
+      summary.addWarning(currentLine, columns.get(column), FRACTION_WARNING);
+    }
+    return Optional.of(decimal);
+  }
+
+  /** Returns the notations that a row's numbers and the field separator indicate. */
+  private Set<NumberNotation> listRowNotations(String[] cells) {
+    Set<NumberNotation> notations =
+        NumberNotation.findNotations(Arrays.asList(cells).subList(firstNumeric, firstCodeList));
+    if (table.getSeparator() == ';') {
+      notations.add(NumberNotation.DECIMAL_COMMA);
+    } else if (table.getSeparator() == ',' || notations.isEmpty()) {
+      notations.add(NumberNotation.DECIMAL_POINT);
+    }
+    return notations;
+  }
+
+  private List<Feature> encodeText(String cell, int column) throws InvalidCellException {
+    return column < firstNumeric
+        ? List.of(encodeCategory(encodings.get(column).normalizeCategory(cell), column))
+        : encodeCodes(cell, column);
+  }
+
+  /** Warns if an earlier encoding separates {@code cell} from its spelling in the latest one. */
+  private void warnOfSpelling(String cell, int column, List<Feature> features) {
+    // F is usually a sex, and a Boolean column gets its warning from T.
+    if (schema.encoding() == RecordSchema.LATEST_ENCODING || cell.strip().equalsIgnoreCase("f")) {
+      return;
+    }
+    String name = columns.get(column);
+    CellEncoding latest =
+        CellEncoding.create(RecordSchema.LATEST_ENCODING, schema.findCodeSystem(name).orElse(null));
+    try {
+      String canonical =
+          column < firstNumeric
+              ? latest.normalizeCategory(cell)
+              : String.join(" ", latest.splitCodes(cell));
+      if (!encodeText(canonical, column).equals(features)) {
+        summary.addWarning(currentLine, name, SPELLING_WARNING);
+      }
+    } catch (InvalidCellException _) {
+      summary.addWarning(currentLine, name, SPELLING_WARNING);
+    }
   }
 
   /** Returns the prefix of a column's categories, and the feature of its logarithm. */
@@ -129,9 +231,7 @@ final class RowEncoder {
    * needs statistics of the records, which sites could not share. The comparator of a censored
    * number is a further category.
    */
-  private List<Feature> encodeNumber(String cell, int column)
-      throws IOException, InvalidCellException {
-    Measurement measurement = numbers.parseCell(cell).orElse(null);
+  private List<Feature> encodeNumber(@Nullable Measurement measurement, int column) {
     if (measurement == null) {
       return List.of(encodeCategory("", column));
     }

@@ -27,7 +27,28 @@ class CellEncodingTest {
           text code      | 250.1             | 250.10        | false
           text code      | 00100             | 0100          | false
           text code      | v57               | V57           | true
-          text code      | 250.0             | 250           | false
+          text code      | 470.0             | 470           | true
+          text code      | 470.00            | 470           | true
+          text code      | 042.0             | 042           | false
+          text code      | ="0470"           | 0470          | true
+          text code      | '0470             | 0470          | true
+          text code      | #NV               | ``            | true
+          text code      | #3                | ``            | false
+          text           | 250.0             | 250           | false
+          icd9           | 250.0             | 250           | false
+          icd9           | ="038.9"          | 0389          | true
+          category       | t                 | 1             | true
+          category       | WAHR              | true          | true
+          category       | Checked           | yes           | true
+          category       | FALSCH            | 0             | true
+          text           | t                 | 1             | false
+          number         | 85+               | >=85          | true
+          number         | 1.9 H             | 1.9           | true
+          number         | <0.5 (L)          | <0.5          | true
+          number         | ="1.9"            | 1.9           | true
+          number         | #NV               | ``            | true
+          number         | #WERT!            | ``            | true
+          number         | UNK               | ``            | true
           text code      | NA                | ``            | true
           text code      | Na                | ``            | false
           category       | 1,000             | 1             | false
@@ -100,6 +121,8 @@ class CellEncodingTest {
           2 | category  | -                    | 98628=1.0
           2 | category  | Yes                  | 898775=1.0
           2 | code list | {I10,E11.9} 038.90 n | 3809556=1.0 988254=1.0 3032730=1.0 3846028=1.0
+          3 | category  | 0042                 | 3779775=1.0
+          3 | category  | WAHR                 | 898775=1.0
           2 | number    | -1,234.5             | 699792=-7.119231 861281=1.0
           2 | number    | <0.01                | 699792=0.0099503305 1114890=1.0 1976764=1.0
           """)
@@ -107,6 +130,20 @@ class CellEncodingTest {
       throws IOException {
     assertThat(encodeCell(createSchemas(type, encoding).getFirst(), cell))
         .isEqualTo("true " + expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 470.0, 470", "2, WAHR, 1", "1, t, 1", "1, #NV, NA"})
+  void releasedEncodingKeepsASpellingApartAndWarns(int encoding, String cell, String plainCell)
+      throws IOException {
+    RecordSchema schema = createSchemas("category", encoding).getFirst();
+    var records = new CsvRecords(directory.resolve("records.csv"), schema, 1000);
+
+    String plainFeatures = encodeCell(schema, plainCell);
+    assertThat(records.readRecords(_ -> {}, _ -> {}).listWarnings()).isEmpty();
+    assertThat(encodeCell(schema, cell)).isNotEqualTo(plainFeatures);
+    assertThat(records.readRecords(_ -> {}, _ -> {}).listWarnings().getFirst())
+        .contains("line 2, column \"x\"", "records.encoding");
   }
 
   @Test

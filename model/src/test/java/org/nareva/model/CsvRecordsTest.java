@@ -49,6 +49,7 @@ class CsvRecordsTest {
         CLEAN.replace(",", " ,\u00a0").replace("ü", "u\u0308"),
         CLEAN.replace(",1\n", ",TRUE\n").replace(",0\n", ",No\n").replace(",,J", "?,N/A,J"),
         CLEAN.replace("\n", ",,\n,,,,,\n\n"),
+        CLEAN.replace(",1\n", ",WAHR\n").replace(",0\n", ",f\n").replace(",,J", "#NV,UNK,J"),
         CLEAN.replace("north", HEADER + "north"),
         CLEAN + "Total,1233.625,,2\n",
         CLEAN + "Grand total:,\"1,233.6\",4,1\n\nSource: EHR export,,,\n",
@@ -128,6 +129,7 @@ class CsvRecordsTest {
           ward,Ward,lab_value,codes,readmitted | column "ward": the header has it twice
           1,2,3 | no header
           ward;lab_value;codes;readmitted/a;1.234;b;1 | is ambiguous
+          ward\tlab_value\tcodes\treadmitted/a\t1.234\tb\t1/a\t0,5\tb\t0 | other rows have another decimal
           ward;lab_value;codes;readmitted/a;1;250,01;1 | may be one code or two
           """)
   void rejectsAmbiguousFile(String text, String expectedMessage) {
@@ -166,13 +168,58 @@ class CsvRecordsTest {
 
   @ParameterizedTest
   @ValueSource(chars = {',', '\t'})
-  void oneDecimalCommaDoesNotTurnOtherRowsIntoThousands(char separator) throws IOException {
+  void oneDecimalCommaDoesNotTurnOtherRowsIntoThousandsInEncoding2(char separator)
+      throws IOException {
     String header = HEADER.replace(',', separator);
     String rows = "a,1.015,b,1\na,0.5,b,0\n".replace(',', separator).repeat(60);
     String outlier = "a,\"1_5\",b,1\n".replace(',', separator).replace('_', ',');
 
-    assertThat(describeRecords(writeFile(header + outlier + rows)).subList(1, 121))
-        .isEqualTo(describeRecords(writeFile(header + rows)));
+    assertThat(
+            describeRecords(writeNumbers(2, header + outlier + rows, "lab_value")).subList(1, 121))
+        .isEqualTo(describeRecords(writeNumbers(2, header + rows, "lab_value")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void decimalCommaInOneColumnDoesNotMakeThousandsInAnother(int encoding) {
+    String text = "a,b,readmitted\n" + "\"0,95\",1.015,1\n".repeat(20);
+
+    assertThatThrownBy(() -> describeRecords(writeNumbers(encoding, text, "a", "b")))
+        .hasMessageContainingAll("line 2, column \"b\"", "is ambiguous");
+  }
+
+  @Test
+  void encoding2WarnsOfAnInferredThousandsSeparator() throws IOException {
+    List<String> expected =
+        describeRecords(writeNumbers(2, "a;b;readmitted\n0,95;1015;1", "a", "b"));
+    CsvRecords records = writeNumbers(2, "a;b;readmitted\n0,95;1.015;1", "a", "b");
+
+    assertThat(describeRecords(records)).isEqualTo(expected);
+    assertThat(records.readRecords(_ -> {}, _ -> {}).listWarnings().getFirst())
+        .contains("column \"b\"", "is read as 1234");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",", ";", "\t"})
+  void noRowChangesTheNumbersOfAnother(String separator) throws IOException {
+    List<String> cells = List.of("1.015", "\"1,015\"", "0.95", "\"0,95\"", "7");
+    // The valid rows keep the share of invalid ones within the limit.
+    String prefix = ("a,b,readmitted\n" + "1,1,0\n".repeat(200)).replace(",", separator);
+    List<String> expected = new ArrayList<>(describeRecords(writeNumbers(3, prefix, "a", "b")));
+    StringBuilder text = new StringBuilder(prefix);
+    for (String first : cells) {
+      for (String second : cells) {
+        String row = String.join(separator, first, second, "1\n");
+        text.append(row);
+        describeRecords(writeNumbers(3, prefix + row, "a", "b")).stream()
+            .skip(200)
+            .forEach(expected::add);
+      }
+    }
+
+    assertThat(describeRecords(writeNumbers(3, text.toString(), "a", "b")))
+        .hasSizeGreaterThan(209)
+        .isEqualTo(expected);
   }
 
   @Test
@@ -290,6 +337,14 @@ class CsvRecordsTest {
   private CsvRecords writeFile(String text) throws IOException {
     return new CsvRecords(
         Files.writeString(directory.resolve("records.csv"), text), SCHEMA, DIMENSION);
+  }
+
+  private CsvRecords writeNumbers(int encoding, String text, String... columns) throws IOException {
+    return new CsvRecords(
+        writeFile(text).getFile(),
+        RecordSchema.fromJson(
+            "readmitted", null, null, null, List.of(columns), null, null, encoding),
+        DIMENSION);
   }
 
   static List<String> describeRecords(RecordSource records) throws IOException {

@@ -187,6 +187,6 @@ final class RecordsMonitor implements Runnable {
 
   private static void logSummary(String siteId, CsvSummary summary) {
     LOGGER.info("{} has {} records", siteId, summary.getRecordCount());
-    summary.describeSkippedRows().forEach(message -> LOGGER.warn("{} {}", siteId, message));
+    summary.listWarnings().forEach(message -> LOGGER.warn("{} {}", siteId, message));
   }
 }
