@@ -64,4 +64,4 @@ if __name__ == "__main__":
     torch.manual_seed(0)
     initial = Network()
     torch.nn.init.constant_(initial.output.bias, -2)  # About 12% of patients are readmitted.
-    nareva.save_weights(initial.state_dict(), Path(__file__).with_name("initial.safetensors"))
+    nareva.save_weights(initial, Path(__file__).with_name("initial.safetensors"))

@@ -1,9 +1,11 @@
+import json
 from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
 import pytest
 from numpy.typing import ArrayLike
+from safetensors import safe_open
 from safetensors.numpy import load_file
 
 import nareva
@@ -91,3 +93,51 @@ def test_refuses_a_transposed_view_of_another_tensor(tmp_path: Path) -> None:
     encoder = np.ones((2, 2))
     with pytest.raises(ValueError, match="different views of the same memory"):
         nareva.save_weights({"encoder": encoder, "decoder": encoder.T}, tmp_path / "model")
+
+
+class FakeTensor(list[float]):
+    def __init__(self, requires_grad: bool) -> None:
+        super().__init__([1.0])
+        self.requires_grad = requires_grad
+
+
+class FakeModule:
+    """As in PyTorch, state_dict detaches every tensor unless keep_vars is set."""
+
+    def state_dict(self, *, keep_vars: bool = False) -> Mapping[str, ArrayLike]:
+        untrained_names = ["body.weight", "positions", "norm.running_var"]
+        return {
+            "head.weight": FakeTensor(keep_vars),
+            "norm.num_batches_tracked": 3,
+            **{name: FakeTensor(False) for name in untrained_names},
+        }
+
+
+def read_frozen_names(path: Path) -> object:
+    with safe_open(path, "numpy") as file:
+        return json.loads(file.metadata()["frozen_tensors"])
+
+
+def test_freezes_the_buffers_and_untrained_parameters_of_a_module(tmp_path: Path) -> None:
+    nareva.save_weights(FakeModule(), tmp_path / "model")
+    assert read_frozen_names(tmp_path / "model") == ["body.weight", "norm.running_var", "positions"]
+
+
+def test_freezes_the_running_statistics_of_a_detached_state(tmp_path: Path) -> None:
+    with pytest.warns(UserWarning, match="pass the module itself"):
+        nareva.save_weights(FakeModule().state_dict(), tmp_path / "model")
+    assert read_frozen_names(tmp_path / "model") == ["norm.running_var"]
+
+
+def test_freezes_a_tied_tensor_under_its_stored_name(tmp_path: Path) -> None:
+    nareva.save_weights({**MODEL, "alias": MODEL["weight"]}, tmp_path / "model", frozen=["weight"])
+    assert read_frozen_names(tmp_path / "model") == ["alias"]
+
+
+@pytest.mark.parametrize(
+    ("frozen", "message"),
+    [(["bias"], "'bias', which is not"), (list(MODEL), "every tensor"), ("scale", "collection")],
+)
+def test_rejects_invalid_frozen_names(tmp_path: Path, frozen: list[str], message: str) -> None:
+    with pytest.raises((ValueError, TypeError), match=message):
+        nareva.save_weights(MODEL, tmp_path / "model", frozen=frozen)

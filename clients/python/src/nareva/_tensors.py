@@ -1,12 +1,15 @@
 """Model files, and the conversion of NumPy and PyTorch tensors to them.
 
 Tied tensors, which have several names for the same memory, are stored once. The metadata key
-`tied_weights` holds a JSON object from each other name to the stored one.
+`tied_weights` holds a JSON object from each other name to the stored one. The key
+`frozen_tensors` holds a JSON array of the stored names that no round changes.
 """
 
 import json
+import re
+import warnings
 from collections.abc import Collection, Hashable, Mapping
-from typing import Any
+from typing import Any, Protocol, runtime_checkable
 
 import numpy as np
 import safetensors.numpy
@@ -15,7 +18,19 @@ from numpy.typing import ArrayLike, NDArray
 Weights = dict[str, NDArray[np.float32]]
 
 _TIED_WEIGHTS_KEY = "tied_weights"
+_FROZEN_TENSORS_KEY = "frozen_tensors"
 _HEADER_LENGTH_SIZE = 8
+# The national tier refuses a model that does not freeze these names.
+_RUNNING_STATISTIC = re.compile(
+    r"((running|moving)_|\._)(mean|var|variance)(:\d+)?$|(^|[./])batch_stats[./]"
+)
+
+
+@runtime_checkable
+class Module(Protocol):
+    """The part of torch.nn.Module that this package uses."""
+
+    def state_dict(self, *, keep_vars: bool) -> Mapping[str, Any]: ...
 
 
 def decode_weights(content: bytes) -> tuple[Weights, dict[str, str]]:
@@ -28,14 +43,30 @@ def decode_weights(content: bytes) -> tuple[Weights, dict[str, str]]:
     return weights | {name: weights[stored_name] for name, stored_name in ties.items()}, ties
 
 
-def encode_weights(weights: Mapping[str, ArrayLike]) -> bytes:
-    """Return the file of weights, in which tied tensors are stored once."""
+def encode_weights(
+    model: Module | Mapping[str, ArrayLike], frozen: Collection[str] | None
+) -> bytes:
+    """Return the file of model, which stores tied tensors once and names the frozen ones."""
+    weights = model.state_dict(keep_vars=True) if isinstance(model, Module) else model
     converted = convert_weights(weights)
     ties = _find_ties(weights, [name for name, array in converted.items() if array.size])
-    return safetensors.numpy.save(
-        {name: array for name, array in converted.items() if name not in ties},
-        {_TIED_WEIGHTS_KEY: json.dumps(ties)} if ties else None,
-    )
+    stored = {name: array for name, array in converted.items() if name not in ties}
+    if frozen is None:
+        frozen = _find_untrained(weights, isinstance(model, Module))
+    if isinstance(frozen, str):
+        raise TypeError(f"frozen must be a collection of tensor names, got the string {frozen!r}")
+    if unknown_names := set(frozen) - weights.keys():
+        raise ValueError(f"frozen names {min(unknown_names)!r}, which is not in the model")
+    frozen_names = {
+        ties.get(name, name)
+        for name in converted
+        if name in frozen or _RUNNING_STATISTIC.search(name)
+    }
+    if frozen_names and frozen_names == stored.keys():
+        raise ValueError("every tensor is frozen, so no round could change the model")
+    entries = {_TIED_WEIGHTS_KEY: ties, _FROZEN_TENSORS_KEY: sorted(frozen_names)}
+    metadata = {key: json.dumps(value) for key, value in entries.items() if value}
+    return safetensors.numpy.save(stored, metadata or None)
 
 
 def convert_weights(weights: Mapping[str, ArrayLike]) -> Weights:
@@ -57,6 +88,20 @@ def is_tied(first: ArrayLike, second: ArrayLike) -> bool:
     """Return whether both are the same view of the same memory."""
     view = _locate_tensor(first)
     return view is not None and view == _locate_tensor(second)
+
+
+def _find_untrained(weights: Mapping[str, Any], is_module: bool) -> set[str]:
+    """Return the names of the PyTorch buffers and parameters that have no gradient."""
+    names = {name for name, tensor in weights.items() if not getattr(tensor, "requires_grad", True)}
+    has_gradient = any(getattr(tensor, "requires_grad", False) for tensor in weights.values())
+    if is_module or has_gradient or not names:
+        return names
+    warnings.warn(
+        "state_dict() does not show which tensors are trained, so every tensor except running"
+        " statistics will receive privacy noise; pass the module itself, or set frozen",
+        stacklevel=4,
+    )
+    return set()
 
 
 def _find_ties(weights: Mapping[str, ArrayLike], names: Collection[str]) -> dict[str, str]:

@@ -1,14 +1,21 @@
 """The trainer's side of the contract with a site: a model file in, trained weights out."""
 
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
 from numpy.typing import ArrayLike
 from safetensors.numpy import save_file
 
-from nareva._tensors import Weights, convert_weights, decode_weights, encode_weights, is_tied
+from nareva._tensors import (
+    Module,
+    Weights,
+    convert_weights,
+    decode_weights,
+    encode_weights,
+    is_tied,
+)
 
 __all__ = ["TrainingTask", "Weights", "run_trainer", "save_weights"]
 
@@ -61,9 +68,18 @@ def run_trainer(train: Callable[[TrainingTask], Mapping[str, ArrayLike]]) -> Non
     save_file({name: trained[name] for name in expected_shapes if name not in ties}, output)
 
 
-def save_weights(weights: Mapping[str, ArrayLike], path: str | os.PathLike[str]) -> None:
-    """Write a model for `model.initial` or `nareva model publish`. Tied tensors stay tied."""
-    Path(path).write_bytes(encode_weights(weights))
+def save_weights(
+    weights: Module | Mapping[str, ArrayLike],
+    path: str | os.PathLike[str],
+    *,
+    frozen: Collection[str] | None = None,
+) -> None:
+    """Write a model for `model.initial` or `nareva model publish`. Tied tensors stay tied.
+
+    Every version keeps the tensors named in frozen bit for bit. The default is a PyTorch module's
+    buffers and its parameters without requires_grad. Running statistics are always frozen.
+    """
+    Path(path).write_bytes(encode_weights(weights, frozen))
 
 
 def _get_variable(name: str) -> str:

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -17,8 +18,12 @@ import org.nareva.audit.AuditState.VersionEntry;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TensorLayout;
+import org.nareva.model.TensorLayout.Tensor;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterSigner;
@@ -182,6 +187,35 @@ class AuditorTest extends AuditFixture {
     history.versions.clear();
     history.publishModel(weights, TestHistory.encodeTensors(initial.optimizerState()), _ -> {});
     assertViolation(0, Rule.MODEL, "initial model that the roster specifies");
+  }
+
+  @Test
+  void rejectsAVersionThatChangesAFrozenTensor() throws Exception {
+    float[] values = ModelFile.read(history.getFile("1.weights"));
+    values[values.length - 1] = 1e-5f;
+    var layout =
+        new TensorLayout(
+            List.of(
+                new Tensor("head", List.of(values.length - 1)),
+                new Tensor("running_var", List.of(1))));
+    Checkpoint initial =
+        ServerOptimizer.createInitial(
+            new FloatTensors(layout, values, Map.of("frozen_tensors", "[\"running_var\"]")));
+    history.publishModel(
+        TestHistory.encodeTensors(initial.weights()),
+        TestHistory.encodeTensors(initial.optimizerState()),
+        version -> version.setOrigin(Origin.SUPPLIED));
+    history.publishRound(_ -> {});
+    assertThat(runAudit().state().getVersions()).hasSize(4);
+    assertThat(ModelFile.read(history.getFile("3.weights"))).endsWith(1e-5f).isNotEqualTo(values);
+
+    Consumer<byte[]> flipLowestBit = file -> file[file.length - Float.BYTES] ^= 1;
+    history.publishRound(
+        round -> {
+          round.editWeights = flipLowestBit;
+          round.editOptimizerState = flipLowestBit;
+        });
+    assertViolation(4, Rule.MODEL, "not the server step");
   }
 
   @Test

@@ -56,10 +56,12 @@ public record ModelDescription(
 
   /**
    * Requires that {@code model} may become a version of a federation with {@code records}: it is
-   * not the output of fine-tuning, and its weights belong to those records.
+   * not the output of fine-tuning, its running statistics are frozen, and its weights belong to
+   * those records.
    */
   public static void requirePublishable(FloatTensors model, @Nullable RecordSchema records)
       throws InvalidTensorFileException {
+    FrozenTensors.requireTrainable(model);
     ModelDescription description = find(model).orElse(null);
     if (description != null) {
       if (description.privacy != Privacy.NOISED && description.privacy != Privacy.PUBLIC) {

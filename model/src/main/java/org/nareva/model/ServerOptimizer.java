@@ -1,5 +1,6 @@
 package org.nareva.model;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -55,9 +56,18 @@ public final class ServerOptimizer {
 
     /** Adds {@code rate} times the mean update to {@code sums}, and returns the noise deviation. */
     double addTo(float[] sums, double rate) {
+      return addTo(sums, rate, new BitSet());
+    }
+
+    private double addTo(float[] sums, double rate, BitSet frozenIndices) {
       double scale = rate * unit / rosterWeight;
-      for (int i = 0; i < sums.length; i++) {
-        sums[i] = (float) (sums[i] + scale * aggregate[i]);
+      for (int start = frozenIndices.nextClearBit(0); start < sums.length; ) {
+        int nextFrozen = frozenIndices.nextSetBit(start);
+        int end = nextFrozen < 0 ? sums.length : nextFrozen;
+        for (int i = start; i < end; i++) {
+          sums[i] = (float) (sums[i] + scale * aggregate[i]);
+        }
+        start = frozenIndices.nextClearBit(end);
       }
       return scale * noiseStandardDeviation;
     }
@@ -100,12 +110,12 @@ public final class ServerOptimizer {
 
   /**
    * Returns the next weights and state, both with the tensor names and shapes of the state {@code
-   * previous}, whose values it overwrites.
+   * previous}, whose values it overwrites. {@link FrozenTensors} are unchanged.
    */
   public Checkpoint applyStep(FloatTensors previous, Step step) throws InvalidTensorFileException {
     float[] sums = previous.values();
     Dimensions.requireMatch(sums, step.dimension());
-    double noise = step.addTo(sums, serverRate);
+    double noise = step.addTo(sums, serverRate, FrozenTensors.findIndices(previous));
     return createCheckpoint(
         previous,
         MetadataNumbers.parseNonNegative(previous, NOISE_VARIANCE) + noise * noise,
@@ -123,18 +133,27 @@ public final class ServerOptimizer {
     float[] sums = source.values();
     requireFinite(sums);
     Map<String, String> inherited = new HashMap<>(source.metadata());
-    inherited.keySet().retainAll(Set.of(TIED_WEIGHTS));
+    inherited.keySet().retainAll(Set.of(TIED_WEIGHTS, FrozenTensors.METADATA_KEY));
     Map<String, String> metadata = new HashMap<>(inherited);
     metadata.put(NOISE_VARIANCE, Double.toString(noiseVariance));
     metadata.put(THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));
     float threshold = (float) (thresholdDeviations * Math.sqrt(noiseVariance));
+    // Only a supplied model freezes tensors. Its threshold of 0 would still turn -0.0 into 0.0.
+    float[] weights =
+        inherited.containsKey(FrozenTensors.METADATA_KEY)
+            ? sums.clone()
+            : applyThreshold(sums, threshold);
+    return new Checkpoint(
+        new FloatTensors(source.layout(), weights, inherited),
+        new FloatTensors(source.layout(), sums, metadata));
+  }
+
+  private static float[] applyThreshold(float[] sums, float threshold) {
     float[] weights = new float[sums.length];
     for (int i = 0; i < sums.length; i++) {
       weights[i] = sums[i] - Math.max(-threshold, Math.min(threshold, sums[i]));
     }
-    return new Checkpoint(
-        new FloatTensors(source.layout(), weights, inherited),
-        new FloatTensors(source.layout(), sums, metadata));
+    return weights;
   }
 
   static void requireFinite(float[] weights) {

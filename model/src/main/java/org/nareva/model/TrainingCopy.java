@@ -94,7 +94,9 @@ public final class TrainingCopy {
         default -> {
           // As a safetensors header length, each magic exceeds the limit: no file is ambiguous.
           FloatTensors model = Safetensors.readFloats(file);
-          var _ = InterceptQuery.findIn(model); // A failure during training would cost budget.
+          // A failure during training would cost budget.
+          var _ = InterceptQuery.findIn(model);
+          var _ = FrozenTensors.findIndices(model);
           yield model;
         }
       };

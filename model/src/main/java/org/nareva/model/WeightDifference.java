@@ -30,8 +30,12 @@ public final class WeightDifference {
 
   private WeightDifference() {}
 
-  /** Replaces {@code trained}, which has the layout of {@code model}, by its change. */
-  public static void subtractModel(float[] trained, FloatTensors model) {
+  /**
+   * Replaces {@code trained}, which has the layout of {@code model}, by its change. That of a
+   * frozen tensor is zero, so it uses none of the clip norm.
+   */
+  public static void subtractModel(float[] trained, FloatTensors model)
+      throws InvalidTensorFileException {
     float[] weights = model.values();
     int start = 0;
     for (TensorLayout.Tensor tensor : model.layout().tensors()) {
@@ -42,6 +46,7 @@ public final class WeightDifference {
       }
       start = end;
     }
+    FrozenTensors.findIndices(model).stream().forEach(index -> trained[index] = 0);
   }
 
   /** Rounds to nearest, ties to even. */

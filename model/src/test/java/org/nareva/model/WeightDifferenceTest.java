@@ -15,7 +15,8 @@ class WeightDifferenceTest {
   /** The second tensor stays in F32, as a norm layer does in mixed precision. */
   @ParameterizedTest
   @ValueSource(strings = {"F32", "F16", "BF16", "truncated BF16"})
-  void keepsTheTrainedChangeAndDropsTheRoundingError(String precision) {
+  void keepsTheTrainedChangeAndDropsTheRoundingError(String precision)
+      throws InvalidTensorFileException {
     var random = new Random(1);
     float[] weights = new float[LENGTH + 1];
     float[] trained = new float[LENGTH + 1];
