@@ -81,19 +81,38 @@ final class NodeProcesses implements AutoCloseable {
     return ended;
   }
 
-  /** Sends SIGTERM, then SIGKILL to any child that outlasts the timeout, and waits for all. */
   @Override
   public synchronized void close() {
+    if (closed) {
+      return;
+    }
     closed = true;
-    children.forEach(child -> child.process().destroy());
-    children.stream()
-        .map(Child::process)
-        .map(
-            process ->
-                process
-                    .onExit()
-                    .completeOnTimeout(process, SHUTDOWN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
-        .toList()
-        .forEach(exit -> exit.join().destroyForcibly().onExit().join());
+    for (Process process :
+        stopProcesses(children.stream().map(Child::process).toList(), SHUTDOWN_TIMEOUT)) {
+      System.err.printf("nareva: process %d has not exited after SIGKILL%n", process.pid());
+    }
+  }
+
+  /**
+   * Sends SIGTERM and then SIGKILL, and waits at most {@code timeout} after each. Returns the
+   * processes that are still alive, as one on a hung disk can be.
+   */
+  static List<Process> stopProcesses(List<Process> processes, Duration timeout) {
+    processes.forEach(Process::destroy);
+    List<Process> remaining = awaitExit(processes, timeout);
+    remaining.forEach(Process::destroyForcibly);
+    return awaitExit(remaining, timeout);
+  }
+
+  private static List<Process> awaitExit(List<Process> processes, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    try {
+      for (Process process : processes) {
+        process.waitFor(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return processes.stream().filter(Process::isAlive).toList();
   }
 }

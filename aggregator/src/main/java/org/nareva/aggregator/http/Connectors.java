@@ -36,13 +36,14 @@ final class Connectors {
     ServerConnector connector =
         new ServerConnector(
             server,
-            /* acceptors= */ 0,
+            /* acceptors= */ 1,
             /* selectors= */ 1,
             AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
     connector.setHost(config.listen().host());
     connector.setPort(config.listen().port());
     connector.setAcceptQueueSize(ReadApi.MAX_CONNECTIONS);
     connector.setAcceptedSendBufferSize(SEND_BUFFER_SIZE);
+    ConnectionLimiter.install(connector);
     return connector;
   }
 

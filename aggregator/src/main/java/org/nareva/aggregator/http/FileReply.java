@@ -1,5 +1,6 @@
 package org.nareva.aggregator.http;
 
+import com.google.common.base.Ascii;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.serving.FileLease;
 
 /**
- * Sends a file through Jetty's file server, which is asynchronous and implements ranges and
- * conditional requests. It closes {@code lease} at the end.
+ * Sends a file through Jetty's file server, which is asynchronous and implements ranges. It closes
+ * {@code lease} at the end.
  *
  * @param key identifies the content, and becomes its entity tag
  * @param isImmutable whether the URL always has this content
@@ -34,6 +35,10 @@ record FileReply(FileLease lease, long size, String key, String contentType, boo
 
   @Override
   public void send(Request request, Response response, Callback callback) {
+    if (Preconditions.sendIfUnmet(request, response, callback, formatEntityTag(), size)) {
+      lease.close();
+      return;
+    }
     HttpFields headers = filterHeaders(request);
     Request filteredRequest =
         new Request.Wrapper(request) {
@@ -51,20 +56,24 @@ record FileReply(FileLease lease, long size, String key, String contentType, boo
   }
 
   /**
-   * Removes the date conditions, because a copy's modification time says nothing about its version,
-   * and a range that could continue another version's file. Jetty ignores {@code If-Range}.
+   * Removes the conditions, of which dates say nothing about a copy's version, a range in an
+   * unknown unit, and one that could continue another version's file. Jetty ignores {@code
+   * If-Range}.
    */
   private HttpFields filterHeaders(Request request) {
     HttpFields.Mutable headers =
         HttpFields.build(request.getHeaders())
+            .remove(HttpHeader.IF_MATCH)
+            .remove(HttpHeader.IF_NONE_MATCH)
             .remove(HttpHeader.IF_MODIFIED_SINCE)
             .remove(HttpHeader.IF_UNMODIFIED_SINCE);
     String expectedEtag = headers.get(HttpHeader.IF_RANGE);
     boolean isSameContent =
         expectedEtag == null ? isImmutable : expectedEtag.equals(formatEntityTag());
-    boolean isSingleRange = headers.getCSV(HttpHeader.RANGE, false).size() == 1;
-    return isSameContent && isSingleRange && HttpMethod.GET.is(request.getMethod())
-        ? headers
+    String range = Ascii.toLowerCase(String.join(",", headers.getValuesList(HttpHeader.RANGE)));
+    boolean isSingleByteRange = range.startsWith("bytes=") && !range.contains(",");
+    return isSameContent && isSingleByteRange && HttpMethod.GET.is(request.getMethod())
+        ? headers.put(HttpHeader.RANGE, range)
         : headers.remove(HttpHeader.RANGE);
   }
 

@@ -15,7 +15,6 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
@@ -39,7 +38,7 @@ public final class ReadApi implements AutoCloseable {
   /** A request can outlive its connection. */
   private static final int MAX_WAITING_REQUESTS = 2 * MAX_CONNECTIONS;
 
-  private static final int MAX_THREADS = 6;
+  private static final int MAX_THREADS = 7;
   private static final int MIN_THREADS = 2;
 
   private final HttpConfig config;
@@ -55,10 +54,8 @@ public final class ReadApi implements AutoCloseable {
     QueuedThreadPool threads = new QueuedThreadPool(MAX_THREADS, MIN_THREADS);
     threads.setReservedThreads(0);
     server = new Server(threads);
-    ServerConnector connector =
-        Connectors.create(server, config, node.findHttpsCredentials().orElse(null));
-    connector.addEventListener(new ConnectionLimiter(MAX_CONNECTIONS));
-    server.addConnector(connector);
+    server.addConnector(
+        Connectors.create(server, config, node.findHttpsCredentials().orElse(null)));
     server.setErrorHandler(ReadApi::sendServerError);
     server.setHandler(
         new Handler.Abstract() {

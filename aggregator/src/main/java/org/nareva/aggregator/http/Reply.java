@@ -6,6 +6,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.nareva.protocol.Hashes;
 
 /** A response body that is ready to be sent. */
 @FunctionalInterface
@@ -18,6 +19,17 @@ interface Reply {
 
   static Reply ofBytes(String contentType, byte[] content) {
     return ofBytes(contentType, UnsafeByteOperations.unsafeWrap(content));
+  }
+
+  /** As {@link #ofBytes}, with the content's hash as its entity tag. */
+  static Reply ofTaggedBytes(String contentType, ByteString content) {
+    String entityTag = '"' + Hashes.toHex(Hashes.compute(content)) + '"';
+    return (request, response, callback) -> {
+      if (!Preconditions.sendIfUnmet(request, response, callback, entityTag, content.size())) {
+        response.getHeaders().put(HttpHeader.ETAG, entityTag);
+        ofBytes(contentType, content).send(request, response, callback);
+      }
+    };
   }
 
   /** {@code content} must be small or shared, since each slow reader keeps it in the heap. */

@@ -68,8 +68,8 @@ final class VersionRoutes implements AutoCloseable {
     }
     return switch (name) {
       case "" -> getDescription(record, isNumbered, headers);
-      case "record" -> Reply.ofBytes(Reply.BINARY, record);
-      case "signed_record" -> Reply.ofBytes(Reply.BINARY, signed.toByteString());
+      case "record" -> Reply.ofTaggedBytes(Reply.BINARY, record);
+      case "signed_record" -> Reply.ofTaggedBytes(Reply.BINARY, signed.toByteString());
       case "chain" -> getChain(record, isNumbered, request);
       default -> {
         BlobRef file = getFile(Version.parseFrom(record), name);

@@ -130,6 +130,32 @@ class FileServingTest {
   }
 
   @Test
+  void wildcardsAndWeakTagsFollowRfc9110() throws Exception {
+    String weakTag = "W/" + entityTag;
+
+    for (String tags : List.of("*", weakTag, "\"a,b\", " + entityTag)) {
+      var response = sendRequest("GET", "3", "If-None-Match", tags);
+      assertThat(response.statusCode()).as(tags).isEqualTo(304);
+      assertThat(response.headers().firstValue("ETag")).hasValue(entityTag);
+      assertThat(response.headers().firstValueAsLong("Content-Length")).hasValue(content.length);
+    }
+    assertThat(sendRequest("GET", "3", "If-None-Match", "\"*\"").body()).isEqualTo(content);
+    assertThat(sendRequest("GET", "3", "If-Match", "*").body()).isEqualTo(content);
+    assertThat(sendRequest("GET", "3", "If-Match", weakTag).statusCode()).isEqualTo(412);
+    assertThat(sendRequest("GET", "3", "If-Match", "*", "If-None-Match", "*").statusCode())
+        .isEqualTo(304);
+    assertThat(sendRequest("GET", "3", "Range", "bytes=1-", "If-Range", weakTag).body())
+        .isEqualTo(content);
+  }
+
+  @Test
+  void unknownRangeUnitIsIgnored() throws Exception {
+    assertThat(sendRequest("GET", "3", "Range", "items=0-9").body()).isEqualTo(content);
+    assertThat(sendRequest("GET", "3", "Range", "BYTES=0-9").body()).hasSize(10);
+    assertThat(sendRequest("GET", "3", "Range", "a\"b\"").body()).isEqualTo(content);
+  }
+
+  @Test
   void truncatedOrDeletedFileIsNeverACompleteResponse() throws Exception {
     Files.write(file, Arrays.copyOf(content, content.length / 2));
     assertThatIOException().isThrownBy(() -> sendRequest("GET", "3"));
