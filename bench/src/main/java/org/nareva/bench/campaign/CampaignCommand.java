@@ -19,6 +19,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code nareva bench campaign}; docs/promises.md describes it. */
 @Command(name = "campaign", description = "Generate workloads from seeds, run and summarize them.")
@@ -38,6 +39,11 @@ public final class CampaignCommand implements Callable<Integer> {
 
   @Option(names = "--parallel", paramLabel = "K", description = "Runs at once. Default: 1.")
   private int parallelism = 1;
+
+  @Option(
+      names = "--outages",
+      description = "Generate restarts of tiers, restores, partial partitions and slow leaders.")
+  private boolean outagesRequested;
 
   @Option(names = "--output", paramLabel = "DIR", description = "Run, and keep results in DIR.")
   private @Nullable Path outputDirectory;
@@ -66,7 +72,7 @@ public final class CampaignCommand implements Callable<Integer> {
     requireUsage(parallelism > 0, "--parallel must be positive, not " + parallelism);
     PrintWriter output = spec.commandLine().getOut();
     if (printRequested) {
-      streamSeeds().mapToObj(WorkloadGenerator::generateWorkload).forEach(output::println);
+      streamSeeds().mapToObj(this::generateWorkload).forEach(output::println);
       output.flush();
       return 0;
     }
@@ -79,6 +85,12 @@ public final class CampaignCommand implements Callable<Integer> {
       spec.commandLine().getErr().println("the campaign stopped: " + e);
       return 1;
     }
+  }
+
+  private ObjectNode generateWorkload(long seed) {
+    return outagesRequested
+        ? OutageGenerator.generateWorkload(seed)
+        : WorkloadGenerator.generateWorkload(seed);
   }
 
   private LongStream streamSeeds() {
@@ -103,10 +115,10 @@ public final class CampaignCommand implements Callable<Integer> {
     return outcomes;
   }
 
-  private static Outcome runSeed(SeedRunner runner, long seed, PrintWriter output)
+  private Outcome runSeed(SeedRunner runner, long seed, PrintWriter output)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    Outcome outcome = runner.runSeed(seed);
+    Outcome outcome = runner.runSeed(seed, generateWorkload(seed));
     output.printf(
         "seed %d: %s in %d s, %d faults fired%n",
         seed,

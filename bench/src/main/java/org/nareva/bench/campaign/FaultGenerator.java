@@ -2,6 +2,7 @@ package org.nareva.bench.campaign;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
@@ -17,6 +18,10 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Draws faults at random, and keeps each one that the parser and {@link FaultModel} allow. */
 final class FaultGenerator {
+  /** {@link OutageGenerator} has the other actions. */
+  static final List<Fault.Action> ACTIONS =
+      List.copyOf(EnumSet.range(Fault.Action.KILL, Fault.Action.CORRUPT));
+
   private final Sampler sampler;
   private final ObjectNode root;
   private final ArrayNode faults;
@@ -72,7 +77,7 @@ final class FaultGenerator {
     ObjectNode fault = root.objectNode().put("round", sampler.drawInt(1, workload.rounds() - 1));
     String target = drawTarget(includesKeyHolders);
     fault.set("when", drawTrigger(target));
-    Fault.Action action = sampler.drawElement(List.of(Fault.Action.values()));
+    Fault.Action action = sampler.drawElement(ACTIONS);
     fault.put("action", action.name().toLowerCase(Locale.ROOT)).put("target", target);
     if (sampler.drawBoolean(0.92)) {
       fault.put("duration_s", sampler.drawDouble(0, sampler.drawElement(List.of(1, 4, 8, 12))));

@@ -21,12 +21,12 @@ record SeedRunner(Class<?> mainClass, Path outputDirectory) {
   }
 
   /** Keeps the workload, output and report; after a failure also the logs and the history. */
-  Outcome runSeed(long seed) throws IOException, InterruptedException {
+  Outcome runSeed(long seed, ObjectNode workload) throws IOException, InterruptedException {
     Path directory = Files.createDirectory(getDirectory(seed));
     Path workloadFile = directory.resolve(Outcome.WORKLOAD_FILE);
     Path workDirectory = directory.resolve("work");
     Path historyFile = directory.resolve("history.jsonl");
-    ObjectNode workload = WorkloadGenerator.generateWorkload(seed);
+
     JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValue(workloadFile, workload);
     List<String> arguments =
         List.of(

@@ -78,7 +78,10 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
             || (reachable && receiptHolders.size() >= HistoryIndex.MIN_SITES_IN_SUM);
     Set<String> missing = new TreeSet<>(receiptHolders);
     listed.forEach(header -> missing.remove(header.site()));
-    if (expected && !missing.isEmpty()) {
+    boolean wasRestored =
+        history.getReplicas(region).stream()
+            .anyMatch(id -> history.getFaults().wasRestored(id, version.round()));
+    if (expected && !wasRestored && !missing.isEmpty()) {
       findings.add(
           Rule.LOST_RECEIPT,
           "version %d lacks %d of the %d sites of %s with a receipt for round %d: %s",

@@ -15,7 +15,7 @@ final class Faults {
   static final long END = Long.MAX_VALUE;
 
   private static final String CORRUPT = "corrupt";
-  private static final Set<String> DISK_LOSSES = Set.of("wipe", "rollback");
+  private static final Set<String> DISK_LOSSES = Set.of("wipe", "rollback", "restore");
 
   private record Fault(String action, long firstRound, long lastRound) {
     boolean overlaps(long fromRound, long toRound) {
@@ -39,6 +39,12 @@ final class Faults {
   boolean hasLostDisk(String node, long fromRound, long toRound) {
     return getFaults(node).stream()
         .anyMatch(f -> DISK_LOSSES.contains(f.action()) && f.overlaps(fromRound, toRound));
+  }
+
+  /** Returns true if the node's whole group was restored from one backup in {@code round}. */
+  boolean wasRestored(String node, long round) {
+    return getFaults(node).stream()
+        .anyMatch(fault -> fault.action().equals("restore") && fault.firstRound() == round);
   }
 
   /** Returns true if a file of the node was corrupted within these rounds. */

@@ -4,7 +4,7 @@ import java.util.List;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.ObserverFailed;
 
-/** Checks promises P1 to P7. The entries may come from several machines, in any order. */
+/** Checks promises P1 to P9. The entries may come from several machines, in any order. */
 public final class HistoryChecker {
   private HistoryChecker() {}
 
@@ -20,6 +20,8 @@ public final class HistoryChecker {
     new ReadCheck(index, findings).run();
     new FailoverCheck(index, findings).run();
     new ConfinementCheck(index, findings).run();
+    new ProgressCheck(index, findings).run();
+    new ChargeCheck(index, findings).run();
     for (ObserverFailed failure : index.getEvents(ObserverFailed.class)) {
       findings.add(Rule.INCOMPLETE_HISTORY, "%s: %s", failure.observer(), failure.cause());
     }

@@ -3,12 +3,14 @@ package org.nareva.bench.checker;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEntry;
@@ -52,6 +54,18 @@ final class HistoryIndex {
 
   List<HistoryEntry> getEntries() {
     return entries;
+  }
+
+  /** Returns the entries of the process that started the training, whose clock times the faults. */
+  List<HistoryEntry> getRunnerEntries() {
+    return entries.stream()
+        .filter(entry -> entry.event() instanceof HistoryEvent.TrainingStarted)
+        .flatMap(start -> entries.stream().filter(entry -> entry.process().equals(start.process())))
+        .toList();
+  }
+
+  Set<String> getRegions() {
+    return Sets.difference(replicasByGroup.keySet(), Set.of(NATIONAL_GROUP));
   }
 
   <T> List<T> getEvents(Class<T> type) {

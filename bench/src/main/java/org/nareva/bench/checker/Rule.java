@@ -31,6 +31,10 @@ enum Rule {
   UPLOAD_RESTARTED("P6"),
   LATE_UPDATE("P7"),
   LEAKED_MARKER("P7"),
+  NO_PROGRESS("P8"),
+  LATEST_UNAVAILABLE("P8"),
+  FALSE_CHARGE("P9"),
+  FUTILE_RELEASE("P9"),
   INCOMPLETE_HISTORY("history");
 
   private final String promise;

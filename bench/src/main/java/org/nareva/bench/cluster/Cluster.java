@@ -22,11 +22,11 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.control.Measurements;
+import org.nareva.bench.control.NodeFault;
 import org.nareva.bench.control.Parallel;
 import org.nareva.bench.control.ProcessPlan;
 import org.nareva.bench.history.NodeDisks;
 import org.nareva.bench.history.Recorder;
-import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Workload;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.config.Address;
@@ -183,16 +183,12 @@ public final class Cluster implements NodeDisks, AutoCloseable {
     return statuses;
   }
 
-  /**
-   * Starts or undoes one {@code KILL}, {@code PAUSE} or {@code ISOLATE} of a node that has its own
-   * process, and returns once that has taken effect.
-   */
-  public void setFault(Fault.Action action, String nodeId, boolean active)
-      throws IOException, InterruptedException {
+  /** Starts or undoes {@code fault}, and returns once that has taken effect. */
+  public void setFault(NodeFault fault, boolean active) throws IOException, InterruptedException {
     // A link is cut on the host that dials it.
     Collection<HostSession> hosts =
-        action == Fault.Action.ISOLATE ? sessions.values() : List.of(getSession(nodeId));
-    hosts.forEach(host -> host.getState().update(action, nodeId, active));
+        fault.action().affectsLinks() ? sessions.values() : List.of(getSession(fault.nodeId()));
+    hosts.forEach(host -> host.getState().setFault(fault, active));
     Parallel.mapAll(hosts, host -> (hosts.size() == 1 || host.isReachable()) && host.pushState());
   }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.control.NodeFault;
 import org.nareva.bench.control.ProcessPlan;
 import org.nareva.bench.workload.Fault;
 import org.nareva.protocol.config.Role;
@@ -118,7 +119,10 @@ final class HostSession {
 
   /** Kills every process and copies the rest of the history. */
   boolean stopProcesses() throws IOException, InterruptedException {
-    processes.keySet().forEach(name -> state.update(Fault.Action.KILL, name, true));
+    processes
+        .keySet()
+        .forEach(
+            name -> state.setFault(new NodeFault(Fault.Action.KILL, name, List.of(), "", 0), true));
     try {
       client.callWithRetries(state.createRequest(), Boolean.class, CALL_TIMEOUT, STATE_TIMEOUT);
       while (history.copyChunks()) {

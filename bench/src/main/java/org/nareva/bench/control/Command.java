@@ -6,6 +6,8 @@ public record Command(Kind kind, long value) {
     /** The thread that reported the event with this release id may continue. */
     RELEASE,
     /** Every round up to this one has been saved or refused. */
-    ROUND_ENDED
+    ROUND_ENDED,
+    /** Each fsync now takes this many more milliseconds. */
+    DELAY_FSYNC
   }
 }

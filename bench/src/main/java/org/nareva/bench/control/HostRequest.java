@@ -52,12 +52,7 @@ public sealed interface HostRequest<R> {
    * The state that the host should have; a lower {@code version} than the last is ignored. A paused
    * process that is also killed is dead.
    */
-  record Apply(
-      long version,
-      long endedRound,
-      Set<String> killedProcesses,
-      Set<String> pausedProcesses,
-      Set<String> isolatedIds)
+  record Apply(long version, long endedRound, List<NodeFault> faults)
       implements HostRequest<Boolean> {}
 
   /** Confirms the first {@code receivedCount} events, and waits briefly for later ones. */

@@ -27,6 +27,10 @@ public record WorkDirectory(Path path, Path dataPath) {
     return path.resolve("host-history");
   }
 
+  public Path getAgentJar() {
+    return path.resolve("agent.jar");
+  }
+
   public Path getLogDirectory() {
     return path.resolve("logs");
   }

@@ -3,30 +3,42 @@ package org.nareva.bench.fault;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.nareva.bench.cluster.Cluster;
 import org.nareva.bench.control.HostRequest;
+import org.nareva.bench.control.NodeFault;
 import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Target;
 
-/** Applies and undoes each action on one node. Thread-safe. */
+/** Applies and undoes each action. Thread-safe. */
 final class FaultActions {
   private final Cluster cluster;
+  private final TargetResolver resolver;
   private final Map<String, Set<String>> corruptedNamesByScope = new HashMap<>();
 
-  FaultActions(Cluster cluster) {
+  FaultActions(Cluster cluster, TargetResolver resolver) {
+    this.resolver = resolver;
     this.cluster = cluster;
   }
 
-  /** Applies any action except {@code corrupt}, which has {@link #corruptFile}. */
-  void applyAction(Fault fault, String nodeId) throws IOException, InterruptedException {
-    setActive(fault, nodeId, true);
-    if (fault.action() == Fault.Action.WIPE) {
-      cluster.callHost(nodeId, new HostRequest.Wipe(nodeId), Boolean.class);
-    } else if (fault.action() == Fault.Action.ROLLBACK) {
-      cluster.callHost(nodeId, new HostRequest.RollBack(nodeId, fault.round()), Boolean.class);
+  /**
+   * Applies any action except {@code corrupt}, which has {@link #corruptFile}. A restore keeps the
+   * disk of the first of {@code nodeIds}.
+   */
+  void applyAction(Fault fault, List<String> nodeIds) throws IOException, InterruptedException {
+    for (String nodeId : nodeIds) {
+      setActive(fault, nodeId, true);
+    }
+    for (String nodeId : nodeIds) {
+      if (fault.action() == Fault.Action.WIPE
+          || (fault.action() == Fault.Action.RESTORE && !nodeId.equals(nodeIds.getFirst()))) {
+        cluster.callHost(nodeId, new HostRequest.Wipe(nodeId), Boolean.class);
+      } else if (fault.usesSnapshot()) {
+        cluster.callHost(nodeId, new HostRequest.RollBack(nodeId, fault.round()), Boolean.class);
+      }
     }
   }
 
@@ -57,10 +69,10 @@ final class FaultActions {
 
   private void setActive(Fault fault, String nodeId, boolean active)
       throws IOException, InterruptedException {
-    switch (fault.action()) {
-      case KILL, WIPE, ROLLBACK -> cluster.setFault(Fault.Action.KILL, nodeId, active);
-      case PAUSE, ISOLATE -> cluster.setFault(fault.action(), nodeId, active);
-      case CORRUPT -> {}
-    }
+    Fault.Options options = fault.options();
+    List<String> peerIds =
+        options.peers().stream().flatMap(peer -> resolver.listCandidates(peer).stream()).toList();
+    cluster.setFault(
+        new NodeFault(fault.action(), nodeId, peerIds, options.port(), options.amount()), active);
   }
 }

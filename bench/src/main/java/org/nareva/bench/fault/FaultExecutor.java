@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.nareva.bench.cluster.Cluster;
 import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.Recorder;
@@ -44,7 +45,7 @@ final class FaultExecutor {
     this.context = context;
     this.faults = faults;
     this.resolver = resolver;
-    this.actions = new FaultActions(context.cluster());
+    this.actions = new FaultActions(context.cluster(), resolver);
   }
 
   /** Resolves all targets first, so that faults on one trigger see the same leader. */
@@ -59,7 +60,7 @@ final class FaultExecutor {
       } else if (!awaitCatchUp(record.getFault(), nodeIds)) {
         record.appendDetail("a replica had not caught up after an earlier loss of its disk");
       } else {
-        targets.put(record, nodeIds);
+        targets.put(record, listAffectedNodes(record.getFault(), nodeIds));
         claimedIds.addAll(nodeIds);
       }
     }
@@ -86,12 +87,21 @@ final class FaultExecutor {
   void takeSnapshots(long round) throws IOException, InterruptedException {
     for (FaultRecord record : faults) {
       Fault fault = record.getFault();
-      if (fault.action() == Fault.Action.ROLLBACK && fault.round() == round) {
+      if (fault.usesSnapshot() && fault.round() == round) {
         for (String nodeId : resolver.listCandidates(fault.target())) {
           actions.takeSnapshot(fault, nodeId);
         }
       }
     }
+  }
+
+  /** A restore acts on the whole group of its target, which comes first. */
+  private List<String> listAffectedNodes(Fault fault, List<String> targetIds) {
+    return fault.action() == Fault.Action.RESTORE
+        ? Stream.concat(targetIds.stream(), resolver.listCandidates(fault.target()).stream())
+            .distinct()
+            .toList()
+        : targetIds;
   }
 
   private void startFault(FaultRecord record, List<String> nodeIds)
@@ -100,17 +110,18 @@ final class FaultExecutor {
     long round = context.openedRound().getAsLong();
     context.recorder().append(new HistoryEvent.FaultStarted(round, formatAction(record), nodeIds));
     record.recordFiring(nodeIds, System.nanoTime());
+    if (fault.action() != Fault.Action.CORRUPT) {
+      actions.applyAction(fault, nodeIds);
+      record.recordApplication();
+    }
     for (String nodeId : nodeIds) {
       if (fault.action() == Fault.Action.CORRUPT) {
         corruptFile(record, nodeId);
-      } else {
-        actions.applyAction(fault, nodeId);
-        record.recordApplication();
       }
       if (fault.action().losesDisk()) {
         diskLossIds.add(nodeId);
       }
-      if (fault.action().losesDisk() || fault.action() == Fault.Action.KILL) {
+      if (fault.action().killsProcess()) {
         resolver.recordKill(nodeId);
       }
     }

@@ -73,7 +73,9 @@ final class TargetResolver {
     Collections.shuffle(
         candidates, plan.createRandom("follower", fault.round(), replicas.region().orElse(-1)));
     candidates.sort(Comparator.comparing(id -> isFaulty.test(id) || claimedIds.contains(id)));
-    return List.of(candidates.getFirst());
+    // A follower that lags has the backup that is hardest to restore.
+    return List.of(
+        fault.action() == Fault.Action.RESTORE ? candidates.getLast() : candidates.getFirst());
   }
 
   private synchronized Optional<String> awaitLeader(

@@ -37,6 +37,28 @@ public sealed interface HistoryEvent {
   /** The replica ids of each region and of the group "national". */
   record Topology(Map<String, List<String>> replicasByGroup) implements HistoryEvent {}
 
+  /**
+   * The runner lets the first round open.
+   *
+   * @param willingSites for each round, the number of each region's sites that can pay and stay
+   */
+  record TrainingStarted(
+      long periodMillis,
+      long deadlineMillis,
+      long graceMillis,
+      int minSites,
+      double floorFraction,
+      List<Map<String, Integer>> willingSites)
+      implements HistoryEvent {}
+
+  record SpecIssued(long round) implements HistoryEvent {}
+
+  /** {@code version} is 0 if the round was refused. */
+  record RoundEnded(long round, long version) implements HistoryEvent {}
+
+  /** The runner no longer waits for a round. */
+  record TrainingStopped() implements HistoryEvent {}
+
   /** {@code round} is the newest opened round. Recorded before the fault takes effect. */
   record FaultStarted(long round, String action, List<String> nodes) implements HistoryEvent {}
 

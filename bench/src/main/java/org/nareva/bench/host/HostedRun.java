@@ -15,13 +15,17 @@ import java.util.function.Consumer;
 import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.control.Measurements;
 import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.control.NodeFault;
 import org.nareva.bench.control.ProcessPlan;
 import org.nareva.bench.control.ProcessUsage;
 import org.nareva.bench.control.WorkDirectory;
 import org.nareva.bench.history.History;
 import org.nareva.bench.history.LocalDisks;
 import org.nareva.bench.history.Marker;
+import org.nareva.bench.node.FsyncAgent;
 import org.nareva.bench.node.NodeMain;
+import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.Target;
 import org.nareva.bench.workload.Workload;
 import org.nareva.bench.workload.WorkloadParser;
 import org.nareva.cli.JvmCommand;
@@ -32,6 +36,7 @@ final class HostedRun implements AutoCloseable {
   private final HostRequest.Install plan;
   private final WorkDirectory directory;
   private final int dimension;
+  private final List<Target> slowDiskTargets;
   private final EventQueue events;
   private final Network network;
   private final PeerProber prober;
@@ -45,10 +50,16 @@ final class HostedRun implements AutoCloseable {
     this.directory = directory;
     Workload workload = WorkloadParser.parse(plan.workload().getBytes(UTF_8));
     dimension = workload.dimension();
+    slowDiskTargets =
+        workload.faults().stream()
+            .filter(fault -> fault.action().delaysFsync())
+            .map(Fault::target)
+            .toList();
     events = new EventQueue(plan.epoch());
     network = new Network(workload);
     try {
       new Installer(directory, network).install(plan);
+      FsyncAgent.writeJar(directory.getAgentJar());
     } catch (IOException | RuntimeException e) {
       network.close();
       throw e;
@@ -134,12 +145,25 @@ final class HostedRun implements AutoCloseable {
     if (state.version() <= version) {
       return;
     }
-    network.setIsolated(state.isolatedIds());
+    network.setFaults(state.faults());
     for (ManagedProcess process : processes.values()) {
       String name = process.getPlan().name();
       process.announceRoundEnd(state.endedRound());
+      List<NodeFault> faults =
+          state.faults().stream().filter(fault -> fault.nodeId().equals(name)).toList();
+      process.setFsyncDelay(
+          faults.stream()
+              .filter(fault -> fault.action().delaysFsync())
+              .mapToLong(
+                  fault ->
+                      fault.action() == Fault.Action.HANG_DISK
+                          ? Integer.MAX_VALUE
+                          : (long) fault.amount())
+              .max()
+              .orElse(0));
       process.setState(
-          state.killedProcesses().contains(name), state.pausedProcesses().contains(name));
+          faults.stream().anyMatch(fault -> fault.action().killsProcess()),
+          faults.stream().anyMatch(fault -> fault.action() == Fault.Action.PAUSE));
     }
     version = state.version();
   }
@@ -182,10 +206,17 @@ final class HostedRun implements AutoCloseable {
         new ArrayList<>(
             List.of(directory.path().toString(), directory.dataPath().toString(), processId));
     arguments.addAll(process.nodeIds());
+    List<String> command =
+        new ArrayList<>(
+            JvmCommand.create(
+                process.role(), dimension, process.nodeIds().size(), NodeMain.class, arguments));
+    if (slowDiskTargets.stream()
+        .anyMatch(target -> target.mayInclude(process.role(), process.groupId(), process.name()))) {
+      command.add(1, "-javaagent:" + directory.getAgentJar());
+    }
     return new ChildProcess(
         process.name(),
-        JvmCommand.create(
-            process.role(), dimension, process.nodeIds().size(), NodeMain.class, arguments),
+        command,
         directory.getLogFile(process.name()),
         (event, release) -> {
           network.recordRound(event.round());

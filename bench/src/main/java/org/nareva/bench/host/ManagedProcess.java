@@ -30,6 +30,7 @@ final class ManagedProcess {
   private final boolean restartsOnExit;
   private volatile @Nullable ChildProcess child;
   private volatile long endedRound;
+  private volatile long fsyncDelayMillis;
   private volatile boolean killed = true;
   private volatile boolean paused;
   private volatile @Nullable Suspension suspension;
@@ -85,7 +86,14 @@ final class ManagedProcess {
   void announceRoundEnd(long round) {
     if (round > endedRound) {
       endedRound = round;
-      sendEndedRound();
+      sendState();
+    }
+  }
+
+  void setFsyncDelay(long millis) {
+    if (millis != fsyncDelayMillis) {
+      fsyncDelayMillis = millis;
+      sendState();
     }
   }
 
@@ -109,7 +117,7 @@ final class ManagedProcess {
     }
     if (child == null) {
       child = launcher.startChild(this::handleExit);
-      sendEndedRound();
+      sendState();
     }
     if (paused) {
       suspend();
@@ -145,10 +153,11 @@ final class ManagedProcess {
     }
   }
 
-  private void sendEndedRound() {
+  private void sendState() {
     ChildProcess current = child;
     if (current != null) {
       current.send(new Command(Command.Kind.ROUND_ENDED, endedRound));
+      current.send(new Command(Command.Kind.DELAY_FSYNC, fsyncDelayMillis));
     }
   }
 

@@ -9,17 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.control.Measurements.Traffic;
+import org.nareva.bench.control.NodeFault;
 import org.nareva.bench.network.Link;
 import org.nareva.bench.network.LinkProxy;
 import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.SitePlan;
-import org.nareva.bench.workload.Target;
 import org.nareva.bench.workload.Workload;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.Member;
@@ -40,24 +39,28 @@ final class Network implements AutoCloseable {
   /** The address at which a node reaches the {@code "api"} or {@code "raft"} port of a target. */
   record Dial(String protocol, String targetId, Address address) {}
 
-  private record Ends(String dialerId, String targetId) {}
+  /** A link, and its rate without faults. A site's own link has no single target. */
+  private record Hop(String dialerId, String targetId, String protocol, Link link, double rate) {
+    boolean isAffectedBy(NodeFault fault) {
+      boolean isDialer = dialerId.equals(fault.nodeId());
+      return fault.action().affectsLinks()
+          && (isDialer || targetId.equals(fault.nodeId()))
+          && (fault.peerIds().isEmpty() || fault.peerIds().contains(isDialer ? targetId : dialerId))
+          && (fault.port().isEmpty() || fault.port().equals(protocol));
+    }
+  }
 
   private final LinkProxy proxy = new LinkProxy();
   private final Workload workload;
-  private final Set<Target> isolatedTargets;
+
   private final Map<String, Double> slowdownsBySite = new HashMap<>();
   private final Map<String, Link> siteLinks = new HashMap<>();
-  private final Map<Ends, Link> serverLinks = new HashMap<>();
+  private final List<Hop> hops = new ArrayList<>();
   private final Map<String, Address> siteEntryAddresses = new HashMap<>();
   private final TreeMap<Long, Map<String, Traffic>> countersAtOpening = new TreeMap<>();
 
   Network(Workload workload) {
     this.workload = workload;
-    isolatedTargets =
-        workload.faults().stream()
-            .filter(fault -> fault.action() == Fault.Action.ISOLATE)
-            .map(Fault::target)
-            .collect(Collectors.toSet());
     var plan = new SitePlan(workload);
     workload.listSites().forEach(s -> slowdownsBySite.put(s.formatId(), plan.getSlowdown(s)));
   }
@@ -67,27 +70,30 @@ final class Network implements AutoCloseable {
     List<Dial> dials = new ArrayList<>();
     if (dialer.role() == Role.SITE) {
       double slowdown = Objects.requireNonNull(slowdownsBySite.get(dialer.id()));
-      Link link =
-          proxy.createLink(workload.linkMegabitsPerSecond() / slowdown, workload.linkRoundTrip());
+      double rate = workload.linkMegabitsPerSecond() / slowdown;
+      Link link = proxy.createLink(rate, workload.linkRoundTrip());
       siteLinks.put(dialer.id(), link);
+      hops.add(new Hop(dialer.id(), "", "api", link, rate));
       for (Member target : roster.getReplicas(dialer.group())) {
-        dials.add(new Dial("api", target.id(), openRoute(getSiteEntryAddress(target), link)));
+        dials.add(
+            new Dial("api", target.id(), openRoute(getSiteEntryAddress(dialer, target), link)));
       }
     } else if (dialer.role().isAggregator()) {
       List<Member> targets = new ArrayList<>(roster.getReplicas(dialer.group()));
       targets.remove(dialer);
-      targets.addAll(
-          dialer.role() == Role.REGION
-              ? roster.getReplicas(Roster.NATIONAL_GROUP)
-              : roster.getKeyHolders());
+      if (dialer.role() == Role.REGION) {
+        targets.addAll(roster.getReplicas(Roster.NATIONAL_GROUP));
+      } else {
+        targets.addAll(roster.getKeyHolders());
+        roster.getRegionIds().forEach(regionId -> targets.addAll(roster.getReplicas(regionId)));
+      }
       for (Member target : targets) {
         boolean isNational = dialer.role() == Role.NATIONAL || target.role() == Role.NATIONAL;
         Duration roundTrip = isNational ? workload.nationalRoundTrip() : Duration.ZERO;
-        if (mayBeIsolated(dialer) || mayBeIsolated(target) || roundTrip.isPositive()) {
-          Link link = createServerLink(dialer.id(), target.id(), roundTrip);
-          dials.add(new Dial("api", target.id(), openRoute(target.apiAddress(), link)));
+        if (mayHaveLinkFault(dialer) || mayHaveLinkFault(target) || roundTrip.isPositive()) {
+          dials.add(openHop(dialer.id(), target, "api", roundTrip));
           if (dialer.group().equals(target.group())) {
-            dials.add(new Dial("raft", target.id(), openRoute(target.raftAddress(), link)));
+            dials.add(openHop(dialer.id(), target, "raft", roundTrip));
           }
         }
       }
@@ -95,12 +101,23 @@ final class Network implements AutoCloseable {
     return dials;
   }
 
-  /** Cuts the links of {@code nodeIds} and heals all others. */
-  synchronized void setIsolated(Set<String> nodeIds) {
-    siteLinks.forEach((siteId, link) -> setCut(link, nodeIds.contains(siteId)));
-    serverLinks.forEach(
-        (ends, link) ->
-            setCut(link, nodeIds.contains(ends.dialerId()) || nodeIds.contains(ends.targetId())));
+  /** Cuts or slows the links that {@code faults} affect, and heals all others. */
+  synchronized void setFaults(List<NodeFault> faults) {
+    for (Hop hop : hops) {
+      boolean cut = false;
+      double rate = hop.rate();
+      for (NodeFault fault : faults.stream().filter(hop::isAffectedBy).toList()) {
+        if (fault.action() == Fault.Action.SLOW_LINK) {
+          rate = rate == 0 ? fault.amount() : Math.min(rate, fault.amount());
+        } else {
+          cut = true;
+        }
+      }
+      hop.link().setRate(rate);
+      if (hop.link().isCut() != cut) {
+        hop.link().setCut(cut);
+      }
+    }
   }
 
   /** Traffic counts for the highest round that any node on this host has reported. */
@@ -134,12 +151,6 @@ final class Network implements AutoCloseable {
         end.downloadedBytes() - start.downloadedBytes());
   }
 
-  private static void setCut(Link link, boolean cut) {
-    if (link.isCut() != cut) {
-      link.setCut(cut);
-    }
-  }
-
   private Map<String, Traffic> readCounters() {
     Map<String, Traffic> counters = new HashMap<>();
     siteLinks.forEach(
@@ -148,30 +159,34 @@ final class Network implements AutoCloseable {
     return counters;
   }
 
-  private boolean mayBeIsolated(Member server) {
-    return isolatedTargets.stream()
-        .anyMatch(
-            target ->
-                switch (target) {
-                  case Target.Replicas replicas -> replicas.getGroupId().equals(server.group());
-                  case Target.KeyHolder holder -> holder.formatId().equals(server.id());
-                  case Target.Site _ -> false;
-                });
+  private boolean mayHaveLinkFault(Member server) {
+    return workload.faults().stream()
+        .filter(fault -> fault.action().affectsLinks())
+        .anyMatch(fault -> fault.target().mayInclude(server.role(), server.group(), server.id()));
   }
 
-  /** A site's link covers all its replicas, so cutting off one replica takes a second hop. */
-  private @Nullable Address getSiteEntryAddress(Member replica) throws IOException {
-    if (mayBeIsolated(replica) && !siteEntryAddresses.containsKey(replica.id())) {
-      Link link = createServerLink(ALL_SITES, replica.id(), Duration.ZERO);
-      siteEntryAddresses.put(replica.id(), openRoute(replica.apiAddress(), link));
+  /** A site's link covers all its replicas, so a fault of one replica's takes a second hop. */
+  private @Nullable Address getSiteEntryAddress(Member site, Member replica) throws IOException {
+    if (workload.faults().stream()
+        .filter(fault -> fault.action() == Fault.Action.PARTITION)
+        .flatMap(
+            fault -> Stream.concat(Stream.of(fault.target()), fault.options().peers().stream()))
+        .anyMatch(end -> end.mayInclude(site.role(), site.group(), site.id()))) {
+      return openHop(site.id(), replica, "api", Duration.ZERO).address();
+    }
+    if (mayHaveLinkFault(replica) && !siteEntryAddresses.containsKey(replica.id())) {
+      siteEntryAddresses.put(
+          replica.id(), openHop(ALL_SITES, replica, "api", Duration.ZERO).address());
     }
     return siteEntryAddresses.getOrDefault(replica.id(), replica.apiAddress());
   }
 
-  private Link createServerLink(String dialerId, String targetId, Duration roundTrip) {
+  private Dial openHop(String dialerId, Member target, String protocol, Duration roundTrip)
+      throws IOException {
     Link link = proxy.createLink(0, roundTrip);
-    serverLinks.put(new Ends(dialerId, targetId), link);
-    return link;
+    hops.add(new Hop(dialerId, target.id(), protocol, link, 0));
+    Address address = protocol.equals("api") ? target.apiAddress() : target.raftAddress();
+    return new Dial(protocol, target.id(), openRoute(address, link));
   }
 
   /** Each route has its own loopback address, and a port below those of the servers. */

@@ -38,6 +38,18 @@ public final class Link {
     return download.deliveredBytes.get();
   }
 
+  /** Changes the bandwidth in each direction; 0 means unlimited. */
+  public void setRate(double megabitsPerSecond) {
+    double bytesPerSecond = megabitsPerSecond * 1e6 / 8;
+    if (bytesPerSecond != upload.getRate()) {
+      loop.runAndWait(
+          () -> {
+            upload.setRate(bytesPerSecond);
+            download.setRate(bytesPerSecond);
+          });
+    }
+  }
+
   public boolean isCut() {
     return cut;
   }

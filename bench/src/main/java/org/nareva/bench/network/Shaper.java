@@ -20,18 +20,26 @@ final class Shaper {
 
   final AtomicLong deliveredBytes = new AtomicLong();
   private final EventLoop loop;
-  private final double bytesPerSecond;
+  private volatile double bytesPerSecond;
   private final long delayNanos;
-  private final int quantum;
-  private final long capacity;
+  private int quantum;
+  private long capacity;
   private final Queue<Pipe> waitingPipes = new ArrayDeque<>();
   private long busyUntil;
   private boolean timerScheduled;
 
   Shaper(EventLoop loop, double bytesPerSecond, long delayNanos) {
     this.loop = loop;
-    this.bytesPerSecond = bytesPerSecond;
     this.delayNanos = delayNanos;
+    setRate(bytesPerSecond);
+  }
+
+  double getRate() {
+    return bytesPerSecond;
+  }
+
+  void setRate(double bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
     double rate = bytesPerSecond > 0 ? bytesPerSecond : UNLIMITED_BYTES_PER_SECOND;
     quantum = Math.clamp((long) (rate * QUANTUM_SECONDS), MIN_QUANTUM, EventLoop.BUFFER_SIZE);
     // A pipe also holds the burst that makes up for lag, or the rate would drop under load.

@@ -33,6 +33,7 @@ final class RunnerConnection {
         command -> {
           switch (command.kind()) {
             case ROUND_ENDED -> recordRoundEnd(command.value());
+            case DELAY_FSYNC -> FsyncAgent.setDelay(command.value());
             case RELEASE -> {
               CountDownLatch waiter = waiters.remove(command.value());
               if (waiter != null) {
@@ -83,7 +84,7 @@ final class RunnerConnection {
         event.kind() == NodeEvent.Kind.OPENED && event.group().equals(Roster.NATIONAL_GROUP);
     if (fault.round() == event.round() + 1) {
       // A rollback copies disks at the previous opening.
-      return isOpening && fault.action() == Fault.Action.ROLLBACK;
+      return isOpening && fault.usesSnapshot();
     }
     if (fault.round() != event.round()) {
       return false;

@@ -19,6 +19,7 @@ public record Report(
     List<Round> rounds,
     double includedFraction,
     Map<String, Double> cpuS,
+    Map<String, Double> idleCores,
     Map<String, Double> peakRssMib,
     @Nullable Double uploadBytesPerValue,
     @Nullable Double downloadBytesPerValue,

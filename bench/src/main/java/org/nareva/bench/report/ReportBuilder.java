@@ -43,6 +43,7 @@ public final class ReportBuilder {
   /** {@code runFailures} are the reasons, if any, for which the run did not complete. */
   public Report buildReport(
       Measurements measurements,
+      Map<Role, Double> idleCores,
       List<FaultRecord> faults,
       List<Outages.Outage> outages,
       List<String> runFailures) {
@@ -71,6 +72,7 @@ public final class ReportBuilder {
         rounds,
         includedFraction,
         mapByRole(usage, each -> each.cpuTime().toMillis() / 1e3),
+        mapByRole(idleCores, cores -> Math.round(cores * 1e4) / 1e4),
         mapByRole(usage, each -> Math.round(each.peakResidentBytes() / 0x1p20)),
         computeBytesPerValue(measurements, Traffic::uploadedBytes),
         computeBytesPerValue(measurements, Traffic::downloadedBytes),
@@ -161,8 +163,8 @@ public final class ReportBuilder {
     return bytes.getCount() == 0 ? null : bytes.getAverage() / workload.dimension();
   }
 
-  private static Map<String, Double> mapByRole(
-      Map<Role, ProcessUsage> usage, ToDoubleFunction<ProcessUsage> measure) {
+  private static <T> Map<String, Double> mapByRole(
+      Map<Role, T> usage, ToDoubleFunction<T> measure) {
     Map<String, Double> values = new TreeMap<>();
     usage.forEach(
         (role, each) -> values.put(formatName(role).replace("_", ""), measure.applyAsDouble(each)));

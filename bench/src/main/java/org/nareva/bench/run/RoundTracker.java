@@ -6,6 +6,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.nareva.bench.cluster.Cluster;
 import org.nareva.bench.control.NodeEvent;
+import org.nareva.bench.history.HistoryEvent;
+import org.nareva.bench.history.Recorder;
 import org.nareva.bench.report.RoundLog;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Refusal;
@@ -19,10 +21,12 @@ import org.nareva.protocol.v1.RoundResult;
 final class RoundTracker {
   private final Cluster cluster;
   private final RoundLog log;
+  private final Recorder recorder;
   private final Consumer<String> progress;
   private final Set<String> lateSiteIds = ConcurrentHashMap.newKeySet();
 
-  RoundTracker(Cluster cluster, RoundLog log, Consumer<String> progress) {
+  RoundTracker(Cluster cluster, RoundLog log, Recorder recorder, Consumer<String> progress) {
+    this.recorder = recorder;
     this.cluster = cluster;
     this.log = log;
     this.progress = progress;
@@ -36,6 +40,11 @@ final class RoundTracker {
     log.recordEvent(event);
     boolean isNational = event.group().equals(Roster.NATIONAL_GROUP);
     switch (event.kind()) {
+      case SPEC_COMMITTED -> {
+        if (isNational) {
+          recorder.append(new HistoryEvent.SpecIssued(round));
+        }
+      }
       case SAVED -> recordOutcome(round, event.value(), "");
       case REFUSED -> {
         if (isNational) {
@@ -77,6 +86,7 @@ final class RoundTracker {
 
   private synchronized void recordOutcome(long round, long version, String refusal) {
     if (log.recordOutcome(round, version, refusal)) {
+      recorder.append(new HistoryEvent.RoundEnded(round, version));
       cluster.announceRoundEnd(log.getEndedRound());
       progress.accept(
           "round %d: %s"

@@ -4,9 +4,12 @@ import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.nareva.bench.cluster.Cluster;
 import org.nareva.bench.cluster.ClusterListener;
 import org.nareva.bench.control.Measurements;
@@ -14,6 +17,7 @@ import org.nareva.bench.control.NodeEvent;
 import org.nareva.bench.control.Parallel;
 import org.nareva.bench.fault.FaultInjector;
 import org.nareva.bench.history.History;
+import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.ModelWatcher;
 import org.nareva.bench.history.Recorder;
 import org.nareva.bench.history.Replica;
@@ -21,8 +25,10 @@ import org.nareva.bench.report.Report;
 import org.nareva.bench.report.ReportBuilder;
 import org.nareva.bench.report.RoundLog;
 import org.nareva.bench.workload.Fault;
+import org.nareva.bench.workload.SitePlan;
 import org.nareva.bench.workload.Workload;
 import org.nareva.client.UnavailableException;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -42,6 +48,7 @@ final class Run implements ClusterListener {
   private final RoundTracker tracker;
   private final FaultInjector injector;
   private final List<String> failures = new ArrayList<>();
+  private final Map<Role, Double> idleCores = new EnumMap<>(Role.class);
   private Measurements measurements = Measurements.combine(List.of());
   private long lastStatusNanos = System.nanoTime();
 
@@ -51,7 +58,7 @@ final class Run implements ClusterListener {
     this.recorder = recorder;
     this.progress = progress;
     log = new RoundLog();
-    tracker = new RoundTracker(cluster, log, progress);
+    tracker = new RoundTracker(cluster, log, recorder, progress);
     injector = new FaultInjector(workload, cluster, recorder, progress, waiter::recordFailure);
   }
 
@@ -71,12 +78,14 @@ final class Run implements ClusterListener {
     try (injector) {
       startCluster();
       runAndAudit();
+      measureIdleCores();
     } catch (RunFailedException | UnavailableException | IOException e) {
       failures.add(String.valueOf(e.getMessage()));
     }
     failures.addAll(cluster.stopProcesses());
     return new ReportBuilder(workload, log, History.read(recorder.getDirectory()))
-        .buildReport(measurements, injector.listFaults(), cluster.listOutages(), failures);
+        .buildReport(
+            measurements, idleCores, injector.listFaults(), cluster.listOutages(), failures);
   }
 
   private void startCluster() throws RunFailedException, IOException, InterruptedException {
@@ -129,6 +138,43 @@ final class Run implements ClusterListener {
   }
 
   private void runRounds() throws RunFailedException, InterruptedException {
+    recorder.append(
+        new HistoryEvent.TrainingStarted(
+            workload.period().toMillis(),
+            workload.deadline().toMillis(),
+            workload.getGrace().toMillis(),
+            workload.minSites(),
+            workload.floorFraction(),
+            LongStream.rangeClosed(1, workload.rounds())
+                .mapToObj(new SitePlan(workload)::countWillingSites)
+                .toList()));
+    try {
+      awaitRounds();
+    } finally {
+      recorder.append(new HistoryEvent.TrainingStopped());
+    }
+  }
+
+  /** Measures the cores that each role uses with no round and no reader. */
+  private void measureIdleCores() throws IOException, InterruptedException {
+    if (workload.idleDuration().isZero() || !failures.isEmpty()) {
+      return;
+    }
+    progress.accept("measuring idle CPU");
+    Thread.sleep(SETTLE_TIMEOUT);
+    var before = cluster.measure().usage();
+    Thread.sleep(workload.idleDuration());
+    cluster
+        .measure()
+        .usage()
+        .forEach(
+            (role, usage) -> {
+              Duration cpuTime = usage.cpuTime().minus(before.getOrDefault(role, usage).cpuTime());
+              idleCores.put(role, (double) cpuTime.toNanos() / workload.idleDuration().toNanos());
+            });
+  }
+
+  private void awaitRounds() throws RunFailedException, InterruptedException {
     resumeTraining();
     Duration roundTimeout = computeRoundTimeout();
     while (log.getEndedRound() < workload.rounds()) {

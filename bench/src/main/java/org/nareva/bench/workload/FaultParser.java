@@ -3,12 +3,14 @@ package org.nareva.bench.workload;
 import static org.nareva.bench.workload.InvalidWorkloadException.require;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.nareva.bench.workload.Target.Selector;
 import org.nareva.protocol.config.Roster;
 
@@ -17,20 +19,95 @@ final class FaultParser {
   private static final Pattern TARGET =
       Pattern.compile(
           "(?:national|region:(?<region>\\*|\\d{1,9})):(?<selector>leader|follower|all)"
-              + "|keyholder:(?<holder>\\d{1,9})"
+              + "|keyholder:(?<holder>\\*|\\d{1,9})"
               + "|site:(?<siteRegion>\\*|\\d{1,9}):(?<site>\\d{1,9})");
+
+  private enum Port {
+    API,
+    RAFT
+  }
 
   private FaultParser() {}
 
   static List<Fault> parse(Field field, List<Integer> regions, int rounds) {
-    field.requireObject("round", "when", "action", "target", "duration_s");
+    field.requireObject(
+        "round",
+        "when",
+        "action",
+        "target",
+        "duration_s",
+        "from",
+        "port",
+        "mbit_s",
+        "fsync_ms",
+        "old_backup");
     int round = field.get("round").asInt(1, rounds);
     Fault.Trigger trigger = parseTrigger(field.get("when"));
     Fault.Action action = field.get("action").asEnum(Fault.Action.class);
     Duration duration = field.find("duration_s").map(f -> f.asSeconds(0)).orElse(null);
+    Fault.Options options = parseOptions(field, action, regions);
     return parseTargets(field.get("target"), regions).stream()
-        .map(target -> new Fault(round, trigger, action, target, duration))
+        .map(target -> new Fault(round, trigger, action, target, duration, options))
         .toList();
+  }
+
+  private static Fault.Options parseOptions(
+      Field field, Fault.Action action, List<Integer> regions) {
+    return switch (action) {
+      case PARTITION -> {
+        requireOptions(field, "from", "port");
+        String port = field.find("port").map(f -> f.asEnum(Port.class).name()).orElse("");
+        yield new Fault.Options(
+            parsePeers(field.get("from"), regions), port.toLowerCase(Locale.ROOT), 0, false);
+      }
+      case SLOW_LINK ->
+          new Fault.Options(
+              List.of(),
+              "",
+              requireOptions(field, "mbit_s").get("mbit_s").asDouble(0.001, 1e6),
+              false);
+      case SLOW_DISK ->
+          new Fault.Options(
+              List.of(),
+              "",
+              requireOptions(field, "fsync_ms").get("fsync_ms").asInt(1, 60_000),
+              false);
+      case RESTORE ->
+          new Fault.Options(
+              List.of(),
+              "",
+              0,
+              requireOptions(field, "old_backup")
+                  .find("old_backup")
+                  .map(Field::asBoolean)
+                  .orElse(false));
+      default -> {
+        requireOptions(field);
+        yield Fault.Options.NONE;
+      }
+    };
+  }
+
+  private static Field requireOptions(Field field, String... names) {
+    return field.requireObject(
+        Stream.concat(
+                Stream.of("round", "when", "action", "target", "duration_s"), Stream.of(names))
+            .toArray(String[]::new));
+  }
+
+  private static List<Target> parsePeers(Field field, List<Integer> regions) {
+    List<Target> peers = new ArrayList<>();
+    field.asList().forEach(element -> peers.addAll(parseTargets(element, regions)));
+    require(
+        !peers.isEmpty()
+            && peers.stream()
+                .noneMatch(
+                    peer ->
+                        peer instanceof Target.Replicas group && group.selector() != Selector.ALL),
+        "%s must list sites, key holders or whole groups, not %s",
+        field.path(),
+        field.node());
+    return peers;
   }
 
   private static Fault.Trigger parseTrigger(Field field) {
@@ -58,11 +135,12 @@ final class FaultParser {
         field.path(),
         field.node());
     if (match.group("holder") != null) {
-      int index = parseIndex(field, match.group("holder"), Roster.KEY_HOLDER_COUNT, "key holder");
-      return List.of(new Target.KeyHolder(index));
+      return parseIndices(field, match.group("holder"), Roster.KEY_HOLDER_COUNT, "key holder")
+          .mapToObj(Target.KeyHolder::new)
+          .toList();
     }
     if (match.group("site") != null) {
-      return parseRegions(field, match.group("siteRegion"), regions.size())
+      return parseIndices(field, match.group("siteRegion"), regions.size(), "region")
           .mapToObj(
               region ->
                   new SiteIndex(
@@ -74,15 +152,15 @@ final class FaultParser {
     if (match.group("region") == null) {
       return List.of(new Target.Replicas(OptionalInt.empty(), selector));
     }
-    return parseRegions(field, match.group("region"), regions.size())
+    return parseIndices(field, match.group("region"), regions.size(), "region")
         .mapToObj(region -> new Target.Replicas(OptionalInt.of(region), selector))
         .toList();
   }
 
-  private static IntStream parseRegions(Field field, String text, int regionCount) {
+  private static IntStream parseIndices(Field field, String text, int count, String kind) {
     return text.equals("*")
-        ? IntStream.range(0, regionCount)
-        : IntStream.of(parseIndex(field, text, regionCount, "region"));
+        ? IntStream.range(0, count)
+        : IntStream.of(parseIndex(field, text, count, kind));
   }
 
   private static int parseIndex(Field field, String text, int count, String kind) {

@@ -63,6 +63,11 @@ record Field(String path, JsonNode node) {
     return node.stringValue();
   }
 
+  boolean asBoolean() {
+    require(node.isBoolean(), "%s must be true or false, not %s", path, node);
+    return node.booleanValue();
+  }
+
   long asLong() {
     require(
         node.isNumber() && node.canConvertToLong(), "%s must be an integer, not %s", path, node);

@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 
 /**
  * The seeded choices about sites. Each is a pure function of the workload, so the runner and every
@@ -49,6 +51,18 @@ public final class SitePlan {
     double quantile = createRandom("train_s", site.region(), site.site(), round).nextDouble();
     double seconds = range.low() + quantile * (range.high() - range.low());
     return Duration.ofMillis(Math.round(seconds * getSlowdown(site) * 1000));
+  }
+
+  /** Returns, by region id, how many sites can pay for {@code round} and deliver their release. */
+  public Map<String, Integer> countWillingSites(long round) {
+    Map<String, Integer> counts = new TreeMap<>();
+    for (SiteIndex site : workload.listSites()) {
+      if (round <= workload.budget().plannedRounds()
+          && findDropout(site, round).map(Dropout.Phase.AFTER_UPLOAD::equals).orElse(true)) {
+        counts.merge(site.formatRegionId(), 1, Integer::sum);
+      }
+    }
+    return counts;
   }
 
   /** Entries take consecutive slices of one shuffle of the region, so they are disjoint. */

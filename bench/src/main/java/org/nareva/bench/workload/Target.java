@@ -2,6 +2,7 @@ package org.nareva.bench.workload;
 
 import java.util.Locale;
 import java.util.OptionalInt;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 
 /** The nodes that a fault acts on. */
@@ -15,6 +16,15 @@ public sealed interface Target {
   default String getGroupId() {
     OptionalInt region = getRegion();
     return region.isPresent() ? SiteIndex.formatRegionId(region.getAsInt()) : Roster.NATIONAL_GROUP;
+  }
+
+  /** Returns whether this target can turn out to be that node of that group. */
+  default boolean mayInclude(Role role, String groupId, String nodeId) {
+    return switch (this) {
+      case Replicas _ -> role.isAggregator() && getGroupId().equals(groupId);
+      case KeyHolder holder -> holder.formatId().equals(nodeId);
+      case Site site -> site.index().formatId().equals(nodeId);
+    };
   }
 
   enum Selector {

@@ -21,6 +21,7 @@ public record Workload(
     int rounds,
     Duration period,
     Duration deadline,
+    Duration idleDuration,
     @Nullable Duration siteTimeout,
     int regionalReplicas,
     int nationalReplicas,

@@ -28,7 +28,7 @@ public final class WorkloadParser {
       JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
   private static final String[] FIELD_NAMES =
       """
-      description seed regions dimension rounds period_s deadline_s site_timeout_s
+      description seed regions dimension rounds period_s deadline_s idle_s site_timeout_s
       regional_replicas national_replicas trainer records train_s epsilon delta budget_rounds
       min_sites floor_fraction link_mbit_s link_rtt_ms national_rtt_ms stragglers dropouts readers
       faults expect
@@ -80,6 +80,7 @@ public final class WorkloadParser {
         rounds,
         root.find("period_s").map(f -> f.asSeconds(0)).orElse(Duration.ZERO),
         root.find("deadline_s").map(f -> f.asSeconds(0.001)).orElse(Duration.ofMinutes(2)),
+        root.find("idle_s").map(f -> f.asSeconds(0)).orElse(Duration.ZERO),
         root.find("site_timeout_s").map(f -> f.asSeconds(0.001)).orElse(null),
         root.find("regional_replicas").map(f -> f.asInt(1, 9)).orElse(3),
         root.find("national_replicas").map(f -> f.asInt(1, 9)).orElse(3),

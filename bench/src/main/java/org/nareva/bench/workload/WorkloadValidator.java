@@ -21,6 +21,12 @@ final class WorkloadValidator {
               || fault.target() instanceof Target.Site,
           "%s: phase recorded requires a site target",
           name);
+      require(
+          fault.action() != Fault.Action.RESTORE
+              || (fault.target() instanceof Target.Replicas source
+                  && source.selector() != Selector.ALL),
+          "%s: restore requires a leader or follower as its target",
+          name);
       validateCount(workload, fault, name);
       if (fault.target() instanceof Target.Replicas replicas) {
         validateReplicaFault(workload, fault, replicas, name);

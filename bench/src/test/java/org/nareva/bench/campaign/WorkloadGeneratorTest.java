@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.nareva.bench.workload.Dropout;
 import org.nareva.bench.workload.Fault;
@@ -35,7 +36,7 @@ class WorkloadGeneratorTest {
   @Test
   void combinesEveryActionWithEveryTargetAndTrigger() {
     assertThat(FAULTS).hasSizeGreaterThan(6 * WORKLOADS.size());
-    for (Fault.Action action : Fault.Action.values()) {
+    for (Fault.Action action : FaultGenerator.ACTIONS) {
       List<Fault> faults = FAULTS.stream().filter(fault -> fault.action() == action).toList();
       assertThat(faults.stream().map(f -> f.target().format().replaceAll(":\\d+", "")))
           .contains("site", "keyholder", "region:leader", "region:follower")
@@ -48,6 +49,22 @@ class WorkloadGeneratorTest {
     assertThat(FAULTS.stream().map(f -> f.target().format()))
         .contains("national:all", "region:0:all");
     assertThat(FAULTS).anyMatch(fault -> fault.duration() == null);
+  }
+
+  @Test
+  void outagesHaveTheOtherActionsAndLeaveMembersDown() {
+    List<Fault> faults =
+        LongStream.rangeClosed(1, 100)
+            .mapToObj(OutageGenerator::generateWorkload)
+            .flatMap(json -> WorkloadGenerator.parseWorkload(json).faults().stream())
+            .toList();
+
+    assertThat(Stream.concat(faults.stream().map(Fault::action), FaultGenerator.ACTIONS.stream()))
+        .contains(Fault.Action.values());
+    assertThat(faults)
+        .anyMatch(fault -> fault.action() == Fault.Action.KILL && fault.duration() == null)
+        .anyMatch(fault -> fault.options().oldBackup());
+    assertThat(faults.stream().map(fault -> fault.options().port())).contains("api", "raft");
   }
 
   @Test

@@ -1,0 +1,80 @@
+package org.nareva.bench.checker;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.nareva.bench.history.HistoryEntry;
+import org.nareva.bench.history.HistoryEvent;
+import org.nareva.bench.history.HistoryEvent.HeaderInfo;
+import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
+import org.nareva.bench.history.HistoryEvent.SpecInfo;
+import org.nareva.bench.history.HistoryEvent.SpecIssued;
+
+/** P9: a site pays only for releases that it drew, and not under a spec that was bound to fail. */
+record ChargeCheck(HistoryIndex history, Findings findings) {
+  private static final long DETECTION_MILLIS = 30_000;
+
+  void run() {
+    checkTotals();
+    checkSpecs();
+  }
+
+  private void checkTotals() {
+    Map<String, Double> drawnCosts = new HashMap<>();
+    Set<String> unobservedSites = new HashSet<>();
+    history
+        .getEvents(HistoryEvent.HistoryLost.class)
+        .forEach(loss -> unobservedSites.addAll(loss.nodes()));
+    for (Contribution contribution : history.getContributions()) {
+      double drawnCost =
+          drawnCosts.merge(contribution.getSite(), getMaxCost(contribution), Double::sum);
+      for (HeaderInfo header : contribution.getHeaders()) {
+        if (header.totalSpent() > drawnCost && !unobservedSites.contains(header.site())) {
+          findings.add(
+              Rule.FALSE_CHARGE,
+              "%s signed a total of %d, but has drawn releases that cost %.0f",
+              contribution,
+              header.totalSpent(),
+              drawnCost);
+        }
+      }
+    }
+  }
+
+  /** A site that is killed between its ledger commit and the report of it leaves no header. */
+  private double getMaxCost(Contribution contribution) {
+    if (!contribution.getHeaders().isEmpty()) {
+      return contribution.getHeaders().getFirst().cost();
+    }
+    SpecInfo spec = history.findSpec(contribution.getRound());
+    return spec == null || contribution.getEvents(ReleaseDrawn.class).isEmpty()
+        ? 0
+        : 1.01 * PrivacyFormulas.computeCost(spec);
+  }
+
+  private void checkSpecs() {
+    var availability = new Availability(history);
+    Map<Long, Long> failureMillisByRound = new HashMap<>();
+    long failureStartMillis = 0;
+    for (HistoryEntry entry : history.getRunnerEntries()) {
+      if (!availability.preventsVersions()) {
+        failureStartMillis = entry.timeMillis();
+      }
+      availability.applyEntry(entry);
+      if (entry.event() instanceof SpecIssued(long round)) {
+        failureMillisByRound.putIfAbsent(round, entry.timeMillis() - failureStartMillis);
+      }
+    }
+    for (Contribution contribution : history.getContributions()) {
+      long failureMillis = failureMillisByRound.getOrDefault(contribution.getRound(), 0L);
+      if (failureMillis >= DETECTION_MILLIS && !contribution.getHeaders().isEmpty()) {
+        findings.add(
+            Rule.FUTILE_RELEASE,
+            "%s paid under a spec issued %d ms into an outage of the key holders or the regions",
+            contribution,
+            failureMillis);
+      }
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package org.nareva.bench.checker;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.nareva.bench.history.HistoryEntry;
+import org.nareva.bench.history.HistoryEvent.LatestRead;
+import org.nareva.bench.history.HistoryEvent.RoundEnded;
+import org.nareva.bench.history.HistoryEvent.SiteStarted;
+import org.nareva.bench.history.HistoryEvent.TrainingStarted;
+import org.nareva.bench.history.HistoryEvent.TrainingStopped;
+
+/** P8: while enough members are healthy, new versions are served and the latest can be read. */
+final class ProgressCheck {
+  /** The stated wait for regions after a national restart, and the longest one between openings. */
+  private static final long STATED_WAIT_MILLIS = 30_000;
+
+  private static final int REFUSALS_BEFORE_BACKOFF = 3;
+
+  private final HistoryIndex history;
+  private final Findings findings;
+  private final Availability availability;
+  private final Map<String, Long> siteCounts;
+  private final Map<Rule, Long> waitStartMillis = new EnumMap<>(Rule.class);
+  private long endedRound;
+  private long savedRound;
+  private long savedVersion;
+  private long readVersion;
+
+  ProgressCheck(HistoryIndex history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+    availability = new Availability(history);
+    siteCounts =
+        history.getEvents(SiteStarted.class).stream()
+            .distinct()
+            .collect(Collectors.groupingBy(SiteStarted::region, Collectors.counting()));
+  }
+
+  void run() {
+    TrainingStarted plan = null;
+    for (HistoryEntry entry : history.getRunnerEntries()) {
+      long now = entry.timeMillis();
+      if (plan != null) {
+        // The conditions have not changed since the previous entry.
+        boolean healthy = availability.hasHealthyServers();
+        checkWait(Rule.LATEST_UNAVAILABLE, healthy, plan, now);
+        checkWait(Rule.NO_PROGRESS, healthy && isVersionDue(plan), plan, now);
+      }
+      availability.applyEntry(entry);
+      switch (entry.event()) {
+        case TrainingStarted start -> {
+          plan = start;
+          waitStartMillis.putAll(Map.of(Rule.LATEST_UNAVAILABLE, now, Rule.NO_PROGRESS, now));
+        }
+        case TrainingStopped _ -> plan = null;
+        case RoundEnded end -> {
+          endedRound = Math.max(endedRound, end.round());
+          if (end.version() > 0 && end.round() > savedRound) {
+            savedRound = end.round();
+            savedVersion = end.version();
+          }
+        }
+        case LatestRead read -> {
+          waitStartMillis.put(Rule.LATEST_UNAVAILABLE, now);
+          if (read.version() > readVersion) {
+            readVersion = read.version();
+            waitStartMillis.put(Rule.NO_PROGRESS, now);
+          }
+        }
+        default -> {}
+      }
+    }
+  }
+
+  private void checkWait(Rule rule, boolean isDue, TrainingStarted plan, long nowMillis) {
+    long limitMillis =
+        2 * plan.periodMillis() + plan.deadlineMillis() + plan.graceMillis() + STATED_WAIT_MILLIS;
+    if (endedRound - savedRound >= REFUSALS_BEFORE_BACKOFF) {
+      limitMillis += Math.max(4 * plan.periodMillis(), STATED_WAIT_MILLIS);
+    }
+    long waitMillis = nowMillis - waitStartMillis.getOrDefault(rule, nowMillis);
+    if (isDue && waitMillis <= limitMillis) {
+      return;
+    }
+    if (isDue) {
+      findings.add(
+          rule,
+          "after version %d and round %d, enough members were healthy for %d ms; the limit is %d",
+          readVersion,
+          endedRound,
+          waitMillis,
+          limitMillis);
+    }
+    waitStartMillis.put(rule, nowMillis);
+  }
+
+  /** Returns whether a saved version is unread, or the next round can reach its floor. */
+  private boolean isVersionDue(TrainingStarted plan) {
+    if (savedVersion > readVersion || endedRound >= plan.willingSites().size()) {
+      return savedVersion > readVersion;
+    }
+    long willingCount = 0;
+    long siteCount = 0;
+    for (String region : availability.listHealthyRegions()) {
+      long count =
+          plan.willingSites().get((int) endedRound).getOrDefault(region, 0)
+              - availability.countFaultySites(region);
+      willingCount += count < HistoryIndex.MIN_SITES_IN_SUM ? 0 : count;
+      siteCount += siteCounts.getOrDefault(region, 0L);
+    }
+    return willingCount > 0
+        && willingCount >= Math.max(plan.minSites(), plan.floorFraction() * siteCount);
+  }
+}

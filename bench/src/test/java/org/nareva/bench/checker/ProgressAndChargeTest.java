@@ -1,0 +1,130 @@
+package org.nareva.bench.checker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.bench.history.HistoryEntry;
+import org.nareva.bench.history.HistoryEvent;
+import org.nareva.bench.history.HistoryEvent.FaultEnded;
+import org.nareva.bench.history.HistoryEvent.FaultStarted;
+import org.nareva.bench.history.HistoryEvent.HeaderInfo;
+import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
+import org.nareva.bench.history.HistoryEvent.LatestRead;
+import org.nareva.bench.history.HistoryEvent.RoundEnded;
+import org.nareva.bench.history.HistoryEvent.SpecIssued;
+import org.nareva.bench.history.HistoryEvent.Topology;
+import org.nareva.bench.history.HistoryEvent.TrainingStarted;
+import org.nareva.bench.history.HistoryEvent.TrainingStopped;
+
+/** Plants violations of P8 and P9 in scripted histories of 3 regions with 8 sites each. */
+class ProgressAndChargeTest {
+  /** Two periods, the deadline, the grace period and the stated wait. */
+  private static final int LIMIT_SECONDS = 2 * 5 + 40 + 20 + 30;
+
+  private final List<HistoryEntry> history = new ArrayList<>();
+
+  @BeforeEach
+  void startTraining() {
+    Map<String, List<String>> groups = new HashMap<>();
+    for (String group : List.of("national", "a", "b", "c")) {
+      groups.put(group, List.of(group + 0, group + 1, group + 2));
+    }
+    append(0, new Topology(groups));
+    Map<String, Integer> willing = Map.of("a", 8, "b", 8, "c", 8);
+    append(0, new TrainingStarted(5000, 40_000, 20_000, 8, 0.5, List.of(willing, Map.of("a", 7))));
+  }
+
+  @Test
+  void reportsStallThatOneMissingRegionCauses() {
+    startFault(1, "kill", "a0", "a1", "a2", "keyholder-0", "keyholder-1");
+    assertThat(findRules(LIMIT_SECONDS)).isEmpty();
+    assertThat(findRules(LIMIT_SECONDS + 1)).containsExactly("no_progress", "latest_unavailable");
+  }
+
+  @Test
+  void reportsSavedVersionThatIsNeverServed() {
+    append(3, new RoundEnded(1, 1));
+    appendRead(LIMIT_SECONDS, 0);
+    assertThat(findRules(LIMIT_SECONDS + 1)).containsExactly("no_progress");
+  }
+
+  @Test
+  void expectsNoVersionWithoutWillingSites() {
+    append(3, new RoundEnded(1, 1));
+    appendRead(3, 1);
+    appendRead(LIMIT_SECONDS, 1);
+    assertThat(findRules(2 * LIMIT_SECONDS)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"national0 national1", "a0 a1 b0 b1", "keyholder-0 keyholder-1 keyholder-2"})
+  void countsFromEndOfOutage(String nodes) {
+    startFault(1, "pause", nodes.split(" ", -1));
+    append(500, new FaultEnded(1, "pause", List.of(nodes.split(" ", -1))));
+    assertThat(findRules(500 + LIMIT_SECONDS)).isEmpty();
+    assertThat(findRules(501 + LIMIT_SECONDS)).contains("no_progress");
+  }
+
+  @Test
+  void allowsFenceToWaitForEveryReplica() {
+    startFault(1, "kill", "national0", "national1");
+    append(2, new FaultEnded(1, "kill", List.of("national0")));
+    assertThat(findRules(500)).isEmpty();
+  }
+
+  @Test
+  void reportsChargeForRoundWithoutRelease() {
+    appendHeader(1, 10);
+    appendHeader(3, 20);
+    assertThat(findRules(1)).isEmpty();
+    appendHeader(5, 40);
+    assertThat(findRules(1)).containsExactly("false_charge");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a0 a1 b0 b1", "keyholder-0 keyholder-1 keyholder-2"})
+  void reportsPaymentUnderSpecIssuedDuringOutage(String nodes) {
+    startFault(10, "kill", nodes.split(" ", -1));
+    append(39, new SpecIssued(1));
+    append(40, new SpecIssued(2));
+    appendHeader(1, 10);
+    assertThat(findRules(50)).isEmpty();
+    appendHeader(2, 20);
+    assertThat(findRules(50)).containsExactly("futile_release");
+  }
+
+  private List<String> findRules(int stopSeconds) {
+    append(stopSeconds, new TrainingStopped());
+    var index = new HistoryIndex(history);
+    history.removeLast();
+    var findings = new Findings();
+    new ProgressCheck(index, findings).run();
+    new ChargeCheck(index, findings).run();
+    return findings.getViolations().stream().map(Violation::rule).toList();
+  }
+
+  private void startFault(int seconds, String action, String... nodes) {
+    append(seconds, new FaultStarted(1, action, List.of(nodes)));
+  }
+
+  private void appendRead(int seconds, long version) {
+    append(seconds, new LatestRead("reader", "national0", 0, version, version, "hash"));
+  }
+
+  private void appendHeader(long round, long totalSpent) {
+    var header = new HeaderInfo("header" + round, "site", round, "spec", "payload", 10, totalSpent);
+    history.add(new HistoryEntry("site", round, 0, new HeaderRecorded("site", round, header)));
+  }
+
+  private void append(int seconds, HistoryEvent event) {
+    history.add(new HistoryEntry("runner", history.size(), 1000L * seconds, event));
+  }
+}
