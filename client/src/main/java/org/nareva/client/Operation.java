@@ -4,6 +4,7 @@ import com.google.common.collect.Comparators;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -45,7 +46,7 @@ final class Operation {
   private final Duration timeout;
   private long lastProgressNanos = System.nanoTime();
   private @Nullable Throwable lastFailure;
-  private boolean outageLogged;
+  private final Set<Reason> loggedReasons = EnumSet.noneOf(Reason.class);
 
   Operation(
       String name,
@@ -157,8 +158,11 @@ final class Operation {
               .formatted(name, timeout.toMillis(), describeFailure()),
           lastFailure);
     }
-    if (Backoff.isOutage(failureDuration) && !outageLogged) {
-      outageLogged = true;
+    if (Backoff.isOutage(failureDuration)
+        && loggedReasons.add(
+            findProbeRefusal()
+                .map(RefusedException::getReason)
+                .orElse(Reason.REASON_UNSPECIFIED))) {
       LOGGER.warn(
           "{} is still retrying after {} s: {}",
           name,
@@ -168,8 +172,16 @@ final class Operation {
     return delay;
   }
 
+  /**
+   * Replicas that return from an upgrade refuse the probes, so no later attempt names the cause.
+   */
+  private Optional<RefusedException> findProbeRefusal() {
+    return Optional.ofNullable(tracker.getLeader() == null ? tracker.getLastProbeFailure() : null)
+        .flatMap(Refusals::find);
+  }
+
   private String describeFailure() {
-    if (lastFailure != null) {
+    if (lastFailure != null && findProbeRefusal().isEmpty()) {
       return String.valueOf(lastFailure.getMessage());
     }
     Throwable probeFailure = tracker.getLastProbeFailure();

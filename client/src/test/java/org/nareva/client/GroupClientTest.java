@@ -35,6 +35,7 @@ import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Offer;
@@ -144,6 +145,23 @@ class GroupClientTest {
 
     assertThat(pollTerm()).isEqualTo(1);
     assertThat(group.getSteps("poll")).hasSize(2);
+  }
+
+  @Test
+  void namesTheRefusalOfUpgradedReplicasInsteadOfTheEarlierFailure() throws Exception {
+    group.hook =
+        step -> {
+          if (!group.getSteps("reserve").isEmpty()) {
+            boolean isProbe = step.name().equals("status");
+            throw new RefusedException(isProbe ? Reason.PROTOCOL_MISMATCH : Reason.NOT_LEADER, "");
+          }
+        };
+    assertThat(client.reachesLeader(TIMEOUT)).isTrue();
+
+    assertThatThrownBy(
+            () ->
+                client.callLeader(AggregatorGrpc.getReserveMethod(), offer, Duration.ofSeconds(2)))
+        .hasMessageContaining("PROTOCOL_MISMATCH");
   }
 
   @Test
