@@ -31,9 +31,10 @@ Gathering the weights of 64 records in one loop, to overlap cache misses, gave 1
 
 A delay alone cannot tell a finished writer from a stalled or crashed one. A marker file would break existing exports, and `/proc` shows neither another user's writer
 nor one on another machine. So the site waits for 3 s without a change, checks the stamp again after reading, and compares the file with its predecessor.
-A buffered writer nearly always stops inside a row, and any other shows as lost lines unless it stops in the last tenth. The cost is a restart after a deliberate cut of over 10%.
+A buffered writer nearly always stops inside a row, and any other shows as lost lines unless it stops in the last tenth. Rejecting a file that lost over 10% of its lines was a mistake: see below.
 
-Keeping the last valid records tells the region nothing, so it is preferred to a decline. A deleted file gives a decline, because that is how a hospital withdraws its records.
+Release 0.2.0 kept the last valid records after a rejection, because that tells the region nothing. But a hospital that withdrew over 10% of its rows, all of them, or all of one outcome
+went on training on those patients. No rejected file shows who is still in it, so the site now declines, and accepts a shorter file. A truncated export then costs some rounds on fewer rows.
 
 ## Rows that depend on other rows
 

@@ -65,16 +65,9 @@ tests:
   - name: a problem with a site's records alerts until it is corrected
     interval: 1m
     input_series:
-      - {series: 'nareva_site_records_stale{node="site-0"}', values: 1x40 0x10}
       - {series: 'nareva_site_records_unavailable{node="site-0"}', values: 1x40 0x10}
       - {series: 'nareva_site_records_partial{node="site-0"}', values: 1x40 0x10}
     alert_rule_test:
-      - eval_time: 35m
-        alertname: NarevaSiteRecordsStale
-        exp_alerts:
-          - exp_labels: {severity: warning, node: site-0}
-            exp_annotations: {summary: "site-0 rejected its changed records file, and trains on the previous one. Its log has the cause."}
-      - {eval_time: 45m, alertname: NarevaSiteRecordsStale}
       - eval_time: 35m
         alertname: NarevaSiteRecordsUnavailable
         exp_alerts:

@@ -45,10 +45,6 @@ groups:
         expr: nareva_site_training_consecutive_failures > 0 or increase(nareva_site_training_failures_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} spent budget on noise alone, because its training failed or overran. Its log has the cause."}
-      - alert: NarevaSiteRecordsStale
-        expr: nareva_site_records_stale == 1
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.node }} rejected its changed records file, and trains on the previous one. Its log has the cause."}
       - alert: NarevaSiteRecordsUnavailable
         expr: nareva_site_records_unavailable == 1
         for: 30m

@@ -8,6 +8,7 @@ package org.nareva.site;
 public record LedgerNote(long round, Kind kind, String recordedAt) {
   /** The ledger stores the constant's name. */
   public enum Kind {
+    /** Only in ledgers of release 0.2.0. */
     RECORDS_STALE("the records file was invalid, so the site used its last valid records"),
     RECORDS_INVALID("the site declined at no cost, because it had no valid records"),
     LAYOUT_MISMATCH("the site declined at no cost, because it cannot train the model's layout");

@@ -9,8 +9,6 @@ import org.nareva.model.CsvRecords;
 
 /** What distinguishes a complete export from one whose writer has stalled or crashed. */
 record LineStatistics(long lineBreakCount, boolean endsWithLineBreak) {
-  private static final int MIN_LINE_PERCENT = 90;
-
   static LineStatistics read(Path file) throws IOException {
     CsvRecords.requireRegularFile(file);
     long lineBreakCount = 0;
@@ -28,17 +26,5 @@ record LineStatistics(long lineBreakCount, boolean endsWithLineBreak) {
       }
     }
     return new LineStatistics(lineBreakCount, previous == '\n' || previous == '\r');
-  }
-
-  /** Returns why this file appears to be a truncated successor of {@code accepted}. */
-  Optional<String> findTruncation(LineStatistics accepted) {
-    if (100 * lineBreakCount < MIN_LINE_PERCENT * accepted.lineBreakCount) {
-      return Optional.of(
-          "it has %d lines, under %d%% of the previous %d"
-              .formatted(lineBreakCount, MIN_LINE_PERCENT, accepted.lineBreakCount));
-    }
-    return accepted.endsWithLineBreak && !endsWithLineBreak
-        ? Optional.of("unlike the previous file, it does not end with a line break")
-        : Optional.empty();
   }
 }

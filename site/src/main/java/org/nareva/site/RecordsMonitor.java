@@ -19,13 +19,15 @@ import org.slf4j.LoggerFactory;
  * Validates a site's records file whenever it changes. It polls on its own timer, so that no round
  * waits for it and no aggregator can trigger it.
  *
- * <p>If the file is rejected, the built-in trainer keeps its last valid records. An own trainer
- * reads the file itself, so its site declines until the file has passed a trial. Both decline if
- * the file is deleted, which withdraws the records.
+ * <p>A site declines while its file is deleted or rejected, because the previous file may hold
+ * patients who have since been withdrawn. An own trainer reads the file itself, so its site also
+ * declines until a changed file has passed a trial.
  */
 final class RecordsMonitor implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordsMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private static final int MIN_LINE_PERCENT = 90;
 
   /** An outcome with this many records does not disappear from the next export by chance. */
   private static final int MIN_PERSISTENT_CLASS_COUNT = 20;
@@ -104,13 +106,7 @@ final class RecordsMonitor implements Runnable {
     long startNanos = System.nanoTime();
     try {
       LineStatistics lines = LineStatistics.read(file);
-      Optional<String> truncation = lines.findTruncation(acceptedLines);
-      if (truncation.isPresent()) {
-        throw new InvalidRecordsException(
-            file,
-            "the file appears truncated: %s; if it is complete, restart the site"
-                .formatted(truncation.get()));
-      }
+      compareLines(lines);
       if (training.getTrainer() instanceof CsvTrainer previous) {
         replaceSnapshot(previous, stamp, lines);
       } else {
@@ -129,6 +125,21 @@ final class RecordsMonitor implements Runnable {
         rejectFile(failure);
         policy.recordReload(!(failure instanceof InvalidRecordsException), nowNanos);
       }
+    }
+  }
+
+  private void compareLines(LineStatistics lines) throws InvalidRecordsException {
+    if (acceptedLines.endsWithLineBreak() && !lines.endsWithLineBreak()) {
+      throw new InvalidRecordsException(
+          file,
+          "the file appears truncated: unlike the previous file, it does not end with a line break; if it is complete, restart the site");
+    }
+    if (100 * lines.lineBreakCount() < MIN_LINE_PERCENT * acceptedLines.lineBreakCount()) {
+      LOGGER.warn(
+          "{}: the records file shrank from {} to {} lines; check that the export is complete",
+          siteId,
+          acceptedLines.lineBreakCount(),
+          lines.lineBreakCount());
     }
   }
 
@@ -169,15 +180,10 @@ final class RecordsMonitor implements Runnable {
   }
 
   private void rejectFile(Exception failure) {
-    boolean keepsRecords =
-        hasSnapshot()
-            && state != RecordsState.UNAVAILABLE
-            && !(failure instanceof NoSuchFileException);
-    state = keepsRecords ? RecordsState.STALE : RecordsState.UNAVAILABLE;
+    state = RecordsState.UNAVAILABLE;
     LOGGER.error(
-        "{} rejected its records file, and {}: {}",
+        "{} rejected its records file, and declines rounds at no cost: {}",
         siteId,
-        keepsRecords ? "keeps its last valid records" : "declines rounds at no cost",
         failure instanceof InvalidRecordsException ? failure.getMessage() : failure.toString());
   }
 

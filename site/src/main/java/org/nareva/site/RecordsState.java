@@ -4,8 +4,6 @@ package org.nareva.site;
 public enum RecordsState {
   /** Those of its file as last validated, or synthetic ones. */
   CURRENT,
-  /** Its last valid ones, because the changed file was rejected. */
-  STALE,
   /** None, so it declines each round at no cost. */
   UNAVAILABLE
 }

@@ -159,9 +159,6 @@ final class RoundWorker implements Runnable {
     PlatformTask.run(() -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome));
     site.unpaidTrainingLimit().recordPayment();
     payloadVerified = true;
-    if (progress.records() == RecordsState.STALE) {
-      note = LedgerNote.Kind.RECORDS_STALE;
-    }
     emitEvent(new SiteEvent.Recorded(round, header));
   }
 

@@ -58,23 +58,31 @@ class RecordsMonitorTest {
         REPLACEMENT.replace("1,C", "readmitted,C"),
         REPLACEMENT.replace("1,C", "0,C"),
         REPLACEMENT.replace("0,D", "1,D"),
-        HEADER + "1,C,12\n0,D,34\n".repeat(30),
         REPLACEMENT.substring(0, REPLACEMENT.length() - 2));
   }
 
   @ParameterizedTest
   @MethodSource("createRejectedFiles")
-  void keepsTheLastValidRecordsUntilTheFileIsValid(String text) throws Exception {
+  void declinesUntilTheFileIsValid(String text) throws Exception {
     startMonitor(loadTrainer(ORIGINAL));
     float[] expectedUpdate = computeUpdate();
 
     writeAndPoll(text);
-    assertThat(monitor.getState()).isEqualTo(RecordsState.STALE);
-    assertThat(computeUpdate()).isEqualTo(expectedUpdate);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
 
     writeAndPoll(REPLACEMENT);
     assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
     assertThat(computeUpdate()).isNotEqualTo(expectedUpdate);
+  }
+
+  @Test
+  void stopsTrainingOnWithdrawnRows() throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+
+    writeAndPoll(HEADER + "1,A,12\n0,B,34\n".repeat(10));
+
+    assertThat(countRecords()).isEqualTo(20);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
   }
 
   @Test
@@ -116,7 +124,7 @@ class RecordsMonitorTest {
       pollAfter(Duration.ofSeconds(2));
     }
 
-    assertThat(monitor.getState()).isEqualTo(RecordsState.STALE);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
     assertThat(countRecords()).isEqualTo(100);
   }
 

@@ -51,7 +51,7 @@ class CsvFederationTest {
 
   @BeforeAll
   static void startFederation() throws Exception {
-    for (int index = 0; index < 9; index++) {
+    for (int index = 0; index < 10; index++) {
       Files.writeString(getCsvFile(index), RECORDS);
     }
     String text =
@@ -61,12 +61,12 @@ class CsvFederationTest {
         schedule = { period = "0s", start_paused = true }
         model.dimension = 1000
         records = { label = "readmitted", categorical = ["ward"], numeric = ["stay"] }
-        regions = [{ id = "north", sites = 9 }]
+        regions = [{ id = "north", sites = 10 }]
         """;
     Settings settings =
         FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)).settings();
     FederationFile file =
-        FederationFile.createLocal(settings, List.of(9), 1, 1)
+        FederationFile.createLocal(settings, List.of(10), 1, 1)
             .mapNodes(
                 node ->
                     node.role() == Role.SITE
@@ -75,7 +75,7 @@ class CsvFederationTest {
                         : node);
     nodes = directory.resolve("federation");
     federation = new InProcessFederation(Provisioner.create(file, nodes));
-    List<String> siteIds = IntStream.range(0, 9).mapToObj(CsvFederationTest::getSiteId).toList();
+    List<String> siteIds = IntStream.range(0, 10).mapToObj(CsvFederationTest::getSiteId).toList();
     federation.startNodes(siteIds.toArray(String[]::new));
     metricsAddress = FreePorts.allocateAddress();
     List<String> arguments =
@@ -88,7 +88,7 @@ class CsvFederationTest {
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("sites.log").toFile())
             .start();
-    waitUntil(() -> hasGauge("stale", 8, 0));
+    waitUntil(() -> hasGauge("unavailable", 8, 0));
     federation.resumeTraining();
     waitUntil(
         () ->
@@ -109,20 +109,20 @@ class CsvFederationTest {
 
     waitUntil(
         () ->
-            hasGauge("stale", 1, 1) && hasGauge("partial", 2, 1) && hasGauge("unavailable", 3, 1));
-    assertThat(hasGauge("stale", 2, 0)).isTrue();
+            hasGauge("unavailable", 1, 1) && hasGauge("partial", 2, 1) && hasGauge("unavailable", 3, 1));
+    assertThat(hasGauge("unavailable", 2, 0)).isTrue();
     waitUntil(() -> !readNotes(1).isEmpty() && !readNotes(3).isEmpty());
-    assertThat(readNotes(1).getFirst().kind()).isEqualTo(LedgerNote.Kind.RECORDS_STALE);
+    assertThat(readNotes(1).getFirst().kind()).isEqualTo(LedgerNote.Kind.RECORDS_INVALID);
     LedgerNote decline = readNotes(3).getFirst();
     assertThat(decline.kind()).isEqualTo(LedgerNote.Kind.RECORDS_INVALID);
     assertThat(runCommand("ledger", federation.directory.getNodeFile(getSiteId(1))).out())
-        .contains("last valid records");
+        .contains("no valid records");
 
     Files.writeString(getCsvFile(1), RECORDS);
     Files.writeString(getCsvFile(3), RECORDS);
     waitUntil(
         () ->
-            hasGauge("stale", 1, 0)
+            hasGauge("unavailable", 1, 0)
                 && readEntries(3).stream()
                     .anyMatch(entry -> entry.getHeader().getRound() > decline.round()));
     assertThat(readEntries(3)).noneMatch(entry -> entry.getHeader().getRound() == decline.round());
