@@ -74,3 +74,10 @@ At 4,000,000 values, the step took 9 to 18 ms of thread CPU time against 7 to 16
 At epsilon 8 the example's AUC is 0.0004 lower, and no setting tried gained clearly there. The filter keeps a Gaussian after each round, so an extreme noise draw can leave it confident and wrong:
 one tuning run was `expected` at 0.29 times the observed rate. The assessment is too pessimistic just below its limit: 24 sites get a
 warning and were calibrated in 15 of 16 runs.
+
+## Withdrawing "expected"
+
+The label was a forecast, validated on splits of one data set against a criterion without a slope. An outside check found it false where large hospitals have the sicker
+patients (0.64 to 0.82 of the observed rate) and where the signal is strong (slope 3.4 to 4.6). Neither shows in public parameters, so no other limit would help.
+New versions reuse `uncalibrated` instead of a new word, because released readers already warn of it. The label is in the weights' metadata, which audits reproduce, so the
+spec's mechanism number selects it.

@@ -47,7 +47,7 @@ def test_reads_weights_and_old_versions(replica: FakeReplica, state_file: Path) 
         reader.get_version(3)
 
 
-@pytest.mark.parametrize("label", ["unreliable", "uncalibrated"])
+@pytest.mark.parametrize("label", ["unreliable", "uncalibrated", "expected"])
 def test_warns_of_unreliable_risks(replica: FakeReplica, state_file: Path, label: str) -> None:
     replica.publish_versions(2, risk_calibration=label)
     reader = nareva.ModelReader(replica.url, state_file)

@@ -59,7 +59,7 @@ class Version:
     description: Mapping[str, Any] = field(compare=False, repr=False)
     """The API's JSON object, built from the signed record and its manifest."""
     risk_calibration: str | None = None
-    """One of expected and unreliable, or None if the model's probabilities were not assessed."""
+    """Set for the built-in model. No value means that its calibration was measured."""
 
 
 class ModelReader:
@@ -134,11 +134,11 @@ class ModelReader:
             temporary_path.replace(path)
 
     def _download_weights(self, version: Version) -> bytes:
-        if version.risk_calibration in ("unreliable", "uncalibrated"):
+        if version.risk_calibration:
             warnings.warn(
                 f"version {version.number} has risk_calibration '{version.risk_calibration}': its "
-                "mean predicted risk may be off by over 25%, "
-                "or its Brier score worse than a constant's",
+                "calibration was not measured, and its predicted risks may be far from your "
+                "patients' rates; see 'nareva model evaluate' and 'nareva model recalibrate'",
                 stacklevel=3,
             )
         path = f"models/{version.number}/weights"

@@ -5,6 +5,8 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.nareva.model.CalibrationLine;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.Evaluation;
@@ -29,6 +31,19 @@ final class EvaluateCommand extends ScoringCommand {
     return summary;
   }
 
+  private static String describeSlope(@Nullable CalibrationLine line) {
+    if (line == null) {
+      return "No calibration slope: the predictions are constant, or separate the outcomes";
+    }
+    return String.format(
+        Locale.ROOT,
+        "Calibration slope %.2f (95%% interval %.2f to %.2f; 1 is ideal, above 1 the risks vary too little), intercept %.2f",
+        line.slope(),
+        line.slope() - line.slopeMargin(),
+        line.slope() + line.slopeMargin(),
+        line.intercept());
+  }
+
   private void printReport(Evaluation.Report report, PrintWriter out) {
     if (Double.isNaN(report.auc())) {
       throw new IllegalArgumentException(
@@ -48,11 +63,12 @@ final class EvaluateCommand extends ScoringCommand {
         report.logLoss());
     out.printf(
         Locale.ROOT,
-        "Mean predicted risk %.4f, observed %.4f; Brier score %.5f, a constant's %.5f%n%n",
+        "Mean predicted risk %.4f, observed %.4f; Brier score %.5f, a constant's %.5f%n",
         report.meanPrediction(),
         (double) report.positiveCount() / report.recordCount(),
         report.brierScore(),
         report.constantBrierScore());
+    out.println(describeSlope(report.calibrationLine()) + System.lineSeparator());
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("PREDICTION", "RECORDS", "MEAN", "OBSERVED"));
     for (Evaluation.CalibrationBin bin : report.calibration()) {

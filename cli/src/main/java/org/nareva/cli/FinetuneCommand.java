@@ -2,19 +2,12 @@ package org.nareva.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.EncodedRecords;
 import org.nareva.model.FineTuning;
-import org.nareva.model.FloatTensors;
-import org.nareva.model.ModelDescription.Privacy;
-import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
-import org.nareva.model.Safetensors;
-import org.nareva.protocol.ModelDescriptions;
-import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,10 +32,7 @@ final class FinetuneCommand extends ScoringCommand {
   @Override
   CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
       throws IOException {
-    requireOutputFile(output);
-    if (Files.exists(output) && Files.isSameFile(output, csvFile)) {
-      throw new IllegalArgumentException("--output " + output + " would replace the records");
-    }
+    requireModelOutput(output);
     float[] adapted;
     CsvSummary summary;
     try (var records =
@@ -52,18 +42,10 @@ final class FinetuneCommand extends ScoringCommand {
       adapted = FineTuning.fitWeights(weights, records, priorDeviation);
       summary = records.getSummary();
     }
-    FloatTensors model =
-        ModelDescriptions.create(options.loadConfig().getRoster(), Privacy.UNNOISED)
-            .attachTo(ModelFile.createTensors(adapted));
-    DurableFiles.write(output, stream -> Safetensors.writeFloats(stream, model));
+    saveLocalModel(adapted, output);
     out.printf(
         "Saved %s, adapted to %d records. It has no privacy guarantee: keep it at the site.%n",
         output, summary.getRecordCount());
     return summary;
-  }
-
-  @Override
-  boolean printsProbabilities() {
-    return false;
   }
 }

@@ -32,7 +32,7 @@ final class GetModelCommand extends VersionCommand {
             version.getSiteCount(),
             Hashes.toHex(version.getWeights().getHash()),
             output);
-    CalibrationWarning.printIfUnreliable(
+    CalibrationWarning.printWarning(
         spec.commandLine().getErr(), RiskCalibration.fromLabel(version.getRiskCalibration()));
     return ExitCode.OK;
   }

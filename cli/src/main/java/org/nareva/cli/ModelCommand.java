@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       PublishCommand.Publish.class,
       PublishCommand.Republish.class,
       FinetuneCommand.class,
+      RecalibrateCommand.class,
       DeclareModelCommand.class
     })
 final class ModelCommand {

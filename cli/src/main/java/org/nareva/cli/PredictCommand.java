@@ -36,6 +36,11 @@ final class PredictCommand extends ScoringCommand {
     }
   }
 
+  @Override
+  boolean printsProbabilities() {
+    return true;
+  }
+
   private void printRow(PrintWriter out, long line, String probability) {
     if (!headerPrinted) {
       out.print("line,probability\n");

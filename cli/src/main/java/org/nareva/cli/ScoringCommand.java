@@ -7,8 +7,12 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.model.RiskCalibration;
+import org.nareva.model.Safetensors;
+import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Version;
@@ -36,7 +40,23 @@ abstract class ScoringCommand extends VersionCommand {
       throws IOException;
 
   boolean printsProbabilities() {
-    return true;
+    return false;
+  }
+
+  void requireModelOutput(Path output) throws IOException {
+    requireOutputFile(output);
+    if (Files.exists(output) && Files.isSameFile(output, csvFile)) {
+      throw new IllegalArgumentException("--output " + output + " would replace the records");
+    }
+  }
+
+  /** Saves {@code weights}, which depend on the records without noise, as not publishable. */
+  void saveLocalModel(float[] weights, Path output) throws IOException {
+    FloatTensors model =
+        ModelDescriptions.create(
+                options.loadConfig().getRoster(), ModelDescription.Privacy.UNNOISED)
+            .attachTo(ModelFile.createTensors(weights));
+    DurableFiles.write(output, stream -> Safetensors.writeFloats(stream, model));
   }
 
   @Override
@@ -44,11 +64,13 @@ abstract class ScoringCommand extends VersionCommand {
     NodeConfig config = options.loadConfig();
     RecordSchema schema = requireSchema(config);
     FloatTensors weights = readWeights(config);
-    RiskCalibration calibration = RiskCalibration.fromWeights(weights);
-    // A modelFile without an assessment may have been fine-tuned, as the warning advises.
-    if (printsProbabilities()
-        && (modelFile == null || calibration != RiskCalibration.UNCALIBRATED)) {
-      CalibrationWarning.printIfUnreliable(spec.commandLine().getErr(), calibration);
+    boolean isLocal =
+        ModelDescription.find(weights)
+            .filter(description -> description.privacy() == ModelDescription.Privacy.UNNOISED)
+            .isPresent();
+    if (printsProbabilities() && !isLocal) {
+      CalibrationWarning.printWarning(
+          spec.commandLine().getErr(), RiskCalibration.fromWeights(weights));
     }
     PrintWriter out = spec.commandLine().getOut();
     for (String message : scoreRecords(weights.values(), schema, out).listWarnings()) {

@@ -46,7 +46,7 @@ final class SiteMetrics implements Consumer<SiteEvent> {
 
   /** Each is 0 or 1, because a count of rows would reveal more about the records. */
   void addRecordsGauges(SiteNode node) {
-    
+
     meters.addGauge(
         "site.records.unavailable",
         () -> node.getRecordsState() == RecordsState.UNAVAILABLE ? 1 : 0);

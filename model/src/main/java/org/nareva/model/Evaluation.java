@@ -5,9 +5,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /** Scores records with a model. */
 public final class Evaluation {
+  /** Of a two-sided 95% interval. */
+  static final double NORMAL_QUANTILE = 1.96;
+
   private static final int BIN_COUNT = 10;
 
   /** The records whose predicted probability is in [lowerBound, upperBound). */
@@ -25,6 +29,7 @@ public final class Evaluation {
    * @param logLoss mean negative log-likelihood; NaN without records
    * @param brierScore mean squared error of the predictions
    * @param constantBrierScore that of predicting the observed rate for every record
+   * @param calibrationLine null if the predictions are constant or separate the outcomes
    * @param calibration the non-empty bins, of ten with equal widths
    */
   public record Report(
@@ -35,11 +40,13 @@ public final class Evaluation {
       double meanPrediction,
       double brierScore,
       double constantBrierScore,
+      @Nullable CalibrationLine calibrationLine,
       List<CalibrationBin> calibration) {}
 
   private final float[] weights;
   private final DoubleStream.Builder positiveLogits = DoubleStream.builder();
   private final DoubleStream.Builder negativeLogits = DoubleStream.builder();
+  private double @Nullable [][] sortedLogits;
 
   public Evaluation(float[] weights) {
     this.weights = weights;
@@ -54,10 +61,24 @@ public final class Evaluation {
     return createReport(weights, records).auc();
   }
 
-  /** Summarizes the added records. May be called once. */
+  /** Summarizes the added records. No record may be added afterwards. */
   public Report createReport() {
-    return summarizeLogits(
-        positiveLogits.build().sorted().toArray(), negativeLogits.build().sorted().toArray());
+    return summarizeLogits(getLogits()[0], getLogits()[1]);
+  }
+
+  /** As {@link #createReport}, but fits only the intercept of the calibration line. */
+  public CalibrationLine fitIntercept() {
+    return CalibrationLine.fitIntercept(getLogits()[0], getLogits()[1]);
+  }
+
+  private double[][] getLogits() {
+    if (sortedLogits == null) {
+      sortedLogits =
+          new double[][] {
+            positiveLogits.build().sorted().toArray(), negativeLogits.build().sorted().toArray()
+          };
+    }
+    return sortedLogits;
   }
 
   /** Evaluates {@code weights} in one pass, keeping one score for each record in memory. */
@@ -93,6 +114,7 @@ public final class Evaluation {
         predictionSum / recordCount,
         squaredErrorSum / recordCount,
         (double) positives.length * negatives.length / recordCount / recordCount,
+        CalibrationLine.fitLine(positives, negatives).orElse(null),
         createBins(positives, negatives));
   }
 

@@ -1,20 +1,22 @@
 package org.nareva.model;
 
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 
 /**
- * Whether a version's mean predicted risk is expected to be within 25% of the observed rate, with a
- * Brier score no worse than a constant's, at least 9 times in 10. It is a prediction from public
- * parameters and noised values, not a measurement on records.
+ * What is known about a version's predicted risks without records. No value means that they are
+ * calibrated: only an {@link Evaluation} can show that.
  */
 public enum RiskCalibration {
   /** The model does not have the built-in layout, or its record is from format 1. */
   UNASSESSED,
-  /** The model has the built-in layout, but the {@link CalibratedOptimizer} did not produce it. */
+  /** Calibration was not measured. */
   UNCALIBRATED,
+  /** Stands for {@link #UNCALIBRATED} in the versions of mechanism 2. */
   EXPECTED,
+  /** Calibration was not measured, and the privacy noise alone is likely to prevent it. */
   UNRELIABLE;
 
   private static final String KEY = "risk_calibration";
@@ -31,7 +33,7 @@ public enum RiskCalibration {
         hasTypicalEstimates ? MAX_INTERCEPT_DEVIATION : MAX_ATYPICAL_INTERCEPT_DEVIATION;
     return Math.sqrt(interceptVariance) <= maxDeviation
             && features.computeRelativeNoise() <= MAX_FEATURE_NOISE
-        ? EXPECTED
+        ? UNCALIBRATED
         : UNRELIABLE;
   }
 
@@ -39,6 +41,16 @@ public enum RiskCalibration {
   public static RiskCalibration fromWeights(FloatTensors weights) {
     RiskCalibration stated = fromLabel(weights.metadata().getOrDefault(KEY, ""));
     return stated == UNASSESSED && ModelFile.isBuiltIn(weights) ? UNCALIBRATED : stated;
+  }
+
+  /** Relabels a result of the {@link CalibratedOptimizer} as mechanism 2 saved it. */
+  public static Checkpoint applyMechanism2Label(Checkpoint checkpoint) {
+    FloatTensors weights = checkpoint.weights();
+    Map<String, String> metadata = new HashMap<>(weights.metadata());
+    metadata.replace(KEY, UNCALIBRATED.getLabel(), EXPECTED.getLabel());
+    return new Checkpoint(
+        new FloatTensors(weights.layout(), weights.values(), metadata),
+        checkpoint.optimizerState());
   }
 
   public static RiskCalibration fromLabel(String label) {

@@ -49,7 +49,7 @@ class CalibratedOptimizerTest {
       checkpoint = CalibratedOptimizer.createInitial(DIMENSION);
       for (int remainingRounds = 19; remainingRounds >= 0; remainingRounds--) {
         applyStep(drawNoise(random, noise), noise, remainingRounds);
-        Safetensors.writeFloats(output, checkpoint.weights());
+        Safetensors.writeFloats(output, RiskCalibration.applyMechanism2Label(checkpoint).weights());
         Safetensors.writeFloats(output, checkpoint.optimizerState());
       }
     }
@@ -164,10 +164,10 @@ class CalibratedOptimizerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "-2 1 1,0.13,EXPECTED",
+    "-2 1 1,0.13,UNCALIBRATED",
     "-4 1 1,0.13,UNRELIABLE",
     "-2 1 3,0.13,UNRELIABLE",
-    "-4 1 12,0.07,EXPECTED"
+    "-4 1 12,0.07,UNCALIBRATED"
   })
   void rareOutcomeOrLargeColumnNeedsASmallerDeviation(
       String filterMean, double deviation, RiskCalibration expected) throws IOException {

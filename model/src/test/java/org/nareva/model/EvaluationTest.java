@@ -37,6 +37,21 @@ class EvaluationTest {
     assertThat(report.constantBrierScore()).isEqualTo(0.25 * 0.75);
   }
 
+  /** With two distinct logits, the line passes through both groups' observed log-odds. */
+  @Test
+  void calibrationLineHasTheClosedFormOfTwoGroups() {
+    double[] positives = {-3, -2.5, -2.5, -2.5};
+    double[] negatives = {-3, -3, -3, -3, -2.5};
+
+    CalibrationLine line = CalibrationLine.fitLine(positives, negatives).orElseThrow();
+
+    assertThat(line.slope()).isCloseTo(2 * Math.log(12), within(1e-6));
+    assertThat(line.intercept() - 3 * line.slope()).isCloseTo(Math.log(0.25), within(1e-6));
+    assertThat(line.slopeMargin()).isCloseTo(1.96 * 2 * Math.sqrt(2.25 + 1.0 / 3), within(1e-2));
+    assertThat(CalibrationLine.fitLine(new double[] {1}, new double[] {1, 1})).isEmpty();
+    assertThat(CalibrationLine.fitLine(new double[] {1, 2}, new double[] {0, 1})).isEmpty();
+  }
+
   @Test
   void aucIsUndefinedForOneClass() {
     assertThat(Evaluation.summarizeLogits(new double[] {1}, new double[0]).auc()).isNaN();

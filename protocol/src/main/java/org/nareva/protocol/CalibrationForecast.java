@@ -14,7 +14,7 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 
 /**
- * Predicts from public parameters whether a run's last version will have calibrated risks. It
+ * Predicts from public parameters whether a run's last version will be marked unreliable. It
  * assumes that every site contributes to every round, from an unspent budget.
  *
  * @param meanWeight of the {@code siteCount} sites
@@ -38,14 +38,14 @@ public record CalibrationForecast(Settings settings, int siteCount, double meanW
     }
     double meanWeight = sites.stream().mapToDouble(Member::weight).average().orElseThrow();
     var forecast = new CalibrationForecast(settings, sites.size(), meanWeight);
-    return forecast.isCalibrated() ? Optional.empty() : Optional.of(forecast.formatWarning());
+    return forecast.hasLowNoise() ? Optional.empty() : Optional.of(forecast.formatWarning());
   }
 
-  public boolean isCalibrated() {
-    return isCalibrated(settings.budget(), settings.countRounds(), siteCount, settings.minSites());
+  public boolean hasLowNoise() {
+    return hasLowNoise(settings.budget(), settings.countRounds(), siteCount, settings.minSites());
   }
 
-  private boolean isCalibrated(Budget budget, long roundCount, int sites, int minSites) {
+  private boolean hasLowNoise(Budget budget, long roundCount, int sites, int minSites) {
     int floor = Calibration.computeFloor(minSites, settings.floorFraction(), sites);
     Calibration privacy;
     try {
@@ -58,7 +58,7 @@ public record CalibrationForecast(Settings settings, int siteCount, double meanW
     return settings
             .createCalibratedOptimizer(budget.plannedRounds())
             .forecastCalibration(roundCount, noiseDeviation)
-        == RiskCalibration.EXPECTED;
+        != RiskCalibration.UNRELIABLE;
   }
 
   private String formatWarning() {
@@ -69,7 +69,9 @@ public record CalibrationForecast(Settings settings, int siteCount, double meanW
         + System.lineSeparator()
         + (changes.isEmpty()
             ? "Add sites, raise privacy.epsilon, and let all of at least 10 privacy.planned_rounds run."
-            : "Any one of these is enough: " + String.join("; ", changes) + ".");
+            : "Any one of these lowers the noise enough, though only 'nareva model evaluate' shows calibration: "
+                + String.join("; ", changes)
+                + ".");
   }
 
   private List<String> listSufficientChanges() {
@@ -80,7 +82,7 @@ public record CalibrationForecast(Settings settings, int siteCount, double meanW
     LongStream.of(roundCount, 10, 30)
         .filter(
             rounds ->
-                isCalibrated(
+                hasLowNoise(
                     new Budget(budget.epsilon(), budget.delta(), rounds),
                     rounds,
                     siteCount,
@@ -90,17 +92,17 @@ public record CalibrationForecast(Settings settings, int siteCount, double meanW
             rounds ->
                 changes.add("set privacy.planned_rounds and schedule.max_rounds to " + rounds));
     listIncreasingCounts(minSites, siteCount)
-        .filter(count -> isCalibrated(budget, roundCount, siteCount, count))
+        .filter(count -> hasLowNoise(budget, roundCount, siteCount, count))
         .findFirst()
         .ifPresent(count -> changes.add("raise privacy.min_sites to " + count));
     listIncreasingCounts(siteCount, MAX_SUGGESTED_SITE_COUNT)
-        .filter(count -> isCalibrated(budget, roundCount, count, minSites))
+        .filter(count -> hasLowNoise(budget, roundCount, count, minSites))
         .findFirst()
         .ifPresent(count -> changes.add("enrol " + count + " sites in all"));
     listIncreasingCounts((int) budget.epsilon(), MAX_SUGGESTED_EPSILON)
         .filter(
             epsilon ->
-                isCalibrated(
+                hasLowNoise(
                     new Budget(epsilon, budget.delta(), budget.plannedRounds()),
                     roundCount,
                     siteCount,

@@ -33,7 +33,10 @@ import org.nareva.protocol.v1.Spec;
  */
 public final class RoundSpec {
   /** The only mechanism that sites release under. */
-  public static final int CURRENT_MECHANISM = 2;
+  public static final int CURRENT_MECHANISM = 3;
+
+  /** Its versions can have the risk_calibration "expected". */
+  static final int FORMAT_2_MECHANISM = 2;
 
   /** Has no failure coordinate and no modulus switching. */
   private static final int FORMAT_1_MECHANISM = 0;
@@ -106,7 +109,8 @@ public final class RoundSpec {
         actual.getRosterVersion(),
         roster.getVersion());
     require(
-        actual.getMechanism() == CURRENT_MECHANISM || actual.getMechanism() == FORMAT_1_MECHANISM,
+        List.of(FORMAT_1_MECHANISM, FORMAT_2_MECHANISM, CURRENT_MECHANISM)
+            .contains(actual.getMechanism()),
         Reason.INVALID_SPEC,
         "the spec has the unknown mechanism %d",
         actual.getMechanism());

@@ -7,6 +7,7 @@ import org.nareva.model.CalibratedOptimizer;
 import org.nareva.model.CalibratedOptimizer.Turnout;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
@@ -27,15 +28,18 @@ public final class ServerStep {
   private final Settings settings;
   private final ServerOptimizer.Step step;
   private final Turnout turnout;
+  private final int mechanism;
 
   private ServerStep(
       Settings settings,
+      int mechanism,
       double rosterWeight,
       Calibration calibration,
       int[] aggregate,
       int siteCount,
       Turnout turnout) {
     this.settings = settings;
+    this.mechanism = mechanism;
     this.turnout =
         new Turnout(
             turnout.listedWeight() * estimateTrainedFraction(calibration, aggregate, siteCount),
@@ -63,6 +67,7 @@ public final class ServerStep {
     Settings settings = roster.getSettings();
     return new ServerStep(
         settings,
+        spec.getMessage().getMechanism(),
         roster.getTotalWeight(),
         spec.getCalibration(),
         aggregate,
@@ -79,6 +84,7 @@ public final class ServerStep {
       long remainingRounds) {
     return new ServerStep(
         settings,
+        RoundSpec.CURRENT_MECHANISM,
         calibration.rosterSize(),
         calibration,
         aggregate,
@@ -93,11 +99,16 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
-    return CalibratedOptimizer.ownsState(previousState)
-        ? settings
+    if (!CalibratedOptimizer.ownsState(previousState)) {
+      return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
+    }
+    Checkpoint next =
+        settings
             .createCalibratedOptimizer(settings.budget().plannedRounds())
-            .applyStep(previousState, step, turnout)
-        : new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
+            .applyStep(previousState, step, turnout);
+    return mechanism == RoundSpec.FORMAT_2_MECHANISM
+        ? RiskCalibration.applyMechanism2Label(next)
+        : next;
   }
 
   /**

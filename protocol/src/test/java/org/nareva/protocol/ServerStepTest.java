@@ -78,7 +78,7 @@ class ServerStepTest {
               .apply(settings.createBuiltInModel().optimizerState());
 
       assertThat(RiskCalibration.fromWeights(next.weights()))
-          .isEqualTo(failureCount == 0 ? RiskCalibration.EXPECTED : RiskCalibration.UNRELIABLE);
+          .isEqualTo(failureCount == 0 ? RiskCalibration.UNCALIBRATED : RiskCalibration.UNRELIABLE);
     }
   }
 

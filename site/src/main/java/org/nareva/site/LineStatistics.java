@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import org.nareva.model.CsvRecords;
 
 /** What distinguishes a complete export from one whose writer has stalled or crashed. */

@@ -22,11 +22,11 @@ class RiskCalibrationTest {
   private static final String WARNING = "risk_calibration is unreliable";
 
   @Test
-  void lastVersionIsCalibratedAndEarlierOnesWarnTheirReaders(@TempDir Path directory)
-      throws Exception {
+  void everyVersionWarnsItsReadersUntilItIsRecalibrated(@TempDir Path directory) throws Exception {
     String rows =
         "A,1\n".repeat(20) + "A,0\n".repeat(180) + "B,1\n".repeat(4) + "B,0\n".repeat(196);
-    Path csv = Files.writeString(directory.resolve("records.csv"), "ward,readmitted\n" + rows);
+    Path csv =
+        Files.writeString(directory.resolve("records.csv"), "ward,readmitted\n" + rows.repeat(2));
     String text =
         """
         name = "test"
@@ -58,15 +58,30 @@ class RiskCalibrationTest {
       assertThat(report.get("mean_prediction").asDouble()).isCloseTo(0.06, withinPercentage(25));
       assertThat(report.get("brier_score").asDouble())
           .isLessThan(report.get("constant_brier_score").asDouble());
-      assertThat(last.err()).doesNotContain(WARNING);
+      assertThat(runCommand("model", "predict", nodes, csv).err()).contains("was not measured");
+
+      assertThat(runCommand("model", "recalibrate", nodes, csv, "-o", model).status()).isZero();
+      CommandResult predictions = runCommand("model", "predict", nodes, csv, "--model", model);
+      assertThat(predictions.err()).isEmpty();
+      assertThat(Double.parseDouble(predictions.out().lines().toList().get(1).substring(2)))
+          .isCloseTo(0.1, withinPercentage(0.1));
+      assertThat(runCommand("model", "evaluate", nodes, csv, "--model", model).out())
+          .contains("risk 0.0600, observed 0.0600", "Calibration slope 1.00");
+      assertThat(runCommand("model", "publish", nodes, model).err())
+          .contains("must stay at its site");
+      assertThat(runCommand("model", "recalibrate", nodes, csv, "--version=0", "-o", model).err())
+          .contains("--intercept-only");
+      runCommand(
+          "model", "recalibrate", nodes, csv, "--version=0", "--intercept-only", "-o", model);
+      assertThat(runCommand("model", "evaluate", nodes, csv, "--model", model).out())
+          .contains("risk 0.0600, observed 0.0600", "No calibration slope");
 
       assertThat(runCommand("model", "republish", nodes, 0).status()).isZero();
       assertThat(runCommand("model", "get", nodes, "-o", model).err()).contains(WARNING);
-      assertThat(runCommand("model", "evaluate", nodes, csv).err()).contains(WARNING);
       assertThat(runCommand("model", "predict", nodes, csv, "--model", model).err())
           .contains(WARNING);
       try (ModelReader reader = Readers.openReader(federation, "national-0")) {
-        assertThat(reader.getVersion(4).version().getRiskCalibration()).isEqualTo("expected");
+        assertThat(reader.getVersion(4).version().getRiskCalibration()).isEqualTo("uncalibrated");
         JsonNode description = reader.getUnverifiedDescription(reader.getLatestVersion());
         assertThat(description.path("risk_calibration").asString()).isEqualTo("unreliable");
       }

@@ -128,7 +128,7 @@ public final class SimulationMain implements Callable<Integer> {
               calibration,
               sources.subList(0, siteCount),
               sources.getLast(),
-              new CalibrationForecast(federation.settings(), siteCount, 1).isCalibrated());
+              new CalibrationForecast(federation.settings(), siteCount, 1).hasLowNoise());
       IntStream.range(0, runCount).parallel().forEach(run -> simulateRun(scenario, seed + run));
     } finally {
       for (RecordSource source : sources) {

@@ -56,7 +56,7 @@ class SimulatedRunTest {
 
     assertThat(calibrated.subList(1, 10)).allMatch(Version::isCalibrated);
     assertThat(calibrated.getFirst().assessment()).isEqualTo(RiskCalibration.UNRELIABLE);
-    assertThat(calibrated.getLast().assessment()).isEqualTo(RiskCalibration.EXPECTED);
+    assertThat(calibrated.getLast().assessment()).isEqualTo(RiskCalibration.UNCALIBRATED);
     assertThat(averaged).noneMatch(Version::isCalibrated);
   }
 
