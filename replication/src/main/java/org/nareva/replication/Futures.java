@@ -12,10 +12,10 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Bounded waits that report every failure as an {@link IOException}. */
-final class Futures {
+public final class Futures {
   private Futures() {}
 
-  static <T> T await(Future<T> future, Duration timeout) throws IOException {
+  public static <T> T await(Future<T> future, Duration timeout) throws IOException {
     try {
       return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
@@ -31,7 +31,7 @@ final class Futures {
    * Waits for a future that has its own timeout. A virtual thread's timed wait would wake the JDK's
    * timer thread.
    */
-  static <T> T await(Future<T> future) throws IOException {
+  public static <T> T await(Future<T> future) throws IOException {
     try {
       return future.get();
     } catch (ExecutionException e) {
@@ -48,7 +48,7 @@ final class Futures {
   }
 
   /** Returns whether {@code future} has succeeded or failed within {@code timeout}. */
-  static boolean awaitCompletion(Future<?> future, Duration timeout) throws IOException {
+  public static boolean awaitCompletion(Future<?> future, Duration timeout) throws IOException {
     try {
       future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
       return true;
@@ -60,7 +60,7 @@ final class Futures {
   }
 
   /** Sets the thread's interrupt status again, and returns the exception to throw. */
-  static InterruptedIOException restoreInterrupt(InterruptedException cause) {
+  public static InterruptedIOException restoreInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();
     InterruptedIOException exception = new InterruptedIOException("interrupted");
     exception.initCause(cause);
@@ -68,7 +68,7 @@ final class Futures {
   }
 
   /** Runs {@code task} on a virtual thread, which also runs the future's callbacks. */
-  static <T extends @Nullable Object> CompletableFuture<T> startTask(Callable<T> task) {
+  public static <T extends @Nullable Object> CompletableFuture<T> startTask(Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {

@@ -39,11 +39,11 @@ public record GroupConfig(
     }
   }
 
-  List<String> getOtherIds() {
+  public List<String> getOtherIds() {
     return peerIds.stream().filter(id -> !id.equals(selfId)).toList();
   }
 
-  int getMajority() {
+  public int getMajority() {
     return peerIds.size() / 2 + 1;
   }
 }

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.nareva.replication.peers.PeerClient;
+import org.nareva.replication.peers.PeerMethod;
 
 /** Times a fixed amount of disk and network work, which is the same on a leader and a follower. */
 final class LatencyProbe {

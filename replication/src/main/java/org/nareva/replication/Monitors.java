@@ -4,11 +4,11 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-final class Monitors {
+public final class Monitors {
   private Monitors() {}
 
   /** Waits on {@code monitor}, which the caller holds. Returns false after {@code timeout}. */
-  static boolean waitUntil(Object monitor, BooleanSupplier condition, Duration timeout)
+  public static boolean waitUntil(Object monitor, BooleanSupplier condition, Duration timeout)
       throws InterruptedException {
     long deadline = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.replication.consensus.RaftSettings;
 import org.nareva.storage.BlobId;
 
 class FailureTest {

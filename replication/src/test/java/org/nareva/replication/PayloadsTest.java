@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.storage.BlobId;
 
 class PayloadsTest {

@@ -16,6 +16,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.replication.consensus.EntryFormat;
+import org.nareva.replication.consensus.RaftSettings;
 import org.nareva.storage.BlobId;
 
 class SnapshotTest {

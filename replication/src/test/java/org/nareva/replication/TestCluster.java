@@ -23,12 +23,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
 /** An in-process group with real sockets, TLS and disks, and a proxy on each directed pair. */
-final class TestCluster implements AutoCloseable {
-  static final TestCredentials CREDENTIALS = TestCredentials.create();
+public final class TestCluster implements AutoCloseable {
+  public static final TestCredentials CREDENTIALS = TestCredentials.create();
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** Long enough for an election that must not succeed to have been tried. */
@@ -68,12 +69,12 @@ final class TestCluster implements AutoCloseable {
       return group.getPayloads();
     }
 
-    void start() throws IOException {
+    public void start() throws IOException {
       start(false);
     }
 
     /** Starts on a new port each time, so no stored address could work. */
-    void start(boolean overrideFence) throws IOException {
+    public void start(boolean overrideFence) throws IOException {
       int freePort;
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         freePort = socket.getLocalPort();
@@ -153,7 +154,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  static TestCluster start(Path directory, int size) throws Exception {
+  public static TestCluster start(Path directory, int size) throws Exception {
     TestCluster cluster = new TestCluster(directory, size);
     for (Node node : cluster.nodes) {
       node.start();
@@ -209,13 +210,13 @@ final class TestCluster implements AutoCloseable {
     return id;
   }
 
-  static byte[] createContent(long seed, int size) {
+  public static byte[] createContent(long seed, int size) {
     byte[] content = new byte[size];
     new SplittableRandom(seed).nextBytes(content);
     return content;
   }
 
-  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+  public static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime() - deadline).as("condition within %s", TIMEOUT).isNegative();

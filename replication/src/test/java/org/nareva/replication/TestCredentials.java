@@ -21,8 +21,9 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** A self-signed certificate, and a trust manager that admits it alone. */
-record TestCredentials(X509ExtendedKeyManager keyManager, X509ExtendedTrustManager trustManager) {
-  static TestCredentials create() {
+public record TestCredentials(
+    X509ExtendedKeyManager keyManager, X509ExtendedTrustManager trustManager) {
+  public static TestCredentials create() {
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);

@@ -1,0 +1,101 @@
+package org.nareva.replication.consensus;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.util.SizeInBytes;
+import org.nareva.storage.DurableFiles;
+
+/** Repairs what a crash can leave in Ratis's directory and Ratis cannot start from. */
+final class LogRecovery {
+  private static final String OPEN_SEGMENT_PREFIX = "log_inprogress_";
+
+  private LogRecovery() {}
+
+  /** Installing a snapshot renames its directory twice. This undoes a first rename on its own. */
+  static void restoreSnapshotDirectory(RaftStorageDirectory storage) throws IOException {
+    Path current = storage.getStateMachineDir().toPath();
+    for (Path renamed : listFiles(storage.getRoot().toPath(), current.getFileName() + ".tmp*")) {
+      if (Files.notExists(current) || listFiles(current, "*").isEmpty()) {
+        DurableFiles.move(renamed, current);
+      } else {
+        DurableFiles.deleteRecursively(renamed);
+      }
+    }
+    DurableFiles.deleteRecursively(storage.getTmpDir().toPath());
+  }
+
+  /**
+   * Deletes an open segment that an installed snapshot supersedes, and cuts off a torn write.
+   *
+   * @param hasPeers a torn write cannot be told from damage to an acknowledged entry. With peers,
+   *     cutting either off is a rollback, which the fence covers. Without, Ratis refuses to start.
+   */
+  static void repairOpenSegment(
+      RaftStorage storage, long snapshotIndex, boolean hasPeers, StaleMarker staleMarker)
+      throws IOException {
+    for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
+      if (!segment.getPath().getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX)) {
+        continue;
+      }
+      AtomicLong validSize = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
+      AtomicLong lastIndex = new AtomicLong();
+      int entryCount =
+          LogSegment.readSegmentFile(
+              segment.getPath().toFile(),
+              segment.getStartEnd(),
+              SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
+              hasPeers ? Log.CorruptionPolicy.WARN_AND_RETURN : Log.CorruptionPolicy.EXCEPTION,
+              null,
+              entry -> {
+                validSize.addAndGet(computeStoredSize(entry));
+                lastIndex.set(entry.getIndex());
+              });
+      if (hasDataAfter(segment.getPath(), validSize.get())) {
+        staleMarker.writeCause("had a torn or damaged log entry");
+      }
+      if (entryCount == 0 || lastIndex.get() < snapshotIndex) {
+        Files.delete(segment.getPath());
+      } else {
+        try (FileChannel channel = FileChannel.open(segment.getPath(), WRITE)) {
+          channel.truncate(validSize.get());
+        }
+      }
+    }
+  }
+
+  /** Ratis preallocates a segment with zeros. */
+  private static boolean hasDataAfter(Path segment, long offset) throws IOException {
+    byte[] content = Files.readAllBytes(segment);
+    return IntStream.range((int) offset, content.length).anyMatch(index -> content[index] != 0);
+  }
+
+  /** An entry is stored as a variable-length size, the message and a 4-byte checksum. */
+  private static int computeStoredSize(LogEntryProto entry) {
+    return CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
+  }
+
+  static List<Path> listFiles(Path directory, String glob) throws IOException {
+    List<Path> paths = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, glob)) {
+      files.forEach(paths::add);
+    }
+    return paths;
+  }
+}

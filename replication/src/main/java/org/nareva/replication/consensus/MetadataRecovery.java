@@ -1,0 +1,94 @@
+package org.nareva.replication.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.SizeInBytes;
+import org.nareva.storage.DurableFiles;
+
+/**
+ * Repairs the files that Ratis empties on a full disk and then cannot start from. Its {@code
+ * AtomicFileOutputStream} renames the temporary file over the old one even if the write failed.
+ */
+public final class MetadataRecovery {
+  private MetadataRecovery() {}
+
+  /** Runs before Ratis opens {@code raftDirectory}. */
+  public static void repairEmptyFiles(Path raftDirectory, String selfId, StaleMarker staleMarker)
+      throws IOException {
+    for (Path group : LogRecovery.listFiles(raftDirectory, "*")) {
+      if (!Files.isDirectory(group.resolve("current"))) {
+        continue;
+      }
+      // The members never change, and Ratis is given them at every start.
+      for (Path members :
+          LogRecovery.listFiles(group.resolve("current"), "raft-meta.{conf,bootstrap}")) {
+        if (isEmptyFile(members)) {
+          Files.delete(members);
+        }
+      }
+      Path termAndVote = group.resolve("current/raft-meta");
+      if (Files.notExists(termAndVote) || isEmptyFile(termAndVote)) {
+        staleMarker.writeCause("lost its term and vote");
+      }
+      if (isEmptyFile(termAndVote)) {
+        writeTermAndVote(termAndVote, findLastTerm(group), selfId);
+      }
+    }
+  }
+
+  /**
+   * Returns to the term of the last entry, with the vote of that term used up. A later term or vote
+   * is forgotten, which is a rollback that the fence covers. The log is kept, so nothing is lost
+   * even if the disks of all replicas were full together.
+   */
+  private static void writeTermAndVote(Path file, long term, String selfId) throws IOException {
+    Properties properties = new Properties();
+    properties.setProperty("term", Long.toString(term));
+    properties.setProperty("votedFor", selfId);
+    StringWriter text = new StringWriter();
+    properties.store(text, null);
+    DurableFiles.write(file, text.toString().getBytes(UTF_8));
+  }
+
+  private static long findLastTerm(Path group) throws IOException {
+    AtomicLong term = new AtomicLong();
+    for (Path file : LogRecovery.listFiles(group.resolve("current"), "log_*")) {
+      LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
+      if (segment != null) {
+        LogSegment.readSegmentFile(
+            file.toFile(),
+            segment.getStartEnd(),
+            SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
+            Log.CorruptionPolicy.WARN_AND_RETURN,
+            null,
+            entry -> term.accumulateAndGet(entry.getTerm(), Math::max));
+      }
+    }
+    // An interrupted installation leaves the snapshots in a renamed directory.
+    for (Path directory : LogRecovery.listFiles(group, "sm*")) {
+      for (Path file : LogRecovery.listFiles(directory, "*")) {
+        Matcher name =
+            SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString());
+        if (name.matches()) {
+          term.accumulateAndGet(Long.parseLong(name.group(1)), Math::max);
+        }
+      }
+    }
+    return term.get();
+  }
+
+  private static boolean isEmptyFile(Path file) throws IOException {
+    return Files.isRegularFile(file) && Files.size(file) == 0;
+  }
+}

@@ -1,0 +1,160 @@
+package org.nareva.replication.consensus;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.nareva.replication.Futures;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.peers.PeerClient;
+import org.nareva.replication.peers.PeerMethod;
+import org.nareva.replication.peers.PeerNetwork;
+
+/** Blocking proposals and linearizable reads on the local Ratis server. */
+public final class RaftClientCalls {
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration QUORUM_VALIDITY = Duration.ofSeconds(2);
+  private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
+
+  private final RaftServer.Division division;
+  private final StateAdapter state;
+  private final QuorumTracker quorum;
+  private final PeerNetwork network;
+  private final ClientId clientId = ClientId.randomId();
+
+  public RaftClientCalls(
+      RaftServer.Division division, StateAdapter state, QuorumTracker quorum, PeerNetwork network) {
+    this.division = division;
+    this.state = state;
+    this.quorum = quorum;
+    this.network = network;
+  }
+
+  /** Returns whether this replica leads, has applied earlier terms, and has a recent quorum. */
+  public boolean isLeading() {
+    DivisionInfo info = division.getInfo();
+    long sinceNanos = System.nanoTime() - QUORUM_VALIDITY.toNanos();
+    return info.isLeader()
+        && info.isLeaderReady()
+        && quorum.isConfirmedSince(info.getCurrentTerm(), sinceNanos);
+  }
+
+  /** Appends {@code data} in {@code term} or not at all, and waits until it is applied. */
+  public RaftClientReply commitEntry(ByteString data, long term) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(division.getId())
+            .setGroupId(division.getMemberId().getGroupId())
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(data))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    try {
+      CompletableFuture<RaftClientReply> pending;
+      synchronized (division) {
+        checkLeaderInTerm(term);
+        // The division appends on this thread; its server would pass the request to another.
+        pending = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+      }
+      RaftClientReply reply = Futures.await(pending, COMMIT_TIMEOUT);
+      if (!reply.isSuccess()) {
+        throw new NotLeaderException("the entry's commit is not confirmed", reply.getException());
+      }
+      return reply;
+    } catch (IOException | IllegalStateException e) {
+      throw new NotLeaderException("the entry's commit is not confirmed", e);
+    }
+  }
+
+  /** Commits an entry for a peer's start, and returns its position as that peer's mark. */
+  public LogPosition commitStartEntry() {
+    long term = division.getInfo().getCurrentTerm();
+    long index = commitEntry(ByteString.EMPTY, term).getLogIndex();
+    return new LogPosition(term, TermIndex.valueOf(term, index));
+  }
+
+  /**
+   * Returns an index that covers every commit before this call. Ratis's own linearizable read is
+   * not used: it skips the heartbeats if the commit index is unchanged since the previous read, so
+   * a deposed leader would answer from its old state.
+   */
+  long confirmReadIndex() throws IOException {
+    long term;
+    long readIndex;
+    synchronized (division) {
+      term = division.getInfo().getCurrentTerm();
+      checkLeaderInTerm(term);
+      readIndex = division.getRaftLog().getLastCommittedIndex();
+    }
+    try {
+      if (!quorum.confirmLeadership(term, QUORUM_TIMEOUT)) {
+        throw new NotLeaderException("no majority confirms term " + term);
+      }
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
+    return readIndex;
+  }
+
+  public void awaitLinearizable() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    if (leaderId == null) {
+      throw new NotLeaderException(division.getId() + " knows no leader");
+    }
+    try {
+      long readIndex =
+          leaderId.equals(division.getId()) ? confirmReadIndex() : requestReadIndex(leaderId);
+      if (!state.awaitApplied(readIndex, APPLY_TIMEOUT)) {
+        throw new NotLeaderException(division.getId() + " has not applied entry " + readIndex);
+      }
+    } catch (IOException e) {
+      throw new NotLeaderException("leader " + leaderId + " confirmed no read index", e);
+    }
+  }
+
+  private long requestReadIndex(RaftPeerId leaderId) throws IOException {
+    PeerClient leader = network.getPeer(leaderId.toString());
+    return ByteBuffer.wrap(leader.call(PeerMethod.GET_READ_INDEX, new byte[0], QUORUM_TIMEOUT))
+        .getLong();
+  }
+
+  public byte[] handleReadIndex() throws IOException {
+    return ByteBuffer.allocate(Long.BYTES).putLong(confirmReadIndex()).array();
+  }
+
+  /** Gives up leadership, if this replica has it. Does not wait. */
+  public void requestStepDown() throws IOException {
+    var _ =
+        division
+            .getRaftServer()
+            .transferLeadershipAsync(
+                new TransferLeadershipRequest(
+                    clientId,
+                    division.getId(),
+                    division.getMemberId().getGroupId(),
+                    CallId.getAndIncrement(),
+                    null,
+                    COMMIT_TIMEOUT.toMillis()));
+  }
+
+  private void checkLeaderInTerm(long term) {
+    DivisionInfo info = division.getInfo();
+    if (!info.isLeader() || !info.isLeaderReady() || info.getCurrentTerm() != term) {
+      throw new NotLeaderException(division.getId() + " is not the leader of term " + term);
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package org.nareva.replication.consensus;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.nareva.replication.GroupConfig;
+
+/** The Ratis configuration. Log fsync, log metadata and pre-vote keep their default: on. */
+public final class RaftSettings {
+  public static final int MAX_ENTRY_SIZE = 4 << 20;
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+  static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
+  public static final int SNAPSHOT_INTERVAL = 2048;
+
+  private RaftSettings() {}
+
+  public static RaftProperties createProperties(Path directory) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+    // The fallback, after FailoverMonitor's turn. It fires after one to two of these timeouts.
+    Rpc.setTimeoutMin(properties, toTimeDuration(ELECTION_TIMEOUT.toMillis() + 350));
+    Rpc.setTimeoutMax(properties, toTimeDuration(ELECTION_TIMEOUT.toMillis() + 650));
+    Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(300));
+    Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(700));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(2000));
+    // By default, a process that was paused for a minute closes its Raft server.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toTimeDuration(15_000));
+
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE + 8L));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheSizeMax(properties, SizeInBytes.valueOf("8MB"));
+    // RaftReceiver passes one append at a time.
+    Log.setAppendEntriesComposeEnabled(properties, false);
+
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, SNAPSHOT_INTERVAL);
+    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    Snapshot.setRetentionFileNum(properties, 2);
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, SNAPSHOT_INTERVAL / 4);
+    Log.setPurgeGap(properties, 1);
+    return properties;
+  }
+
+  /** Returns the group with ids alone: each replica has its own addresses for its peers. */
+  public static RaftGroup createGroup(GroupConfig config) {
+    UUID uuid = UUID.nameUUIDFromBytes(config.groupId().getBytes(StandardCharsets.UTF_8));
+    return RaftGroup.valueOf(
+        RaftGroupId.valueOf(uuid),
+        config.peerIds().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList());
+  }
+
+  private static TimeDuration toTimeDuration(long milliseconds) {
+    return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,265 @@
+package org.nareva.replication.consensus;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+import org.nareva.replication.Futures;
+import org.nareva.replication.Monitors;
+import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.payloads.BlobStore;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+
+/** Runs a {@link ReplicatedState} under Ratis, and adds the fsyncs that Ratis leaves out. */
+public final class StateAdapter extends BaseStateMachine {
+  /** What the state needs after the entry {@code appliedIndex}. */
+  public record PayloadUsage(long appliedIndex, Set<BlobId> inUse, Set<BlobId> reserved) {}
+
+  private final ReplicatedState state;
+  private final BlobStore store;
+  private final StaleMarker staleMarker;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Runnable changeListener;
+  private final SimpleStateMachineStorage snapshots = new SnapshotStorage();
+
+  /** Guards {@link #state} together with the applied index. */
+  private final Object stateLock = new Object();
+
+  private final Object appliedMonitor = new Object();
+  private volatile @Nullable RaftStorageDirectory directory;
+  private Set<String> syncedLogFiles = Set.of();
+
+  public StateAdapter(
+      ReplicatedState state,
+      BlobStore store,
+      StaleMarker staleMarker,
+      Consumer<Throwable> fatalErrorHandler,
+      Runnable changeListener) {
+    this.state = state;
+    this.store = store;
+    this.staleMarker = staleMarker;
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.changeListener = changeListener;
+  }
+
+  public PayloadUsage getPayloadUsage() {
+    synchronized (stateLock) {
+      return new PayloadUsage(
+          getAppliedIndex(),
+          Set.copyOf(state.getPayloadsInUse()),
+          Set.copyOf(state.getPayloadsReserved()));
+    }
+  }
+
+  public long getAppliedIndex() {
+    return getLastAppliedTermIndex().getIndex();
+  }
+
+  /** Returns whether the entry {@code index} is applied within {@code timeout}. */
+  boolean awaitApplied(long index, Duration timeout) throws IOException {
+    synchronized (appliedMonitor) {
+      try {
+        return Monitors.waitUntil(appliedMonitor, () -> getAppliedIndex() >= index, timeout);
+      } catch (InterruptedException e) {
+        throw Futures.restoreInterrupt(e);
+      }
+    }
+  }
+
+  /** Makes an installed snapshot durable, waits until it is loaded, and returns its index. */
+  long awaitInstallation(long index, Duration timeout) throws IOException {
+    DurableFiles.syncDirectory(getDirectory().getRoot().toPath());
+    if (!awaitApplied(index, timeout)) {
+      throw new IOException("snapshot " + index + " was not loaded within " + timeout);
+    }
+    return index;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, groupId, storage);
+    directory = storage.getStorageDir();
+    LogRecovery.restoreSnapshotDirectory(getDirectory());
+    snapshots.init(storage);
+    reinitialize();
+    boolean hasPeers = server.getDivision(groupId).getGroup().getPeers().size() > 1;
+    LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers, staleMarker);
+    if (snapshots.getLatestSnapshot() == null
+        && LogSegmentPath.getLogSegmentPaths(storage).isEmpty()) {
+      staleMarker.writeCause("started with an empty log");
+    }
+    // Ratis takes whatever a killed process left in the page cache as durable.
+    DurableFiles.syncRecursively(getDirectory().getRoot().toPath().resolve(".."));
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
+    synchronized (stateLock) {
+      if (snapshot != null) {
+        state.restoreSnapshot(readSnapshot(snapshot));
+        setLastAppliedTermIndex(snapshot.getTermIndex());
+      }
+      getLifeCycle().transition(LifeCycle.State.RUNNING);
+    }
+    notifyApplied();
+  }
+
+  private static byte[] readSnapshot(SingleFileSnapshotInfo snapshot) throws IOException {
+    Path file = snapshot.getFile().getPath();
+    byte[] content = Files.readAllBytes(file);
+    if (!computeChecksum(content).equals(snapshot.getFile().getFileDigest())) {
+      throw new IOException("snapshot " + file + " does not match its checksum");
+    }
+    return content;
+  }
+
+  /** Ratis calls this before it moves a received snapshot into place and purges the log. */
+  @Override
+  public void pause() {
+    try {
+      DurableFiles.syncRecursively(getDirectory().getTmpDir().toPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    synchronized (stateLock) {
+      if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+        getLifeCycle().transition(LifeCycle.State.PAUSED);
+      }
+    }
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    synchronized (stateLock) {
+      if (getLifeCycleState() != LifeCycle.State.RUNNING) {
+        return RaftLog.INVALID_LOG_INDEX;
+      }
+      TermIndex last = getLastAppliedTermIndex();
+      byte[] content = state.createSnapshot();
+      File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
+      MD5Hash checksum = computeChecksum(content);
+      // The checksum is written first, so that no snapshot exists without one.
+      MD5FileUtil.saveMD5File(file, checksum);
+      DurableFiles.write(file.toPath(), content);
+      snapshots.updateLatestSnapshot(
+          new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), last));
+      return last.getIndex();
+    }
+  }
+
+  private static MD5Hash computeChecksum(byte[] content) {
+    return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    byte[] result;
+    try {
+      synchronized (stateLock) {
+        result = EntryFormat.readCommand(entry).map(state::apply).orElseGet(() -> new byte[0]);
+        updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      }
+    } catch (RuntimeException | Error e) {
+      fatalErrorHandler.accept(e);
+      throw e;
+    }
+    EntryFormat.readPayloads(entry).forEach(store::endLease);
+    notifyApplied();
+    return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+    notifyApplied();
+  }
+
+  private void notifyApplied() {
+    synchronized (appliedMonitor) {
+      appliedMonitor.notifyAll();
+    }
+  }
+
+  /**
+   * Ratis's log thread calls this before each fsync of the log. Ratis never fsyncs the directory,
+   * so a new segment, or the term that was renamed into place before it, could vanish.
+   */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    Path logDirectory = getDirectory().getCurrentDir().toPath();
+    try (Stream<Path> files = Files.list(logDirectory)) {
+      Set<String> names = files.map(Path::toString).collect(Collectors.toSet());
+      if (!names.equals(syncedLogFiles)) {
+        DurableFiles.syncDirectory(logDirectory);
+        syncedLogFiles = names;
+      }
+      return CompletableFuture.allOf();
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    fatalErrorHandler.accept(cause);
+  }
+
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto unused) {
+    changeListener.run();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    changeListener.run();
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    changeListener.run();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  private RaftStorageDirectory getDirectory() {
+    return Objects.requireNonNull(directory, "Ratis has not initialized the state machine");
+  }
+}

@@ -1,0 +1,341 @@
+package org.nareva.replication.payloads;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nareva.replication.CorruptPayloadException;
+import org.nareva.replication.Monitors;
+import org.nareva.replication.payloads.PrefixVerifier.Origin;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One payload on this disk: absent, a prefix, or complete. Uploads, pushes and fetches all append
+ * at explicit offsets, so they may overlap or repeat.
+ *
+ * <p>Invariants: a prefix reaches the full size only if its hash matches, and a payload is complete
+ * only after its file and directory are fsynced.
+ */
+final class Blob {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Blob.class);
+
+  // The JDK adds a platform thread for each virtual thread that is blocked in an fsync.
+  private static final Semaphore FSYNC_PERMITS = new Semaphore(16, true);
+
+  private final BlobId id;
+  private final Path prefixFile;
+  private final Path completeFile;
+  private final Consumer<IOException> writeFailureHandler;
+
+  /** Held across fsyncs and whole-file hashing, so that this object's monitor is not. */
+  private final Object fileLock = new Object();
+
+  /** Lets one thread at a time fetch this payload. */
+  final ReentrantLock fetchLock = new ReentrantLock();
+
+  private volatile long length;
+  private volatile boolean complete;
+  private volatile long lastAppendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
+
+  /** The least length that a thread waits for. A shorter append wakes nobody. */
+  private long awaitedLength = Long.MAX_VALUE;
+
+  /** Set after a hash mismatch: the peers' prefixes came from the same bytes. */
+  private volatile boolean peerPrefixSuspect;
+
+  private PrefixVerifier verifier;
+
+  /** The origin of the first {@link #length} bytes. It is written before that field. */
+  private volatile Origin origin = Origin.UNKNOWN;
+
+  /** The prefix file, which stays open from an append until it is sealed or deleted. */
+  private @Nullable FileChannel appendChannel;
+
+  /** The complete file's modification time when it last matched its hash. */
+  private volatile @Nullable FileTime verifiedTime;
+
+  Blob(BlobId id, Path prefixFile, Path completeFile, Consumer<IOException> writeFailureHandler) {
+    this.id = id;
+    this.prefixFile = prefixFile;
+    this.completeFile = completeFile;
+    this.writeFailureHandler = writeFailureHandler;
+    complete = Files.exists(completeFile);
+    // An old prefix of the full size loses its last byte, whose append then checks the hash.
+    length =
+        complete ? id.size() : Math.min(prefixFile.toFile().length(), Math.max(0, id.size() - 1));
+    verifier = new PrefixVerifier(prefixFile, length);
+  }
+
+  BlobId getId() {
+    return id;
+  }
+
+  Path getFile() {
+    return completeFile;
+  }
+
+  long getLength() {
+    return length;
+  }
+
+  boolean isComplete() {
+    return complete;
+  }
+
+  boolean isVerified() {
+    return verifiedTime != null;
+  }
+
+  boolean isPeerPrefixSuspect() {
+    return peerPrefixSuspect;
+  }
+
+  /** Returns whether such bytes would extend the prefix without a new hash of its file. */
+  boolean isContinuedBy(long offset, Origin source) {
+    return offset == length
+        && (offset == 0 || (source.id() == origin.id() && !source.equals(Origin.UNKNOWN)));
+  }
+
+  long append(long offset, ByteBuffer data) throws IOException {
+    return append(offset, data, Origin.UNKNOWN);
+  }
+
+  /**
+   * Appends the part of {@code data} that lies past the prefix; nothing if {@code offset} leaves a
+   * gap. Returns the prefix's length. Does not move {@code data}'s position.
+   *
+   * @throws CorruptPayloadException if the content does not match the id; the prefix is deleted
+   */
+  synchronized long append(long offset, ByteBuffer data, Origin source) throws IOException {
+    long end = offset + data.remaining();
+    if (offset < 0 || end > id.size()) {
+      throw new CorruptPayloadException("bytes " + offset + " to " + end + " lie outside " + id);
+    }
+    if (offset > length || end <= length) {
+      return length;
+    }
+    ByteBuffer newData = data.duplicate().position(data.position() + (int) (length - offset));
+    try {
+      if (!writePrefix(newData.duplicate())) {
+        deletePrefix();
+        return 0;
+      }
+      verifier.update(newData, source);
+    } catch (IOException e) {
+      writeFailureHandler.accept(e);
+      closeAppendChannel();
+      throw e;
+    }
+    if (end == id.size()) {
+      checkHash();
+    }
+    origin = verifier.getOrigin();
+    length = end;
+    lastAppendNanos = System.nanoTime();
+    if (end >= awaitedLength) {
+      awaitedLength = Long.MAX_VALUE;
+      notifyAll();
+    }
+    return end;
+  }
+
+  /** Returns false if the file has lost a part of the prefix. */
+  private boolean writePrefix(ByteBuffer data) throws IOException {
+    if (appendChannel == null) {
+      appendChannel = FileChannel.open(prefixFile, CREATE, WRITE);
+      appendChannel.truncate(length);
+    }
+    if (appendChannel.size() < length) {
+      return false;
+    }
+    for (long position = length; data.hasRemaining(); ) {
+      position += appendChannel.write(data, position);
+    }
+    return true;
+  }
+
+  private synchronized void closeAppendChannel() throws IOException {
+    FileChannel channel = appendChannel;
+    appendChannel = null;
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  private synchronized void checkHash() throws IOException {
+    if (!verifier.finish(id)) {
+      rejectPrefix();
+      throw new CorruptPayloadException("the content does not match " + id);
+    }
+  }
+
+  /** Makes a prefix of the full size durable, and returns whether the payload is complete. */
+  boolean seal() throws IOException {
+    synchronized (fileLock) {
+      if (complete || length < id.size()) {
+        return complete;
+      }
+      if (id.size() == 0) {
+        checkHash();
+      }
+      try (FileChannel channel = FileChannel.open(prefixFile, CREATE, WRITE)) {
+        if (channel.size() != id.size()) {
+          deletePrefix();
+          return false;
+        }
+        forceFile(channel);
+        adoptFile(prefixFile, origin);
+        return true;
+      } catch (ClosedByInterruptException e) {
+        throw e;
+      } catch (IOException e) {
+        // After a failed fsync the kernel may report the lost pages as clean, so none is kept.
+        deletePrefix();
+        writeFailureHandler.accept(e);
+        throw e;
+      }
+    }
+  }
+
+  private static void forceFile(FileChannel channel) throws IOException {
+    FSYNC_PERMITS.acquireUninterruptibly();
+    try {
+      channel.force(true);
+    } finally {
+      FSYNC_PERMITS.release();
+    }
+  }
+
+  /** Takes over an fsynced file whose hash the caller has computed. */
+  void adoptFile(Path file, Origin fileOrigin) throws IOException {
+    synchronized (fileLock) {
+      FileTime modified = Files.getLastModifiedTime(file);
+      DurableFiles.move(file, completeFile);
+      synchronized (this) {
+        Files.deleteIfExists(prefixFile);
+        closeAppendChannel();
+        verifiedTime = modified;
+        origin = fileOrigin;
+        length = id.size();
+        complete = true;
+        notifyAll();
+      }
+    }
+  }
+
+  /**
+   * Returns whether the complete file is intact, and deletes it if it is corrupt. Unless {@code
+   * rehash} is set, a verified file with unchanged size and modification time is not read again.
+   */
+  boolean verify(boolean rehash) throws IOException {
+    if (!complete) {
+      return false;
+    }
+    synchronized (fileLock) {
+      if (!complete) {
+        return false;
+      }
+      try {
+        BasicFileAttributes file = Files.readAttributes(completeFile, BasicFileAttributes.class);
+        boolean unchanged =
+            file.size() == id.size() && file.lastModifiedTime().equals(verifiedTime);
+        if ((unchanged && !rehash) || BlobId.compute(completeFile).equals(id)) {
+          verifiedTime = file.lastModifiedTime();
+          return true;
+        }
+        LOGGER.warn("{} is corrupt", completeFile);
+      } catch (NoSuchFileException e) {
+        LOGGER.warn("{} is missing", completeFile);
+      }
+      deleteFiles();
+      return false;
+    }
+  }
+
+  /**
+   * Fills {@code target} from {@code offset}, which the caller has checked against the length, and
+   * returns the origin of those bytes.
+   */
+  Origin read(long offset, ByteBuffer target) throws IOException {
+    Origin before = origin;
+    long position = offset;
+    try (FileChannel channel = openForReading()) {
+      while (target.hasRemaining()) {
+        int count = channel.read(target, position);
+        if (count < 0) {
+          throw new EOFException(id + " ends at offset " + position);
+        }
+        position += count;
+      }
+    }
+    return origin.id() == before.id() ? before : Origin.UNKNOWN;
+  }
+
+  private FileChannel openForReading() throws IOException {
+    try {
+      return FileChannel.open(complete ? completeFile : prefixFile, READ);
+    } catch (NoSuchFileException e) {
+      return FileChannel.open(completeFile, READ); // A concurrent seal has renamed it.
+    }
+  }
+
+  /** Returns once the prefix has {@code minimum} bytes, or after {@code timeout}. */
+  synchronized void awaitLength(long minimum, Duration timeout) throws InterruptedException {
+    Monitors.waitUntil(
+        this,
+        () -> {
+          if (length < minimum) {
+            awaitedLength = Math.min(awaitedLength, minimum);
+          }
+          return length >= minimum;
+        },
+        timeout);
+  }
+
+  /** Returns whether a byte has arrived within the last {@code interval}. */
+  boolean isGrowing(Duration interval) {
+    return length < id.size() && System.nanoTime() - lastAppendNanos < interval.toNanos();
+  }
+
+  /** Deletes a prefix that is short of the full size, and stops resuming from the peers' copies. */
+  synchronized void rejectPrefix() throws IOException {
+    peerPrefixSuspect = true;
+    if (length < id.size()) {
+      deletePrefix();
+    }
+  }
+
+  private synchronized void deletePrefix() throws IOException {
+    origin = Origin.UNKNOWN;
+    length = 0;
+    verifier = new PrefixVerifier(prefixFile, 0);
+    closeAppendChannel();
+    Files.deleteIfExists(prefixFile);
+  }
+
+  synchronized void deleteFiles() throws IOException {
+    complete = false;
+    verifiedTime = null;
+    deletePrefix();
+    Files.deleteIfExists(completeFile);
+  }
+}

@@ -1,0 +1,256 @@
+package org.nareva.replication.payloads;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+
+/**
+ * The payloads on this disk, and what protects each from deletion: a pin while a thread works on
+ * it, a lease until an applied command names it, or the caller of {@link #deleteUnused}.
+ */
+public final class BlobStore {
+  /** Covers the gap between a payload's arrival and the command that reserves or names it. */
+  static final Duration TRANSFER_LEASE = Duration.ofSeconds(15);
+
+  private static final Duration PUT_LEASE = Duration.ofMinutes(5);
+  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,18})");
+
+  private final Path payloadDirectory;
+  private final Path uploadDirectory;
+  private final Consumer<IOException> writeFailureHandler;
+  private final Map<BlobId, Slot> slots = new ConcurrentHashMap<>();
+
+  /** A payload and its protection. The fields are guarded by the slot's monitor. */
+  private static final class Slot {
+    final Blob blob;
+    int pinCount;
+    long lastUnpinNanos = System.nanoTime();
+    long leaseEndNanos = lastUnpinNanos;
+    boolean discarded;
+    boolean removed;
+
+    Slot(Blob blob) {
+      this.blob = blob;
+    }
+  }
+
+  /** Keeps one payload's files until it is closed. */
+  static final class Pin implements AutoCloseable {
+    private final Slot slot;
+    private boolean closed;
+
+    private Pin(Slot slot) {
+      this.slot = slot;
+    }
+
+    Blob getBlob() {
+      return slot.blob;
+    }
+
+    void extendLease(Duration lease) {
+      long end = System.nanoTime() + lease.toNanos();
+      synchronized (slot) {
+        slot.discarded = false;
+        if (end - slot.leaseEndNanos > 0) {
+          slot.leaseEndNanos = end;
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (slot) {
+        if (!closed) {
+          closed = true;
+          slot.pinCount--;
+          slot.lastUnpinNanos = System.nanoTime();
+        }
+      }
+    }
+  }
+
+  /** Pins that are released together. */
+  public record Pins(List<Pin> pins) implements AutoCloseable {
+    List<Blob> getBlobs() {
+      return pins.stream().map(Pin::getBlob).toList();
+    }
+
+    @Override
+    public void close() {
+      pins.forEach(Pin::close);
+    }
+  }
+
+  public BlobStore(Path dataDirectory, Consumer<IOException> writeFailureHandler)
+      throws IOException {
+    payloadDirectory = dataDirectory.resolve("payloads");
+    uploadDirectory = dataDirectory.resolve("uploads");
+    this.writeFailureHandler = writeFailureHandler;
+    for (Path directory : List.of(payloadDirectory, uploadDirectory)) {
+      DurableFiles.createDirectories(directory);
+      DurableFiles.syncDirectory(directory); // A killed process may have left a rename unsynced.
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+        for (Path file : files) {
+          loadFile(file);
+        }
+      }
+    }
+  }
+
+  private void loadFile(Path file) throws IOException {
+    Matcher name = FILE_NAME.matcher(file.getFileName().toString());
+    if (name.matches()) {
+      try (Pin pin = acquirePin(new BlobId(name.group(1), Long.parseLong(name.group(2))))) {
+        pin.extendLease(TRANSFER_LEASE);
+      }
+    } else if (file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
+      Files.delete(file);
+    }
+  }
+
+  Pin acquirePin(BlobId id) {
+    while (true) {
+      Slot slot = slots.computeIfAbsent(id, this::createSlot);
+      synchronized (slot) {
+        if (!slot.removed) {
+          slot.pinCount++;
+          return new Pin(slot);
+        }
+      }
+    }
+  }
+
+  public Pins acquirePins(Collection<BlobId> ids) {
+    return new Pins(ids.stream().distinct().map(this::acquirePin).toList());
+  }
+
+  private Slot createSlot(BlobId id) {
+    String name = id.hash() + "-" + id.size();
+    return new Slot(
+        new Blob(
+            id,
+            uploadDirectory.resolve(name),
+            payloadDirectory.resolve(name),
+            writeFailureHandler));
+  }
+
+  public boolean contains(BlobId id) {
+    Slot slot = slots.get(id);
+    return slot != null && slot.blob.isComplete() && Files.exists(slot.blob.getFile());
+  }
+
+  public BlobId put(DurableFiles.Writer writer) throws IOException {
+    HashingWriter content = new HashingWriter(writer);
+    try {
+      Path temporary = DurableFiles.writeTemporary(uploadDirectory, content);
+      try (Pin pin = acquirePin(BlobId.of(content.digest.digest(), Files.size(temporary)))) {
+        pin.extendLease(PUT_LEASE);
+        pin.getBlob()
+            .adoptFile(temporary, PrefixVerifier.Origin.create(content.checksum.getValue()));
+        return pin.getBlob().getId();
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
+    } catch (IOException e) {
+      if (!content.inCallerCode) {
+        writeFailureHandler.accept(e);
+      }
+      throw e;
+    }
+  }
+
+  /** Hashes a caller's output, and tells the caller's own exceptions from those of the disk. */
+  private static final class HashingWriter implements DurableFiles.Writer {
+    final MessageDigest digest = BlobId.createDigest();
+    final CRC32C checksum = new CRC32C();
+    private final DurableFiles.Writer writer;
+    boolean inCallerCode;
+
+    HashingWriter(DurableFiles.Writer writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void writeTo(OutputStream file) throws IOException {
+      inCallerCode = true;
+      writer.writeTo(
+          new DigestOutputStream(new CheckedOutputStream(file, checksum), digest) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+              inCallerCode = false;
+              super.write(bytes, offset, length);
+              inCallerCode = true;
+            }
+          });
+      inCallerCode = false;
+    }
+  }
+
+  /** From now on, the state machine alone decides whether {@code id} is kept. */
+  public void endLease(BlobId id) {
+    Slot slot = slots.get(id);
+    if (slot != null) {
+      synchronized (slot) {
+        slot.leaseEndNanos = System.nanoTime();
+      }
+    }
+  }
+
+  /** Deletes a prefix now, and lets a complete payload go even if it is reserved. */
+  void discard(BlobId id) throws IOException {
+    try (Pin pin = acquirePin(id)) {
+      synchronized (pin.slot) {
+        pin.slot.discarded = true;
+      }
+      endLease(id);
+      pin.getBlob().rejectPrefix();
+    }
+  }
+
+  /**
+   * Deletes every unprotected payload.
+   *
+   * @param sinceNanos a time before {@code needed} was computed. A payload that was pinned after it
+   *     is kept, since the pin's holder may have appended an entry that {@code needed} misses.
+   */
+  public void deleteUnused(Set<BlobId> needed, Set<BlobId> reserved, long sinceNanos)
+      throws IOException {
+    for (Slot slot : List.copyOf(slots.values())) {
+      BlobId id = slot.blob.getId();
+      if (needed.contains(id)) {
+        continue;
+      }
+      synchronized (slot) {
+        if (slot.pinCount > 0
+            || slot.lastUnpinNanos - sinceNanos >= 0
+            || slot.leaseEndNanos - sinceNanos >= 0) {
+          continue;
+        }
+        if (!reserved.contains(id)) {
+          slot.blob.deleteFiles();
+          slot.removed = true;
+          slots.remove(id);
+        } else if (slot.discarded) {
+          slot.blob.deleteFiles();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The content-addressed store beside the log, and its copies on other replicas. */
+@NullMarked
+package org.nareva.replication.payloads;
+
+import org.jspecify.annotations.NullMarked;

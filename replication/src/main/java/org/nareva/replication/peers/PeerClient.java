@@ -1,0 +1,131 @@
+package org.nareva.replication.peers;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
+import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.ratis.util.function.CheckedSupplier;
+import org.nareva.replication.Futures;
+
+/**
+ * Calls to one peer. Payloads and snapshots use several bulk connections, so that heartbeats on the
+ * control connection never queue behind them. Never retries.
+ */
+public final class PeerClient {
+  /**
+   * Many networks limit the rate of a single TCP connection, or route it over one of many paths.
+   */
+  static final int BULK_CONNECTION_COUNT = 4;
+
+  private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
+  private static final long RESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record BulkConnection(PeerConnection connection, AtomicInteger callCount) {}
+
+  public final CatchUpQueue catchUpQueue = new CatchUpQueue(PeerLoad.MAX_CALLS);
+
+  private final String id;
+  private final PeerConnection control;
+  private final List<BulkConnection> bulkConnections;
+  private final PeerLoad load = new PeerLoad();
+
+  // One for each direction of the data, so that a fetch does not queue behind pushes.
+  private final Semaphore sendPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
+  private final Semaphore readPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
+
+  PeerClient(String id, PeerConnection control, List<PeerConnection> bulk) {
+    this.id = id;
+    this.control = control;
+    bulkConnections =
+        bulk.stream()
+            .map(connection -> new BulkConnection(connection, new AtomicInteger()))
+            .toList();
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  /** Returns whether the peer has answered a control call within the last second. */
+  public boolean isResponsive() {
+    return System.nanoTime() - control.getLastReplyNanos() < RESPONSIVE_NANOS;
+  }
+
+  public PeerLoad.Estimate estimateLoad() {
+    return load.getEstimate(System.nanoTime(), isResponsive());
+  }
+
+  /** Starts a control call. The future's callbacks run on a network thread, and must not block. */
+  public CompletableFuture<byte[]> startCall(PeerMethod method, byte[] request, Duration timeout) {
+    return control.startCall(method, Unpooled.wrappedBuffer(request), timeout);
+  }
+
+  public byte[] call(PeerMethod method, byte[] request, Duration timeout) throws IOException {
+    return Futures.await(startCall(method, request, timeout), timeout.multipliedBy(2));
+  }
+
+  public byte[] callBulk(PeerMethod method, CheckedSupplier<ByteBuf, IOException> request)
+      throws IOException {
+    return Futures.await(startBulkCall(method, request));
+  }
+
+  /**
+   * Builds the request only once a permit is free, which bounds the memory for one peer. The future
+   * completes within {@link #BULK_TIMEOUT}.
+   */
+  public CompletableFuture<byte[]> startBulkCall(
+      PeerMethod method, CheckedSupplier<ByteBuf, IOException> request) throws IOException {
+    Semaphore permits = method == PeerMethod.READ_PAYLOAD ? readPermits : sendPermits;
+    long startNanos = System.nanoTime();
+    load.recordStart(startNanos);
+    ByteBuf body;
+    try {
+      body = buildWithPermit(permits, request);
+    } catch (IOException | RuntimeException e) {
+      load.recordEnd(startNanos, System.nanoTime(), false);
+      throw e;
+    }
+    BulkConnection bulk =
+        Collections.min(bulkConnections, Comparator.comparingInt(entry -> entry.callCount.get()));
+    bulk.callCount.incrementAndGet();
+    return bulk.connection
+        .startCall(method, body, BULK_TIMEOUT)
+        .whenComplete(
+            (_, failure) -> {
+              bulk.callCount.decrementAndGet();
+              load.recordEnd(startNanos, System.nanoTime(), failure == null);
+              permits.release();
+            });
+  }
+
+  private ByteBuf buildWithPermit(Semaphore permits, CheckedSupplier<ByteBuf, IOException> request)
+      throws IOException {
+    try {
+      if (!permits.tryAcquire(BULK_TIMEOUT.toNanos(), NANOSECONDS)) {
+        throw new IOException("peer " + id + " has " + PeerLoad.MAX_CALLS + " unanswered calls");
+      }
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
+    try {
+      return request.get();
+    } catch (IOException | RuntimeException e) {
+      permits.release();
+      throw e;
+    }
+  }
+
+  public void close() {
+    control.close();
+    bulkConnections.forEach(bulk -> bulk.connection.close());
+  }
+}

@@ -1,0 +1,159 @@
+package org.nareva.replication.payloads;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.CorruptPayloadException;
+import org.nareva.replication.TestCluster;
+import org.nareva.replication.payloads.PrefixVerifier.Origin;
+import org.nareva.storage.BlobId;
+
+class BlobStoreTest {
+  @TempDir Path directory;
+  private final List<IOException> writeFailures = new ArrayList<>();
+
+  @Test
+  void keepsPayloadThatIsLeasedPinnedOrWasPinnedDuringScan() throws IOException {
+    BlobStore store = new BlobStore(directory, writeFailures::add);
+    BlobId id = store.put(output -> output.write(1));
+    store.deleteUnused(Set.of(), Set.of(), System.nanoTime());
+    assertThat(store.contains(id)).as("leased").isTrue();
+
+    store.endLease(id);
+    long scanStartNanos = System.nanoTime() + 1;
+    try (BlobStore.Pin _ = store.acquirePin(id)) {
+      store.deleteUnused(Set.of(), Set.of(), System.nanoTime() + 1);
+      assertThat(store.contains(id)).as("pinned").isTrue();
+    }
+    store.deleteUnused(Set.of(), Set.of(), scanStartNanos);
+    assertThat(store.contains(id)).as("pinned during the scan").isTrue();
+    store.deleteUnused(Set.of(), Set.of(id), System.nanoTime() + 1);
+    assertThat(store.contains(id)).as("reserved").isTrue();
+    store.deleteUnused(Set.of(), Set.of(), System.nanoTime() + 1);
+    assertThat(directory.resolve("payloads")).isEmptyDirectory();
+  }
+
+  @Test
+  void overlappingRepeatedAndEarlyAppendsProduceExactContent() throws IOException {
+    byte[] content = TestCluster.createContent(1, 10_000);
+    SplittableRandom random = new SplittableRandom(2);
+    try (BlobStore.Pin pin =
+        new BlobStore(directory, writeFailures::add).acquirePin(BlobId.compute(content))) {
+      Blob blob = pin.getBlob();
+      while (!blob.seal()) {
+        long before = blob.getLength();
+        int offset = Math.clamp(before + random.nextInt(-200, 50), 0, content.length);
+        int end = Math.min(content.length, offset + random.nextInt(300));
+        assertThat(blob.append(offset, ByteBuffer.wrap(content, offset, end - offset)))
+            .isEqualTo(offset > before ? before : Math.max(before, end));
+      }
+      assertThat(blob.getFile()).hasBinaryContent(content);
+    }
+  }
+
+  @Test
+  void acceptsCopyOfOneOriginAndRelaysThatOrigin() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Origin origin = storeOriginal(content);
+    Blob copy = createBlob("copy", content);
+
+    copy.append(0, ByteBuffer.wrap(content, 0, 500), new Origin(origin.id(), -1));
+    copy.append(500, ByteBuffer.wrap(content, 500, 500), origin);
+
+    assertThat(copy.seal()).isTrue();
+    assertThat(copy.read(0, ByteBuffer.allocate(1))).isEqualTo(origin);
+  }
+
+  @Test
+  void rejectsDamagedCopyOfOneOrigin() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Origin origin = storeOriginal(content);
+    Blob copy = createBlob("copy", content);
+    content[7] = (byte) ~content[7];
+
+    assertThatThrownBy(() -> copy.append(0, ByteBuffer.wrap(content), origin))
+        .isInstanceOf(CorruptPayloadException.class);
+  }
+
+  @Test
+  void rejectsForgedChecksumInPrefixOfAnotherOrigin() throws IOException {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Origin origin = storeOriginal(content);
+    byte[] forged = content.clone();
+    // Adding the generator polynomial leaves a CRC unchanged.
+    ByteBuffer words = ByteBuffer.wrap(forged).order(ByteOrder.LITTLE_ENDIAN);
+    words.putLong(0, words.getLong(0) ^ 0x105EC76F1L);
+    assertThat(storeOriginal(forged).checksum()).isEqualTo(origin.checksum());
+    Blob copy = createBlob("copy", content);
+    copy.append(0, ByteBuffer.wrap(forged, 0, 500), new Origin(origin.id() + 1, -1));
+
+    assertThatThrownBy(() -> copy.append(500, ByteBuffer.wrap(content, 500, 500), origin))
+        .isInstanceOf(CorruptPayloadException.class);
+  }
+
+  @Test
+  void changesOriginWhenPrefixRestarts() throws IOException {
+    Blob blob = createBlob("original", new byte[2]);
+    blob.append(0, ByteBuffer.allocate(1));
+    Origin first = blob.read(0, ByteBuffer.allocate(1));
+
+    blob.rejectPrefix();
+    blob.append(0, ByteBuffer.allocate(1));
+
+    assertThat(blob.read(0, ByteBuffer.allocate(1)).id()).isNotEqualTo(first.id());
+  }
+
+  private Origin storeOriginal(byte[] content) throws IOException {
+    Blob blob = createBlob("original", content);
+    blob.append(0, ByteBuffer.wrap(content));
+    return blob.read(0, ByteBuffer.allocate(1));
+  }
+
+  private Blob createBlob(String replicaName, byte[] content) throws IOException {
+    return new BlobStore(directory.resolve(replicaName), writeFailures::add)
+        .acquirePin(BlobId.compute(content))
+        .getBlob();
+  }
+
+  @Test
+  void interruptedVerificationKeepsPayload() throws IOException {
+    BlobId id = new BlobStore(directory, writeFailures::add).put(output -> output.write(1));
+    try (BlobStore.Pin pin = new BlobStore(directory, writeFailures::add).acquirePin(id)) {
+      Thread.currentThread().interrupt();
+      try {
+        assertThat(pin.getBlob().verify(true)).isTrue();
+      } catch (ClosedByInterruptException expected) {
+        // Whether a file read is interruptible depends on the JDK.
+      } finally {
+        assertThat(Thread.interrupted()).isTrue();
+      }
+      assertThat(pin.getBlob().verify(true)).isTrue();
+    }
+  }
+
+  @Test
+  void callerExceptionInPutIsNotDiskFailure() throws IOException {
+    BlobStore store = new BlobStore(directory, writeFailures::add);
+    assertThatThrownBy(
+            () ->
+                store.put(
+                    output -> {
+                      output.write(new byte[10]);
+                      throw new IOException("planted failure");
+                    }))
+        .hasMessage("planted failure");
+    assertThat(writeFailures).isEmpty();
+    assertThat(directory.resolve("uploads")).isEmptyDirectory();
+  }
+}
