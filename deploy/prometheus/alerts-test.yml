@@ -2,6 +2,18 @@
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
+  - name: the third paid round without a version alerts
+    interval: 1m
+    input_series:
+      - {series: nareva_unserved_paid_rounds, values: 0 1 2 3 0}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: NarevaPaidRoundsWasted, exp_alerts: []}
+      - eval_time: 3m
+        alertname: NarevaPaidRoundsWasted
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Sites paid for 3 rounds in a row without a served version, so rounds open less often."}
+      - {eval_time: 4m, alertname: NarevaPaidRoundsWasted, exp_alerts: []}
   - name: a stalled federation alerts until it is paused
     interval: 1m
     input_series:

@@ -115,6 +115,10 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Training is paused. The status command shows why."}
+      - alert: NarevaPaidRoundsWasted
+        expr: max(nareva_unserved_paid_rounds) >= 3
+        labels: {severity: critical}
+        annotations: {summary: "Sites paid for {{ $value }} rounds in a row without a served version, so rounds open less often."}
       - alert: NarevaManyTrainersFail
         expr: max(nareva_trainer_failure_evidence) >= 1
         labels: {severity: critical}

@@ -63,6 +63,9 @@ public sealed interface AggregatorEvent {
   /** No round will open until an operator resumes training. */
   record Paused(String cause) implements AggregatorEvent {}
 
+  /** Rounds open less often, because sites have repeatedly paid without a result. */
+  record OpeningsDelayed(String cause) implements AggregatorEvent {}
+
   /** A step failed and will be retried. */
   record StepFailed(String step, Throwable cause) implements AggregatorEvent {}
 

@@ -121,7 +121,7 @@ public final class AggregatorNode implements AutoCloseable {
     var authorizer = new Authorizer(replica, role, children);
     var binder = new MethodBinder();
     role.bindMethods(binder, authorizer);
-    new RoundHandlers(replica, authorizer).bindMethods(binder);
+    new RoundHandlers(replica, authorizer, role).bindMethods(binder);
     new VersionHandlers(authorizer, versions).bindMethods(binder);
     new OperatorHandlers(replica, authorizer, rosters).bindMethods(binder);
     var statusHandlers = new StatusHandlers(replica, authorizer, role, children, handover);

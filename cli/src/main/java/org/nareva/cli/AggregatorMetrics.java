@@ -60,6 +60,7 @@ final class AggregatorMetrics implements Consumer<AggregatorEvent> {
           "trainer.failure.estimate", () -> getFailureCount(status.get()).getEstimate());
       meters.addGauge(
           "trainer.failure.deviation", () -> getFailureCount(status.get()).getStandardDeviation());
+      meters.addGauge("unserved.paid.rounds", () -> status.get().getUnservedPaidRounds());
       meters.addGauge("finished", () -> status.get().getFinishCause().isEmpty() ? 0 : 1);
       meters.addGauge("roster.regions", () -> config.getRoster().getRegionIds().size());
       meters.addGauge("barred.sites", () -> status.get().getView().getBarredSitesCount());

@@ -88,6 +88,8 @@ public final class EventLogs {
       case AggregatorEvent.SharesUnopenable e ->
           log.warn(
               "round {}: {} reports unopenable shares of {}", e.round(), e.holderId(), e.siteIds());
+      case AggregatorEvent.OpeningsDelayed e ->
+          log.error("the next round is delayed: {}", e.cause());
       case AggregatorEvent.Paused e ->
           log.warn("training paused: {}", Output.toSingleLine(e.cause()));
       case AggregatorEvent.StepFailed e -> {

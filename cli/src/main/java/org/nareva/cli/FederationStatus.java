@@ -34,6 +34,7 @@ record FederationStatus(
     boolean paused,
     String pauseCause,
     @Nullable String finishCause,
+    @Nullable String delayCause,
     @Nullable String recoveryProgress,
     List<String> barredSites,
     List<Group> groups,
@@ -116,6 +117,7 @@ record FederationStatus(
         national.getPaused(),
         national.getPauseCause(),
         national.getFinishCause().isEmpty() ? null : national.getFinishCause(),
+        national.getDelayCause().isEmpty() ? null : national.getDelayCause(),
         national.getRecoveryProgress().isEmpty() ? null : national.getRecoveryProgress(),
         national.getView().getBarredSitesList(),
         Stream.concat(Stream.of(Roster.NATIONAL_GROUP), roster.getRegionIds().stream())

@@ -54,6 +54,9 @@ final class StatusCommand implements Callable<Integer> {
     if (status.recoveryProgress() != null) {
       out.println("Not serving: " + Output.toSingleLine(status.recoveryProgress()) + ".");
     }
+    if (status.delayCause() != null) {
+      out.println("The next round is delayed: " + Output.toSingleLine(status.delayCause()) + ".");
+    }
     if (status.finishCause() != null) {
       out.println("Training has finished: " + status.finishCause() + ".");
     }

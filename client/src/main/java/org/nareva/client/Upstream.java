@@ -32,6 +32,13 @@ public interface Upstream extends AutoCloseable {
    */
   RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException;
 
+  /** Returns the phase with which to poll after {@code view}, whose spec may be withheld. */
+  static Phase getKnownPhase(RoundView view) {
+    return view.getPhase() == Phase.PHASE_COLLECTING && view.getSpec().isEmpty()
+        ? Phase.PHASE_OPEN
+        : view.getPhase();
+  }
+
   /** Returns the aggregators' record of the calling site's spend. */
   SpendRecord getSpend() throws InterruptedException;
 

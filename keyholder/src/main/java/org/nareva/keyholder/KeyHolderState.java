@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.NodeConfig.Membership;
@@ -92,6 +93,7 @@ public final class KeyHolderState {
     if (current != null) {
       status
           .setRound(current.getRound())
+          .setKeyHash(Hashes.compute(current.getKeyDocument().getBody()))
           .setApproved(current.isApproved())
           .setUnmasked(current.isUnmasked());
     }

@@ -16,11 +16,14 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
+import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
@@ -43,7 +46,7 @@ final class NationalLeader extends Leader {
   private static final int KEY_REFRESH_MILLIS = 500;
 
   private long keyRound;
-  private List<Signed> roundKeys = List.of();
+  private PaidRounds.@Nullable KeyReport keyReport;
   private int @Nullable [] previousAggregate;
 
   NationalLeader(World world, Group group, String name) {
@@ -52,11 +55,19 @@ final class NationalLeader extends Leader {
 
   @Override
   Set<Action> decideActions() {
+    if (!PaidRounds.isBaseVersionServed(state)) {
+      // RestoreSchedule simulates the exchange with the witnesses.
+      var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
+      return Set.of(
+          new Action.Propose(
+              Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix))));
+    }
     return NationalPolicy.decide(
         state,
         new NationalPolicy.Inputs(
             world.roster,
-            keyRound == state.getRound().getNumber() ? roundKeys : List.of(),
+            keyRound == state.getRound().getNumber() ? keyReport : null,
+            /* hasWitnessQuorum= */ true,
             measureElapsed(openedAtMillis),
             measureElapsed(phaseStartedAtMillis),
             /* lastCheckIn= */ Duration.ZERO,
@@ -75,6 +86,7 @@ final class NationalLeader extends Leader {
                       Initialize.newBuilder().setVersion(createVersion(0).build().toByteString()))
                   .build());
       case Action.CollectKeys collection -> collectKeys(collection.round(), task);
+      case Action.ConfirmKeys confirmation -> collectKeys(confirmation.round(), task);
       case Action.Publish publication -> publishRound(publication.round(), task);
     };
   }
@@ -112,9 +124,23 @@ final class NationalLeader extends Leader {
     return collected.thenCompose(
         _ -> {
           keyRound = round;
-          roundKeys = List.copyOf(keys.values());
+          List<Signed> heldKeys = List.copyOf(keys.values());
+          keyReport = new PaidRounds.KeyReport(heldKeys, countLostKeys(keys));
           return collectKeys(round, task).thenApply(_ -> true);
         });
+  }
+
+  /** A holder that has restarted answers with another key than that of the spec. */
+  private int countLostKeys(Map<Integer, Signed> keysByHolderIndex) {
+    if (state.getRound().getSpec().isEmpty()) {
+      return 0;
+    }
+    RoundSpec spec = world.verifySpec(state.getRound().getSpec());
+    return (int)
+        spec.getHolderKeys().stream()
+            .map(key -> keysByHolderIndex.get(key.point() - 1))
+            .filter(key -> key != null && !spec.getMessage().getRoundKeysList().contains(key))
+            .count();
   }
 
   private CompletableFuture<?> publishRound(long number, Task task) {

@@ -35,10 +35,14 @@ final class Heartbeat implements Runnable {
         try {
           RoundView answer = upstream.poll(knownRound, knownPhase);
           knownRound = answer.getRound();
-          knownPhase = answer.getPhase();
+
           failing = false;
           answeredAtNanos = System.nanoTime();
           publishView(answer);
+          knownPhase =
+              answer.getRound() == getView().getRound() && getView().getSpec().isEmpty()
+                  ? Upstream.getKnownPhase(answer)
+                  : answer.getPhase();
         } catch (RuntimeException failure) {
           if (!failing) {
             LOGGER.warn(

@@ -66,7 +66,10 @@ public final class SiteStateMachine {
     return view.getRound() != previous.getRound()
         ? view.getRound() > previous.getRound()
         : view.getPhaseValue() > previous.getPhaseValue()
-            || (view.hasRefusal() && !previous.hasRefusal());
+            || (view.hasRefusal() && !previous.hasRefusal())
+            || (view.getPhase() == previous.getPhase()
+                && previous.getSpec().isEmpty()
+                && !view.getSpec().isEmpty());
   }
 
   /** Returns the next step. {@code view} is the latest, of the progress's round or a later one. */
@@ -126,7 +129,7 @@ public final class SiteStateMachine {
     if (model == null) {
       return decideDownload(view);
     }
-    if (view.getPhase() != Phase.PHASE_COLLECTING) {
+    if (view.getSpec().isEmpty()) {
       return new SiteAction.AwaitSpec();
     }
     RoundSpec spec = verifySpec(view.getSpec(), progress.round(), model);

@@ -3,6 +3,7 @@ package org.nareva.aggregator.group;
 import java.util.ArrayList;
 import java.util.List;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -64,6 +65,11 @@ final class TransitionEvents {
       }
       case BAR_SITE -> events.add(new AggregatorEvent.SiteBarred(number, command.getBarSite()));
       default -> {}
+    }
+    if (after.getUnservedPaidRounds() > before.getUnservedPaidRounds()) {
+      OpeningPolicy.findDelayCause(after)
+          .map(AggregatorEvent.OpeningsDelayed::new)
+          .ifPresent(events::add);
     }
     if (before.getPauseCause().isEmpty() && !after.getPauseCause().isEmpty()) {
       events.add(new AggregatorEvent.Paused(after.getPauseCause()));

@@ -74,6 +74,8 @@ public final class StatusHandlers {
     }
     if (replica.tier == Tier.NATIONAL) {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
+      OpeningPolicy.findDelayCause(state).ifPresent(status::setDelayCause);
+      status.setUnservedPaidRounds(state.getUnservedPaidRounds());
       status.setReady(status.getReady() && replica.confirmation.getConfirmedTerm() > 0);
       if (status.getLeader() && replica.confirmation.needsRecovery()) {
         status.setRecoveryProgress(replica.confirmation.getDetail());

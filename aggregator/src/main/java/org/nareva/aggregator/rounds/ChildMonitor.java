@@ -1,6 +1,7 @@
 package org.nareva.aggregator.rounds;
 
 import java.time.Duration;
+import java.util.Set;
 import org.nareva.aggregator.state.FailureDetector;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.Tier;
@@ -21,6 +22,10 @@ public final class ChildMonitor {
 
   public synchronized int countConnected(Duration timeout) {
     return detector.countHeardSince(System.nanoTime() - timeout.toNanos());
+  }
+
+  synchronized Set<String> getConnectedIds(Duration timeout) {
+    return detector.getHeardSince(System.nanoTime() - timeout.toNanos());
   }
 
   synchronized Liveness classifyChildren(Round round, Schedule schedule, long activeSinceNanos) {

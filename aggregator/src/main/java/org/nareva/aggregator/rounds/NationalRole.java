@@ -28,6 +28,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.WitnessPolicy;
@@ -54,20 +55,11 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.ShareBundle;
-import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.VersionReply;
 
 /** The national tier: its children are regions, and it drives the key holders. */
 public final class NationalRole implements TierRole {
-  /** Keys are fetched again until the spec, since a holder that restarts has a new one. */
-  private static final Duration KEY_REFRESH_INTERVAL = Duration.ofMillis(500);
-
-  /** Without a check_in_window, the wait for the last two holders in each of two requests. */
-  private static final Duration KEY_LINGER = Duration.ofMillis(300);
-
-  private static final Duration KEY_RETRY_DELAY = Duration.ofMillis(100);
-
-  private record CollectedKeys(long round, List<Signed> keys) {}
+  private static final Duration REGION_TIMEOUT = Duration.ofSeconds(10);
 
   /** The latest change in the number of sites that have checked in. */
   private record CheckInProgress(long round, int siteCount, Duration sinceOpening) {}
@@ -87,13 +79,14 @@ public final class NationalRole implements TierRole {
   private final RegionClients regions;
   private final Witnesses witnesses;
   private final ContinuityProbe continuity;
-  private volatile CollectedKeys collectedKeys = new CollectedKeys(0, List.of());
+  private final RoundKeyMonitor keys;
   private CheckInProgress checkIns = new CheckInProgress(0, 0, Duration.ZERO);
 
   public NationalRole(LocalReplica replica, ChildMonitor children, RunningSum sum) {
     this.children = children;
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
+    keys = new RoundKeyMonitor(replica, keyHolders);
     versionWriter = new VersionWriter(replica);
     var summaryVerifier = new SummaryVerifier(replica.getPayloads());
     deriver = new VersionDeriver(replica, summaryVerifier);
@@ -185,7 +178,11 @@ public final class NationalRole implements TierRole {
   @Override
   public void setLeading(boolean leading) {
     children.resetSilence();
-    collectedKeys = new CollectedKeys(0, List.of());
+  }
+
+  @Override
+  public boolean mayOfferSpec(Round round) {
+    return PaidRounds.confirmsSpec(round, keys.getReport(round.getNumber()));
   }
 
   @Override
@@ -233,14 +230,14 @@ public final class NationalRole implements TierRole {
       checkIns = new CheckInProgress(round.getNumber(), siteCount, sinceOpening);
     }
     Liveness liveness = children.classifyChildren(round, replica.getSchedule(), activeSinceNanos);
-    CollectedKeys collected = collectedKeys;
+
     return NationalPolicy.decide(
         timed.state(),
         new NationalPolicy.Inputs(
             roster,
-            collected.round() == timed.state().getRound().getNumber()
-                ? collected.keys()
-                : List.of(),
+            keys.getReport(round.getNumber()),
+            WitnessQuorum.create(timed.state(), roster)
+                .isWriteQuorum(children.getConnectedIds(REGION_TIMEOUT)),
             sinceOpening,
             Duration.ofNanos(
                 Math.min(nowNanos - timed.phaseStartedAtNanos(), nowNanos - activeSinceNanos)),
@@ -256,7 +253,8 @@ public final class NationalRole implements TierRole {
           new NationalRecovery(replica, regions, witnesses, keyHolders)
               .recoverGroup(recovery.term());
       case Action.UpdateWitness update -> witnesses.updateWitness(update.regionId());
-      case Action.CollectKeys collection -> collectKeys(collection.round());
+      case Action.CollectKeys collection -> keys.collectKeys(collection.round());
+      case Action.ConfirmKeys _ -> keys.confirmKeys(replica.getSpec(replica.getRound().getSpec()));
       case Action.Publish publication -> versionPublisher.publishVersion(publication.round());
     }
   }
@@ -300,23 +298,5 @@ public final class NationalRole implements TierRole {
     regions.close();
     signatures.close();
     keyHolders.close();
-  }
-
-  private void collectKeys(long round) throws InterruptedException {
-    // In round 1, holders may still be starting.
-    boolean usesShortLinger = round > 1 && replica.getSchedule().checkInWindow() == null;
-    for (long attempt = 1; ; attempt++) {
-      Duration linger = usesShortLinger ? KEY_LINGER : KeyHolders.KEY_TIMEOUT;
-      List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
-      // A refresh must not drop a holder that has already answered, and is only slow.
-      usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
-      // Each key missing from the spec is one failure fewer that the round survives, so a holder
-      // that was only slow is asked a second time.
-      if (attempt > 1 || keys.size() == Roster.KEY_HOLDER_COUNT) {
-        collectedKeys = new CollectedKeys(round, keys);
-        replica.applied.stateChanged.raise();
-      }
-      Thread.sleep(usesShortLinger ? KEY_RETRY_DELAY : KEY_REFRESH_INTERVAL);
-    }
   }
 }

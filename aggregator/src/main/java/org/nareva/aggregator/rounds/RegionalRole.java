@@ -33,6 +33,7 @@ import org.nareva.aggregator.versions.VersionFileCopier;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.client.UnavailableException;
+import org.nareva.client.Upstream;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -145,8 +146,14 @@ public final class RegionalRole implements TierRole {
   }
 
   @Override
+  public boolean mayOfferSpec(Round round) {
+    return nationalView.getSpec().equals(round.getSpec());
+  }
+
+  @Override
   public void setLeading(boolean leading) {
     children.resetSilence();
+    nationalView = RoundView.getDefaultInstance();
     if (pollThread != null) {
       pollThread.interrupt();
     }
@@ -212,7 +219,7 @@ public final class RegionalRole implements TierRole {
       while (true) {
         RoundView known = nationalView;
         try {
-          adoptView(national.poll(known.getRound(), known.getPhase()));
+          adoptView(national.poll(known.getRound(), Upstream.getKnownPhase(known)));
           pollValidUntilNanos = System.nanoTime() + POLL_VALIDITY.toNanos();
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Poll", e));
@@ -228,8 +235,14 @@ public final class RegionalRole implements TierRole {
   private synchronized void adoptView(RoundView view) {
     RoundView known = nationalView;
     if (view.getRound() > known.getRound()
+        || (view.getRound() == known.getRound()
+            && view.getPhase() == known.getPhase()
+            && !view.getSpec().isEmpty())
         || (view.getRound() == known.getRound() && view.getPhaseValue() > known.getPhaseValue())) {
-      nationalView = view;
+      nationalView =
+          view.getRound() == known.getRound() && view.getSpec().isEmpty()
+              ? view.toBuilder().setSpec(known.getSpec()).build()
+              : view;
       replica.applied.stateChanged.raise();
     }
   }

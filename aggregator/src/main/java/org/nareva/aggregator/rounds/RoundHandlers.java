@@ -12,6 +12,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
@@ -26,8 +27,10 @@ public final class RoundHandlers {
 
   private final LocalReplica replica;
   private final Authorizer authorizer;
+  private final TierRole role;
 
-  public RoundHandlers(LocalReplica replica, Authorizer authorizer) {
+  public RoundHandlers(LocalReplica replica, Authorizer authorizer, TierRole role) {
+    this.role = role;
     this.replica = replica;
     this.authorizer = authorizer;
   }
@@ -45,8 +48,11 @@ public final class RoundHandlers {
       replica.requireLeader();
     }
     Round round = replica.getRound();
-    RoundView view = Rounds.createView(round);
-    return isKnown(round, request) ? view.toBuilder().clearSpec().clearBaseVersion().build() : view;
+    RoundView.Builder view = Rounds.createView(round).toBuilder();
+    if (isKnown(round, request)) {
+      return view.clearSpec().clearBaseVersion().build();
+    }
+    return (role.mayOfferSpec(round) ? view : view.clearSpec()).build();
   }
 
   private CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
@@ -63,8 +69,11 @@ public final class RoundHandlers {
         : CheckInReply.newBuilder().setHighestHeader(highest).build();
   }
 
-  private static boolean isKnown(Round round, PollRequest request) {
+  private boolean isKnown(Round round, PollRequest request) {
     return round.getNumber() == request.getKnownRound()
-        && round.getPhase() == request.getKnownPhase();
+        && (round.getPhase() == request.getKnownPhase()
+            || (round.getPhase() == Phase.PHASE_COLLECTING
+                && request.getKnownPhase() == Phase.PHASE_OPEN
+                && !role.mayOfferSpec(round)));
   }
 }

@@ -12,6 +12,7 @@ import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.Header;
@@ -45,6 +46,9 @@ public interface TierRole extends AutoCloseable {
 
   /** Reports, on the leader loop's thread, that this replica gained or lost the leadership. */
   void setLeading(boolean leading);
+
+  /** Returns whether the keys of the spec of {@code round} have been confirmed to this leader. */
+  boolean mayOfferSpec(Round round);
 
   /**
    * Returns the actions that the leader needs now.

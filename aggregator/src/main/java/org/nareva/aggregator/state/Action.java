@@ -48,6 +48,9 @@ public sealed interface Action {
   /** Keeps asking the key holders for their keys for the round. */
   record CollectKeys(long round) implements National {}
 
+  /** Keeps asking the key holders whether they still have the keys of the round's spec. */
+  record ConfirmKeys(long round) implements National {}
+
   /** Has the manifest approved, unmasks the total, and saves the version or refuses the round. */
   record Publish(long round) implements National {}
 }

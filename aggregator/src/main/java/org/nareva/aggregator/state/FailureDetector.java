@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,10 @@ public final class FailureDetector {
 
   public int countHeardSince(long sinceNanos) {
     return (int) lastHeardNanos.values().stream().filter(heard -> heard - sinceNanos > 0).count();
+  }
+
+  public Set<String> getHeardSince(long sinceNanos) {
+    return Set.copyOf(Maps.filterValues(lastHeardNanos, heard -> heard - sinceNanos > 0).keySet());
   }
 
   public void resetSilence() {

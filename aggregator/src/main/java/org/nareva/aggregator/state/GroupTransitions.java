@@ -46,7 +46,9 @@ public final class GroupTransitions {
   public static GroupState apply(Tier tier, GroupState state, Command command) {
     requireFormatVersion(command.getFormatVersion());
     GroupState upgraded = FormatMigrations.upgradeFormat(tier, state, command.getFormatVersion());
-    return RecoveryTransitions.updateControlRevision(state, applyKind(tier, upgraded, command));
+    GroupState next =
+        RecoveryTransitions.updateControlRevision(state, applyKind(tier, upgraded, command));
+    return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next) : next;
   }
 
   private static GroupState applyKind(Tier tier, GroupState state, Command command) {

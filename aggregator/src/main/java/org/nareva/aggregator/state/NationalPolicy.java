@@ -3,14 +3,15 @@ package org.nareva.aggregator.state;
 import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.privacy.Calibration;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
@@ -18,7 +19,7 @@ import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Refusal;
 
 /** Decides what the national leader does next. It affects progress only, never safety. */
 public final class NationalPolicy {
@@ -31,14 +32,16 @@ public final class NationalPolicy {
   /**
    * What the leader knows beyond the replicated state.
    *
-   * @param roundKeys the verified keys for the current round, in roster order
+   * @param keyReport null unless this leader has just asked the key holders about the current round
+   * @param hasWitnessQuorum whether enough regions are connected to store the round's version
    * @param sinceOpening the time since this replica applied the round's opening
    * @param inPhase the time that this leader has held a quorum in the round's current phase
    * @param lastCheckIn the time from the opening until the checked-in site count last changed
    */
   public record Inputs(
       Roster roster,
-      List<Signed> roundKeys,
+      PaidRounds.@Nullable KeyReport keyReport,
+      boolean hasWitnessQuorum,
       Duration sinceOpening,
       Duration inPhase,
       Duration lastCheckIn,
@@ -64,6 +67,7 @@ public final class NationalPolicy {
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.Accumulate(round.getNumber()));
+        actions.add(new Action.ConfirmKeys(round.getNumber()));
         command = decideSeal(round, inputs);
       }
       case PHASE_SEALED -> {
@@ -103,26 +107,20 @@ public final class NationalPolicy {
           ? Optional.of(refuseCheckIn(round, checkedIn, floor))
           : Optional.empty();
     }
-    int keyCount = inputs.roundKeys().size();
+    Optional<Refusal> obstacle = findObstacle(inputs);
+    boolean windowPassed = hasElapsed(inputs.sinceOpening(), schedule.getMaxCheckInWindow());
+    // That roster may replace the missing nodes, and a round without a spec has cost nothing.
+    boolean hasPendingRoster = Rosters.getLast(state).getVersion() > round.getRosterVersion();
+    if (obstacle.isPresent() && (deadlinePassed || (windowPassed && hasPendingRoster))) {
+      return Optional.of(Commands.forRound(number).setRefuse(obstacle.get()).build());
+    }
     if (deadlinePassed) {
       return Optional.of(
-          Commands.createRefusal(
-              number,
-              keyCount < Roster.KEY_THRESHOLD ? Reason.TOO_FEW_KEY_HOLDERS : Reason.DEADLINE_MISSED,
-              "no spec by the deadline; %d key holders answered and %d are required"
-                  .formatted(keyCount, Roster.KEY_THRESHOLD)));
+          Commands.createRefusal(number, Reason.DEADLINE_MISSED, "no spec by the deadline"));
     }
-    boolean windowPassed = hasElapsed(inputs.sinceOpening(), schedule.getMaxCheckInWindow());
-    boolean hasPendingRoster = Rosters.getLast(state).getVersion() > round.getRosterVersion();
-    if (keyCount < Roster.KEY_THRESHOLD && windowPassed && hasPendingRoster) {
-      // That roster may renew the missing holders, and a round without a spec has cost nothing.
-      return Optional.of(
-          Commands.createRefusal(
-              number,
-              Reason.TOO_FEW_KEY_HOLDERS,
-              "a new roster is pending, and only %d key holders answered".formatted(keyCount)));
-    }
-    if (keyCount < Roster.KEY_THRESHOLD
+    PaidRounds.KeyReport keyReport = inputs.keyReport();
+    if (keyReport == null
+        || obstacle.isPresent()
         || !(allAnswered || windowPassed || hasDerivedWindowPassed(round, inputs))) {
       return Optional.empty();
     }
@@ -130,11 +128,24 @@ public final class NationalPolicy {
         Commands.createSpec(
             number,
             RoundSpec.create(
-                inputs.roster(),
-                number,
-                round.getModel().getHash(),
-                checkedIn,
-                inputs.roundKeys())));
+                inputs.roster(), number, round.getModel().getHash(), checkedIn, keyReport.keys())));
+  }
+
+  /** Returns the known reason why a paid round could not produce a served version. */
+  private static Optional<Refusal> findObstacle(Inputs inputs) {
+    PaidRounds.KeyReport report = inputs.keyReport();
+    if (report != null && report.keys().size() < Roster.KEY_THRESHOLD) {
+      return Optional.of(
+          RefusedException.createRefusal(
+              Reason.TOO_FEW_KEY_HOLDERS,
+              "%d key holders answered; %d are required"
+                  .formatted(report.keys().size(), Roster.KEY_THRESHOLD)));
+    }
+    return inputs.hasWitnessQuorum()
+        ? Optional.empty()
+        : Optional.of(
+            RefusedException.createRefusal(
+                Reason.TOO_FEW_REGIONS, "too few regions are connected to store a version"));
   }
 
   /** The window ends once check-ins stop arriving. It scales with their latency under overload. */
@@ -194,6 +205,16 @@ public final class NationalPolicy {
               number,
               Reason.BELOW_FLOOR,
               "at most %d sites can deliver; the floor is %d".formatted(reachable, floor)));
+    }
+    PaidRounds.KeyReport keyReport = inputs.keyReport();
+    int keyCount = Rounds.parseSpec(round).getRoundKeysCount();
+    if (keyReport != null && keyReport.lostCount() > Math.max(0, keyCount - Roster.KEY_THRESHOLD)) {
+      return Optional.of(
+          Commands.createRefusal(
+              number,
+              Reason.TOO_FEW_KEY_HOLDERS,
+              "%d of the spec's %d keys are lost; %d are required"
+                  .formatted(keyReport.lostCount(), keyCount, Roster.KEY_THRESHOLD)));
     }
     boolean mayOmitRegions =
         schedule.siteTimeout() == null && Rounds.countAcceptedSites(round) >= floor;

@@ -33,14 +33,29 @@ public final class OpeningPolicy {
         : Optional.empty();
   }
 
+  /** Returns why the next round does not open one period after the last. */
+  public static Optional<String> findDelayCause(GroupState state) {
+    if (!PaidRounds.isBaseVersionServed(state)) {
+      return Optional.of("version %d is not served yet".formatted(state.getVersionsCount() - 1));
+    }
+    return Optional.of(PaidRounds.getPeriodCount(state))
+        .filter(periodCount -> periodCount > 1)
+        .map(
+            periodCount ->
+                "sites paid for %d rounds in a row without a served version, so rounds open every %d periods until one is served or an operator resumes"
+                    .formatted(state.getUnservedPaidRounds(), periodCount));
+  }
+
   /** Returns whether a round should open, {@code sinceOpening} after the previous one did. */
   static boolean isOpeningDue(GroupState state, Roster roster, Duration sinceOpening) {
-    if (!state.getPauseCause().isEmpty() || findFinishCause(state, roster).isPresent()) {
+    if (!state.getPauseCause().isEmpty()
+        || !PaidRounds.isBaseVersionServed(state)
+        || findFinishCause(state, roster).isPresent()) {
       return false;
     }
     Duration interval =
         Comparators.max(
-            roster.getSettings().schedule().period(),
+            roster.getSettings().schedule().period().multipliedBy(PaidRounds.getPeriodCount(state)),
             computeBackoff(getConsecutiveRefusals(state, roster).size()));
     return getPreviousRound(state) == 0 || sinceOpening.compareTo(interval) >= 0;
   }

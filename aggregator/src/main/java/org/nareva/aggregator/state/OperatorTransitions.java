@@ -21,6 +21,7 @@ final class OperatorTransitions {
         if (request.getSetPaused()) {
           next.setPauseCause("paused by an operator");
         } else {
+          next.clearUnservedPaidRounds();
           if (state.getFormatVersion() > 1) {
             next.setRetryAfterRound(state.getRound().getNumber());
           }

@@ -109,6 +109,7 @@ public final class RegionalPolicy {
               number, Reason.DEADLINE_MISSED, "the deadline passed before 8 sites had the spec"));
     }
     if (nationalPhase == Phase.PHASE_COLLECTING
+        && !inputs.nationalView().getSpec().isEmpty()
         && Rounds.countCheckedInSites(round) >= Roster.MIN_REGION_SITES) {
       return Optional.of(Commands.createSpec(number, inputs.nationalView().getSpec()));
     }

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.unmasking;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundKeys;
 import org.nareva.protocol.RoundSpec;
@@ -79,6 +81,23 @@ public final class KeyHolders implements AutoCloseable {
           }
           return key;
         });
+  }
+
+  /** Returns, for each key of {@code spec} whose holder answers, whether it still has that key. */
+  public Map<Signed, Boolean> checkRoundKeys(RoundSpec spec) throws InterruptedException {
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    List<Map.Entry<Signed, Boolean>> answers =
+        callAll(
+            spec.getHolderKeys().size(),
+            RELAY_LINGER,
+            index -> {
+              Signed key = spec.getMessage().getRoundKeys(index);
+              Member holder = spec.getHolderKeys().get(index).holder();
+              ByteString hash =
+                  call(holder, KEY_TIMEOUT, stub -> stub.getStatus(request)).getKeyHash();
+              return Map.entry(key, hash.equals(Hashes.compute(key.getBody())));
+            });
+    return ImmutableMap.copyOf(answers);
   }
 
   /** Sends the roster to each holder that has a lower one, and drops removed holders' channels. */

@@ -39,7 +39,7 @@ class BudgetExhaustionTest {
     group.checkIn(1, report.setExhaustedSiteCount(secondExhaustedCount));
     var inputs =
         new NationalPolicy.Inputs(
-            roster, List.of(), Duration.ZERO, Duration.ZERO, Duration.ZERO, Liveness.ALL_LIVE);
+            roster, null, true, Duration.ZERO, Duration.ZERO, Duration.ZERO, Liveness.ALL_LIVE);
 
     for (Action action : NationalPolicy.decide(group.state, inputs)) {
       if (action instanceof Action.Propose proposal) {

@@ -204,6 +204,12 @@ class DerivedTimeoutsTest {
         : NationalPolicy.decide(
             group.state,
             new NationalPolicy.Inputs(
-                roster, roundKeys, elapsed, elapsed, Duration.ZERO, liveness));
+                roster,
+                new PaidRounds.KeyReport(roundKeys, 0),
+                true,
+                elapsed,
+                elapsed,
+                Duration.ZERO,
+                liveness));
   }
 }

@@ -40,6 +40,9 @@ class NationalPolicyTest {
 
   private final TestGroup national = new TestGroup(Tier.NATIONAL);
   private int keyCount = Roster.KEY_HOLDER_COUNT;
+  private int lostKeyCount;
+  private boolean hasKeyReport = true;
+  private boolean hasWitnessQuorum = true;
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
@@ -143,6 +146,36 @@ class NationalPolicyTest {
   }
 
   @Test
+  void keyHoldersThatWereNotAskedAreNotBlamedForAMissedDeadline() {
+    openAndReport(true, 10, 10);
+    hasKeyReport = false;
+
+    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
+    assertProposesRefusal(decideActions(DEADLINE), Reason.DEADLINE_MISSED);
+  }
+
+  @Test
+  void specNeedsEnoughRegionsToWitnessTheResult() {
+    openAndReport(true, 10, 10);
+    hasWitnessQuorum = false;
+
+    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
+    assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_REGIONS);
+  }
+
+  @Test
+  void roundIsRefusedOnceThreeKeysAreLost() {
+    openAndReport(true, 10, 10);
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+
+    keyCount = 0;
+    lostKeyCount = 2;
+    assertThat(getProposals(decideActions(ZERO))).isEmpty();
+    lostKeyCount = 3;
+    assertProposesRefusal(decideActions(ZERO), Reason.TOO_FEW_KEY_HOLDERS);
+  }
+
+  @Test
   void checkInBelowTheFloorIsRefusedAtTheDeadline() {
     openAndReport(false, 10, 7);
 
@@ -187,7 +220,8 @@ class NationalPolicyTest {
   void listIsSealedOnceEveryRegionHasDeliveredOrRefused() {
     national.openWithSpec(1, 2, 8);
     national.deliver(0, 8);
-    assertThat(decideActions(ZERO)).containsExactly(new Action.Accumulate(1));
+    assertThat(decideActions(ZERO))
+        .containsExactly(new Action.Accumulate(1), new Action.ConfirmKeys(1));
 
     national.checkIn(1, createRegionRefusal());
 
@@ -257,7 +291,10 @@ class NationalPolicyTest {
         national.state,
         new NationalPolicy.Inputs(
             roster,
-            roundKeys.subList(0, keyCount),
+            hasKeyReport
+                ? new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), lostKeyCount)
+                : null,
+            hasWitnessQuorum,
             sinceOpening,
             inPhase,
             ZERO,

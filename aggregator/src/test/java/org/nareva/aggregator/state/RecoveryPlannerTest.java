@@ -176,7 +176,7 @@ class RecoveryPlannerTest {
 
   @Test
   void headOfARosterBeforeTheWitnessedOneIsRefused() {
-    var prefix = WitnessedPrefix.newBuilder().setRosterVersion(2);
+    var prefix = WitnessedPrefix.newBuilder().setCount(1).setRosterVersion(2);
     applyRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix));
     var restore = RestoreRecords.newBuilder().addAllRecords(TestChains.createChain(2, 1));
     restore.getHeadBuilder().getVersionBuilder().setRosterVersion(1);

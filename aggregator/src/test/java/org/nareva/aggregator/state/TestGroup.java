@@ -9,7 +9,9 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
 import org.nareva.aggregator.v1.Open;
+import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckInRequest;
@@ -32,7 +34,14 @@ final class TestGroup {
     if (tier == Tier.NATIONAL) {
       ByteString version = Version.newBuilder().setFormatVersion(2).build().toByteString();
       apply(Commands.forRound(0).setInitialize(Initialize.newBuilder().setVersion(version)));
+      witnessVersions();
     }
+  }
+
+  void witnessVersions() {
+    var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
+    apply(
+        Commands.createRecovery(RecoveryCommand.newBuilder().setSetWitnessed(prefix)).toBuilder());
   }
 
   Round getRound() {

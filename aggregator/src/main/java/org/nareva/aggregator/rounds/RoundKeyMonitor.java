@@ -1,0 +1,87 @@
+package org.nareva.aggregator.rounds;
+
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.PaidRounds;
+import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Signed;
+
+/** Keeps the national leader's knowledge of the round's keys current. Thread-safe. */
+final class RoundKeyMonitor {
+  /** A holder that restarts loses its key. */
+  private static final Duration REFRESH_INTERVAL = Duration.ofMillis(500);
+
+  /** An older report predates a stall or a recovery of this leader. */
+  private static final Duration REPORT_VALIDITY = Duration.ofSeconds(10);
+
+  /** Without a check_in_window, the wait for the last two holders in each of two requests. */
+  private static final Duration SHORT_LINGER = Duration.ofMillis(300);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private record TimedReport(long round, PaidRounds.KeyReport report, long requestedAtNanos) {}
+
+  private final LocalReplica replica;
+  private final KeyHolders keyHolders;
+  private volatile @Nullable TimedReport latest;
+
+  RoundKeyMonitor(LocalReplica replica, KeyHolders keyHolders) {
+    this.replica = replica;
+    this.keyHolders = keyHolders;
+  }
+
+  /** Returns null unless the holders have just been asked about {@code round}. */
+  PaidRounds.@Nullable KeyReport getReport(long round) {
+    TimedReport timed = latest;
+    return timed != null
+            && timed.round() == round
+            && System.nanoTime() - timed.requestedAtNanos() < REPORT_VALIDITY.toNanos()
+        ? timed.report()
+        : null;
+  }
+
+  /** Fetches the keys for the spec of {@code round}, until the thread is interrupted. */
+  void collectKeys(long round) throws InterruptedException {
+    // In round 1, holders may still be starting.
+    boolean usesShortLinger = round > 1 && replica.getSchedule().checkInWindow() == null;
+    for (long attempt = 1; ; attempt++) {
+      long startNanos = System.nanoTime();
+      Duration linger = usesShortLinger ? SHORT_LINGER : KeyHolders.KEY_TIMEOUT;
+      List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
+      // A refresh must not drop a holder that has already answered, and is only slow.
+      usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
+      // Each key missing from the spec is one failure fewer that the round survives, so a holder
+      // that was only slow is asked a second time.
+      if (attempt > 1 || keys.size() == Roster.KEY_HOLDER_COUNT) {
+        publishReport(new TimedReport(round, new PaidRounds.KeyReport(keys, 0), startNanos));
+      }
+      Thread.sleep(usesShortLinger ? RETRY_DELAY : REFRESH_INTERVAL);
+    }
+  }
+
+  /** Asks which keys of {@code spec} still exist, until the thread is interrupted. */
+  void confirmKeys(RoundSpec spec) throws InterruptedException {
+    while (true) {
+      if (getReport(spec.getRound()) != null) {
+        Thread.sleep(REFRESH_INTERVAL);
+      }
+      long startNanos = System.nanoTime();
+      Map<Signed, Boolean> isHeldByKey = keyHolders.checkRoundKeys(spec);
+      List<Signed> keys = List.copyOf(Maps.filterValues(isHeldByKey, isHeld -> isHeld).keySet());
+      var report = new PaidRounds.KeyReport(keys, isHeldByKey.size() - keys.size());
+      publishReport(new TimedReport(spec.getRound(), report, startNanos));
+    }
+  }
+
+  private void publishReport(TimedReport report) {
+    latest = report;
+    replica.applied.stateChanged.raise();
+    replica.applied.viewChanged.raise();
+  }
+}

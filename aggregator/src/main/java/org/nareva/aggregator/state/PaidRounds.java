@@ -1,0 +1,61 @@
+package org.nareva.aggregator.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Signed;
+
+/** The rules that keep sites from paying for rounds that cannot produce a served version. */
+public final class PaidRounds {
+  /** From this many paid rounds in a row without a served version, the openings slow down. */
+  public static final int UNSERVED_ROUND_LIMIT = 3;
+
+  /**
+   * What the key holders have just answered for the current round.
+   *
+   * @param keys the keys that they hold, in roster order
+   * @param lostCount the keys of the round's spec that their holders no longer have
+   */
+  public record KeyReport(List<Signed> keys, int lostCount) {}
+
+  private PaidRounds() {}
+
+  /** Returns whether the latest version is signed, on a national majority, and witnessed. */
+  public static boolean isBaseVersionServed(GroupState state) {
+    return WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L);
+  }
+
+  /** Returns whether {@code report} confirms enough keys of the spec of {@code round} to unmask. */
+  public static boolean confirmsSpec(Round round, @Nullable KeyReport report) {
+    return report != null
+        && Rounds.parseSpec(round).getRoundKeysList().stream()
+                .filter(report.keys()::contains)
+                .count()
+            >= Roster.KEY_THRESHOLD;
+  }
+
+  /** Returns the number of periods from one opening to the next: 1, 2 or 4. */
+  static int getPeriodCount(GroupState state) {
+    return 1 << Math.clamp(state.getUnservedPaidRounds() - UNSERVED_ROUND_LIMIT + 1L, 0, 2);
+  }
+
+  /** Returns {@code after} with its count of paid rounds that produced no served version. */
+  static GroupState updateCount(GroupState before, GroupState after) {
+    int count = after.getUnservedPaidRounds();
+    Round round = after.getRound();
+    if (after.getRecovery().getWitnessed().getCount()
+        > before.getRecovery().getWitnessed().getCount()) {
+      count = 0;
+    } else if (after.getFormatVersion() >= 3
+        && Rounds.isInProgress(before.getRound())
+        && round.hasRefusal()
+        && !round.getSpec().isEmpty()) {
+      count++;
+    }
+    return count == after.getUnservedPaidRounds()
+        ? after
+        : after.toBuilder().setUnservedPaidRounds(count).build();
+  }
+}
