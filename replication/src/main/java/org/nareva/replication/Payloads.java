@@ -8,6 +8,16 @@ import org.nareva.storage.DurableFiles;
 
 /** The group's content-addressed store, as seen from one replica. Thread-safe and blocking. */
 public interface Payloads {
+  /** A source of the payloads that no peer supplies. */
+  @FunctionalInterface
+  interface Fallback {
+    /** Stores {@code id} with {@link #put}, unless no source has it. Called concurrently. */
+    void recoverPayload(BlobId id) throws IOException, InterruptedException;
+  }
+
+  /** Extends every read and the background repair to {@code fallback}. */
+  void setFallback(Fallback fallback);
+
   /**
    * Resumes at the longest prefix held here or at a reachable peer, and supersedes an earlier
    * writer of {@code id}.
@@ -24,10 +34,11 @@ public interface Payloads {
   BlobId put(DurableFiles.Writer writer) throws IOException;
 
   /**
-   * Returns a local file that matches {@code id}, fetching or repairing it from a peer if needed.
-   * It hashes the whole file. The file is deleted once the payload is no longer in use.
+   * Returns a local file that matches {@code id}, from a peer or the fallback if needed. It hashes
+   * the whole file. The file is deleted once the payload is no longer in use.
    *
-   * @throws IOException if no reachable replica has an intact copy
+   * @throws java.nio.file.NoSuchFileException if a majority answers, and neither those replicas nor
+   *     the fallback have an intact copy
    */
   Path getVerified(BlobId id) throws IOException;
 

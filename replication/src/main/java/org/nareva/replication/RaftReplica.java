@@ -131,7 +131,9 @@ final class RaftReplica implements ReplicaGroup {
     state =
         new StateAdapter(
             application, store, staleMarker, this::handleFatalError, changeSignals::release);
-    backlog = new PayloadBacklog(store, network.getPeers(), config.getMajority(), state);
+    backlog =
+        new PayloadBacklog(
+            store, network.getPeers(), config.getMajority(), state, application.getArchive());
     RaftGroup group = RaftSettings.createGroup(config);
     MetadataRecovery.repairEmptyFiles(raftDirectory, config.selfId(), staleMarker);
     server =
@@ -194,13 +196,14 @@ final class RaftReplica implements ReplicaGroup {
     startThread(Thread.ofVirtual(), "catch-up", this::runCatchUp);
     startThread(Thread.ofPlatform().daemon(), "failover", () -> runFailover(failover));
     PayloadMaintenance maintenance =
-        new PayloadMaintenance(store, network.getPeers(), backlog, division.getRaftLog());
+        new PayloadMaintenance(store, payloads, backlog, division.getRaftLog());
     // A full disk must be able to free space for the catch-up.
     startMaintenance("deletion", this::hasAppliedMark, maintenance::deleteUnused);
     // A follower's backlog delays no commit, so it leaves the bandwidth to the pushes.
     startMaintenance(
-        "fetch", this::isReady, () -> backlog.fetchMissing(isLeader() ? MAX_PARALLEL_FETCHES : 1));
-    startMaintenance("repair", this::isReady, maintenance::repairPayloads);
+        "repair",
+        this::isReady,
+        () -> maintenance.repairPayloads(isLeader() ? MAX_PARALLEL_FETCHES : 1));
     startMaintenance("scrub", this::isReady, maintenance::scrubPayloads);
   }
 

@@ -30,6 +30,11 @@ public interface ReplicatedState {
     return Set.of();
   }
 
+  /** Returns further payloads in use. It is called once, and the state updates the result. */
+  default PayloadArchive getArchive() {
+    return new PayloadArchive();
+  }
+
   /** Reports that {@link ReplicaGroup#isLeader} or {@link ReplicaGroup#isReady} has changed. */
   void handleLeadershipChange();
 }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
@@ -201,6 +202,36 @@ class PayloadsTest {
       waitUntil(() -> hasContent(second)); // Only the scrub reads a file from before the start.
       assertThatThrownBy(() -> first.getPayloads().getVerified(BlobId.compute(new byte[1])))
           .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void archivedPayloadIsRepairedFromFallbackAndDeletedAfterRemoval() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      uploadContent(cluster.awaitLeader(), CONTENT);
+      cluster.commit(TestState.formatCommand("archive", ID), ID);
+      waitUntil(() -> cluster.nodes.stream().allMatch(PayloadsTest::hasContent));
+      cluster.nodes.forEach(Node::stop);
+      for (Node node : cluster.nodes) {
+        Files.delete(node.getPayloadFile(ID));
+        node.start();
+      }
+      Node leader = cluster.commit("later");
+      assertThat(leader.group.hasAllPayloads()).isFalse();
+      assertThatThrownBy(() -> leader.getPayloads().getFile(ID))
+          .isInstanceOf(NoSuchFileException.class);
+
+      leader
+          .getPayloads()
+          .setFallback(_ -> leader.getPayloads().put(output -> output.write(CONTENT)));
+      waitUntil(() -> cluster.nodes.stream().allMatch(PayloadsTest::hasContent));
+
+      cluster.commit(TestState.formatCommand("archive", BlobId.compute(new byte[1])));
+      cluster.commit("last");
+      waitUntil(
+          () ->
+              cluster.getOthers(leader).stream()
+                  .noneMatch(node -> node.getPayloads().contains(ID)));
     }
   }
 

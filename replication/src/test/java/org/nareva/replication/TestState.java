@@ -11,7 +11,7 @@ import org.nareva.storage.BlobId;
 
 /**
  * Records its commands. "use HASH SIZE", "reserve HASH SIZE" and "drop HASH SIZE" also change the
- * payload sets, and "fail" throws.
+ * payload sets, as does "archive HASH SIZE", which replaces the archive's content. "fail" throws.
  */
 final class TestState implements ReplicatedState {
   final AtomicInteger restoreCount = new AtomicInteger();
@@ -19,6 +19,7 @@ final class TestState implements ReplicatedState {
   private final List<String> commands = new ArrayList<>();
   private final Set<BlobId> inUse = new HashSet<>();
   private final Set<BlobId> reserved = new HashSet<>();
+  private final PayloadArchive archive = new PayloadArchive();
 
   static String formatCommand(String verb, BlobId id) {
     return verb + " " + id.hash() + " " + id.size();
@@ -39,7 +40,11 @@ final class TestState implements ReplicatedState {
       BlobId id = new BlobId(words[1], Long.parseLong(words[2]));
       inUse.remove(id);
       reserved.remove(id);
-      if (!words[0].equals("drop")) {
+      if (words[0].equals("archive")) {
+        var content = new PayloadArchive();
+        content.addPayload(id, /* isRequired= */ true);
+        archive.replaceContent(content);
+      } else if (!words[0].equals("drop")) {
         (words[0].equals("use") ? inUse : reserved).add(id);
       }
     }
@@ -69,6 +74,11 @@ final class TestState implements ReplicatedState {
   @Override
   public synchronized Set<BlobId> getPayloadsReserved() {
     return Set.copyOf(reserved);
+  }
+
+  @Override
+  public PayloadArchive getArchive() {
+    return archive;
   }
 
   @Override

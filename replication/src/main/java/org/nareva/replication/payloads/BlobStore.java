@@ -9,6 +9,8 @@ import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.nareva.replication.PayloadArchive;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -36,6 +39,9 @@ public final class BlobStore {
   private final Path uploadDirectory;
   private final Consumer<IOException> writeFailureHandler;
   private final Map<BlobId, Slot> slots = new ConcurrentHashMap<>();
+
+  /** The keys of {@link #slots}, without those found in the archive since their last pin. */
+  private final Set<BlobId> deletionCandidates = Collections.synchronizedSet(new LinkedHashSet<>());
 
   /** A payload and its protection. The fields are guarded by the slot's monitor. */
   private static final class Slot {
@@ -131,6 +137,7 @@ public final class BlobStore {
       synchronized (slot) {
         if (!slot.removed) {
           slot.pinCount++;
+          deletionCandidates.add(id);
           return new Pin(slot);
         }
       }
@@ -225,15 +232,23 @@ public final class BlobStore {
   }
 
   /**
-   * Deletes every unprotected payload.
+   * Deletes every unprotected payload. One that leaves {@code archive} must be pinned once before
+   * it is considered again.
    *
    * @param sinceNanos a time before {@code needed} was computed. A payload that was pinned after it
    *     is kept, since the pin's holder may have appended an entry that {@code needed} misses.
    */
-  public void deleteUnused(Set<BlobId> needed, Set<BlobId> reserved, long sinceNanos)
+  public void deleteUnused(
+      PayloadArchive archive, Set<BlobId> needed, Set<BlobId> reserved, long sinceNanos)
       throws IOException {
-    for (Slot slot : List.copyOf(slots.values())) {
-      BlobId id = slot.blob.getId();
+    for (BlobId id : List.copyOf(deletionCandidates)) {
+      // Removed before the check, so that a concurrent pin adds it again.
+      deletionCandidates.remove(id);
+      Slot slot = slots.get(id);
+      if (slot == null || archive.contains(id)) {
+        continue;
+      }
+      deletionCandidates.add(id);
       if (needed.contains(id)) {
         continue;
       }

@@ -5,31 +5,49 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.consensus.StateAdapter;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.storage.BlobId;
 
 /**
- * The payloads that the applied state uses and that have not reached this disk. Snapshots and
- * committed entries arrive without them.
+ * The payloads that the applied state uses and that this disk lacks. Snapshots and committed
+ * entries arrive without them, and files can be damaged.
  */
 public final class PayloadBacklog {
+  /** Bounds the work of one check. A pass over a larger archive takes several. */
+  private static final int MAX_ARCHIVE_CHECKS = 64;
+
   private final BlobStore store;
   private final List<PeerClient> peers;
   private final int majority;
   private final StateAdapter state;
-  private final Set<BlobId> missing = ConcurrentHashMap.newKeySet();
+  final PayloadArchive archive;
+  private final Set<BlobId> missing = new LinkedHashSet<>();
+
+  /** The missing payloads that this disk has had. */
+  private final Set<BlobId> damaged = ConcurrentHashMap.newKeySet();
+
+  private Iterator<BlobId> checkCursor = Collections.emptyIterator();
   private PayloadUsage usage = new PayloadUsage(Long.MIN_VALUE, Set.of(), Set.of());
   private volatile long fetchedIndex = Long.MIN_VALUE;
   private volatile boolean wasEmpty;
 
-  public PayloadBacklog(BlobStore store, List<PeerClient> peers, int majority, StateAdapter state) {
+  public PayloadBacklog(
+      BlobStore store,
+      List<PeerClient> peers,
+      int majority,
+      StateAdapter state,
+      PayloadArchive archive) {
+    this.archive = archive;
     this.store = store;
     this.peers = peers;
     this.majority = majority;
@@ -41,35 +59,55 @@ public final class PayloadBacklog {
     if (usage.appliedIndex() != state.getAppliedIndex()) {
       Set<BlobId> known = usage.inUse();
       usage = state.getPayloadUsage();
-      missing.retainAll(usage.inUse());
-      usage.inUse().stream()
-          .filter(id -> !known.contains(id) && !store.contains(id))
-          .forEach(missing::add);
+      List<BlobId> changedIds = archive.drainChanges();
+      store.acquirePins(changedIds.stream().filter(id -> !archive.contains(id)).toList()).close();
+      usage.inUse().stream().filter(id -> !known.contains(id)).forEach(changedIds::add);
+      changedIds.stream().filter(id -> isInUse(id) && !store.contains(id)).forEach(missing::add);
     }
     return usage;
   }
 
-  public List<BlobId> findMissing() {
-    var _ = refreshUsage();
-    missing.removeIf(store::contains);
-    return List.copyOf(missing);
+  private synchronized boolean isInUse(BlobId id) {
+    return usage.inUse().contains(id) || archive.isRequired(id);
   }
 
-  boolean isMissing(BlobId id) {
-    return missing.contains(id);
+  public synchronized List<BlobId> findMissing() {
+    var _ = refreshUsage();
+    missing.removeIf(id -> !isInUse(id) || store.contains(id));
+    damaged.retainAll(missing);
+    return List.copyOf(missing);
   }
 
   /** Returns whether the backlog has been empty once, and no payload that arrived is gone. */
   public boolean hasAllPayloads() {
-    if (!wasEmpty && findMissing().isEmpty()) {
+    for (BlobId id : selectPayloadsToCheck()) {
+      if (!store.contains(id)) {
+        addDamaged(id);
+      }
+    }
+    if (findMissing().isEmpty()) {
       wasEmpty = true;
     }
-    return wasEmpty
-        && refreshUsage().inUse().stream().allMatch(id -> store.contains(id) || !isExpected(id));
+    return wasEmpty && damaged.isEmpty();
   }
 
-  private synchronized boolean isExpected(BlobId id) {
-    return refreshUsage().inUse().contains(id) && !isMissing(id);
+  /** Returns the payloads in use, with only the next few of the archive. */
+  synchronized List<BlobId> selectPayloadsToCheck() {
+    List<BlobId> ids = new ArrayList<>(refreshUsage().inUse());
+    if (!checkCursor.hasNext()) {
+      checkCursor = archive.iterateIds();
+    }
+    for (int count = 0; count < MAX_ARCHIVE_CHECKS && checkCursor.hasNext(); count++) {
+      ids.add(checkCursor.next());
+    }
+    return ids;
+  }
+
+  synchronized void addDamaged(BlobId id) {
+    var _ = refreshUsage();
+    if (isInUse(id) && missing.add(id)) {
+      damaged.add(id);
+    }
   }
 
   /** Returns whether {@link #fetchMissing} has succeeded for the current applied state. */
@@ -96,7 +134,7 @@ public final class PayloadBacklog {
       }
     }
     fetchedIndex = appliedIndex;
-    return ids.stream().filter(id -> isMissing(id) && !store.contains(id)).count();
+    return ids.stream().filter(id -> isInUse(id) && !store.contains(id)).count();
   }
 
   private void fetchAll(List<BlobId> ids, List<PeerClient> sources, int parallelism)
@@ -104,7 +142,8 @@ public final class PayloadBacklog {
     Deque<Future<Boolean>> fetches = new ArrayDeque<>();
     try {
       for (BlobId id : ids) {
-        if (refreshUsage().inUse().contains(id)) {
+        var _ = refreshUsage();
+        if (isInUse(id)) {
           fetches.add(PayloadFetcher.startFetch(store, id, sources));
         }
         if (fetches.size() == parallelism) {

@@ -2,16 +2,16 @@ package org.nareva.replication.payloads;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.nareva.replication.Payloads;
 import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
-import org.nareva.replication.peers.PeerClient;
 import org.nareva.storage.BlobId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,21 +22,26 @@ import org.slf4j.LoggerFactory;
  */
 public final class PayloadMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadMaintenance.class);
-  private static final int MAX_CHECKS_PER_STEP = 500;
-  private static final long SCRUB_BYTES_PER_SECOND = 4 << 20;
+  private static final Duration FALLBACK_RETRY_DELAY = Duration.ofSeconds(5);
+
+  /** A pass over 2,000 full-size versions takes 9 hours. */
+  private static final long SCRUB_BYTES_PER_SECOND = 512 << 10;
+
+  /** Limits the rate of small files. */
+  private static final long MIN_SCRUB_SIZE = 64 << 10;
+
   private static final Duration SCRUB_PASS_INTERVAL = Duration.ofMinutes(10);
 
   private final BlobStore store;
-  private final List<PeerClient> peers;
+  private final Payloads payloads;
   private final PayloadBacklog backlog;
   private final RaftLog log;
-
-  private Iterator<BlobId> checkCursor = Collections.emptyIterator();
+  private long nextFallbackNanos = System.nanoTime();
 
   public PayloadMaintenance(
-      BlobStore store, List<PeerClient> peers, PayloadBacklog backlog, RaftLog log) {
+      BlobStore store, Payloads payloads, PayloadBacklog backlog, RaftLog log) {
     this.store = store;
-    this.peers = peers;
+    this.payloads = payloads;
     this.backlog = backlog;
     this.log = log;
   }
@@ -65,41 +70,46 @@ public final class PayloadMaintenance {
             Math.max(durableCommitIndex, entry.getMetadataEntry().getCommitIndex());
       }
     }
-    store.deleteUnused(needed, usage.reserved(), startNanos);
+    store.deleteUnused(backlog.archive, needed, usage.reserved(), startNanos);
   }
 
-  /** Fetches the payloads in use whose files have disappeared, or have changed and are corrupt. */
-  public void repairPayloads() {
-    if (!checkCursor.hasNext()) {
-      checkCursor = backlog.refreshUsage().inUse().iterator();
+  /** Obtains every missing payload, whether it never arrived, disappeared or is corrupt. */
+  public void repairPayloads(int parallelism) throws IOException, InterruptedException {
+    for (BlobId id : backlog.selectPayloadsToCheck()) {
+      verifyPayload(id, /* rehash= */ false);
     }
-    for (int count = 0; count < MAX_CHECKS_PER_STEP && checkCursor.hasNext(); count++) {
-      BlobId id = checkCursor.next();
-      if (Thread.currentThread().isInterrupted()
-          || !backlog.refreshUsage().inUse().contains(id)
-          || backlog.isMissing(id)) {
-        continue;
-      }
-      try (BlobStore.Pin pin = store.acquirePin(id)) {
-        // Files from before this start are left to the scrub, which limits its rate.
-        if (pin.getBlob().isVerified() || !store.contains(id)) {
-          PayloadFetcher.ensureComplete(pin.getBlob(), peers);
-        }
+    if (backlog.fetchMissing(parallelism) == 0 || System.nanoTime() - nextFallbackNanos < 0) {
+      return;
+    }
+    for (BlobId id : backlog.findMissing()) {
+      try {
+        var _ = payloads.getFile(id);
       } catch (IOException e) {
-        LOGGER.debug("cannot fetch {} yet", id, e);
+        LOGGER.debug("cannot repair {} yet", id, e);
       }
     }
+    nextFallbackNanos = System.nanoTime() + FALLBACK_RETRY_DELAY.toNanos();
   }
 
   /** Rehashes every payload in use once, at a limited rate, and sleeps until the next pass. */
   public void scrubPayloads() throws IOException, InterruptedException {
-    List<BlobId> ids = List.copyOf(backlog.refreshUsage().inUse());
+    List<BlobId> ids = new ArrayList<>(backlog.refreshUsage().inUse());
+    backlog.archive.iterateIds().forEachRemaining(ids::add);
+    Collections.shuffle(ids); // Restarts must not leave the same files unchecked.
     for (BlobId id : ids) {
-      Thread.sleep(id.size() * 1000 / SCRUB_BYTES_PER_SECOND);
-      try (BlobStore.Pin pin = store.acquirePin(id)) {
-        pin.getBlob().verify(true);
-      }
+      verifyPayload(id, /* rehash= */ true);
+      Thread.sleep(Math.max(id.size(), MIN_SCRUB_SIZE) * 1000 / SCRUB_BYTES_PER_SECOND);
     }
     Thread.sleep(SCRUB_PASS_INTERVAL);
+  }
+
+  private void verifyPayload(BlobId id, boolean rehash) throws IOException {
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      Blob blob = pin.getBlob();
+      // Files from before this start are left to the scrub, which limits its rate.
+      if ((rehash || blob.isVerified() || !store.contains(id)) && !blob.verify(rehash)) {
+        backlog.addDamaged(id);
+      }
+    }
   }
 }

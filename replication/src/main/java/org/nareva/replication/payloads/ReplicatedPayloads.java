@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CorruptPayloadException;
+import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.replication.Payloads;
@@ -37,6 +38,7 @@ public final class ReplicatedPayloads implements Payloads {
   private final BooleanSupplier isLeader;
   private final Map<Blob, PayloadPush> pushes = new ConcurrentHashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
+  private volatile Fallback fallback = _ -> {};
   private volatile boolean closed;
 
   public ReplicatedPayloads(
@@ -107,11 +109,39 @@ public final class ReplicatedPayloads implements Payloads {
   public Path getFile(BlobId id) throws IOException {
     checkOpen();
     try (BlobStore.Pin pin = store.acquirePin(id)) {
-      if (!PayloadFetcher.ensureComplete(pin.getBlob(), peers)) {
+      if (!ensureComplete(pin.getBlob())) {
         throw new NoSuchFileException(id.hash(), null, "no replica has an intact copy");
       }
       return pin.getBlob().getFile();
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
     }
+  }
+
+  /** The repair path of every payload: this disk, the peers, and then the fallback. */
+  private boolean ensureComplete(Blob blob) throws IOException, InterruptedException {
+    long initialLength = blob.getLength();
+    try {
+      if (PayloadFetcher.ensureComplete(blob, peers)) {
+        return true;
+      }
+    } catch (IOException e) {
+      // A silent minority must not block the fallback, unless it has just sent a part.
+      List<PeerClient> answering = PayloadFetcher.findAnsweringPeers(blob.getId(), peers);
+      if (answering.size() < majority - 1 || blob.getLength() > initialLength) {
+        throw e;
+      }
+      if (PayloadFetcher.ensureComplete(blob, answering)) {
+        return true;
+      }
+    }
+    fallback.recoverPayload(blob.getId());
+    return blob.isComplete();
+  }
+
+  @Override
+  public void setFallback(Fallback fallback) {
+    this.fallback = fallback;
   }
 
   @Override

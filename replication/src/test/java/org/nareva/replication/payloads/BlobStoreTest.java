@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.replication.CorruptPayloadException;
+import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.TestCluster;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
@@ -27,20 +28,20 @@ class BlobStoreTest {
   void keepsPayloadThatIsLeasedPinnedOrWasPinnedDuringScan() throws IOException {
     BlobStore store = new BlobStore(directory, writeFailures::add);
     BlobId id = store.put(output -> output.write(1));
-    store.deleteUnused(Set.of(), Set.of(), System.nanoTime());
+    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), System.nanoTime());
     assertThat(store.contains(id)).as("leased").isTrue();
 
     store.endLease(id);
     long scanStartNanos = System.nanoTime() + 1;
     try (BlobStore.Pin _ = store.acquirePin(id)) {
-      store.deleteUnused(Set.of(), Set.of(), System.nanoTime() + 1);
+      store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), System.nanoTime() + 1);
       assertThat(store.contains(id)).as("pinned").isTrue();
     }
-    store.deleteUnused(Set.of(), Set.of(), scanStartNanos);
+    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), scanStartNanos);
     assertThat(store.contains(id)).as("pinned during the scan").isTrue();
-    store.deleteUnused(Set.of(), Set.of(id), System.nanoTime() + 1);
+    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(id), System.nanoTime() + 1);
     assertThat(store.contains(id)).as("reserved").isTrue();
-    store.deleteUnused(Set.of(), Set.of(), System.nanoTime() + 1);
+    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), System.nanoTime() + 1);
     assertThat(directory.resolve("payloads")).isEmptyDirectory();
   }
 
