@@ -37,3 +37,16 @@ The time from a reply to the next heartbeat now has AUCs of 0.47 to 0.56. The lo
 much smaller effects would not show. No idle machine was available.
 
 A wrong guess: the command was expected to get 4 s. Under that load its single trial took over 1.33 s, so it got the next step, limited to 12 s by the deadline.
+
+## Healthy trainers that paid for nothing
+
+An outside check found three ways to pay for a release of pure noise: a late spec shortened the duration below the trial's time (20 of 20 sites); the built-in trainer overran on a busy
+machine (11 of 80 rounds); and a command that took 3 s after a quick trial missed the 2.8 s of the 4 s step (228 of 240 releases).
+
+| Option | Verdict |
+| --- | --- |
+| Shorten the duration, but not below the trial's time | The region chooses the spec's delay, so it could bisect the trial's time from the declines. Not built. |
+| Never shorten; decline from the duration and the round's age alone | Chosen. The highest step is 3/4 of the deadline, so the upload's reserve had to fall from 1/4 to 1/8, or that step would never fit. |
+| Lengthen the duration after an overrun | A crafted model could cause an overrun on one record. Not built. |
+| Stop the built-in trainer after a prefix of the file | A file sorted by outcome gives an update of the wrong sign. Blocks of 128 records are read in bit-reversed order instead. |
+| Start as soon as a retried trial passes | The count of retries shows how close the trial is to the timeout. One rounded start-up time covers them all, at the cost of a wait of up to 3 times as long again. |

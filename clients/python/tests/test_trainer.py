@@ -21,12 +21,14 @@ def output(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     monkeypatch.setenv("NAREVA_RECORDS", "/records.csv")
     monkeypatch.setenv("NAREVA_ROUND", "7")
     monkeypatch.setenv("NAREVA_SITE", "north-site-0")
+    monkeypatch.setenv("NAREVA_CUTOFF", "1800000013.250")
     return tmp_path / "output"
 
 
 def test_writes_float32_in_row_major_order_without_integer_buffers(output: Path) -> None:
     def train(task: nareva.TrainingTask) -> Mapping[str, ArrayLike]:
         assert (task.records, task.round, task.site) == (Path("/records.csv"), 7, "north-site-0")
+        assert task.cutoff == 1_800_000_013.25
         task.weights["weight"] += 1
         return {"scale": 0.5, "weight": np.asfortranarray(task.weights["weight"]), "steps": 3}
 

@@ -1,5 +1,6 @@
 """The trainer's side of the contract with a site: a model file in, trained weights out."""
 
+import math
 import os
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
@@ -31,6 +32,8 @@ class TrainingTask:
     round: int
     """The round's number, or 0 for the start-up trial."""
     site: str
+    cutoff: float = math.inf
+    """The time.time() by which train should return. The site kills the process soon after."""
 
 
 def run_trainer(train: Callable[[TrainingTask], Mapping[str, ArrayLike]]) -> None:
@@ -47,6 +50,7 @@ def run_trainer(train: Callable[[TrainingTask], Mapping[str, ArrayLike]]) -> Non
         records=Path(records) if records else None,
         round=int(os.environ.get("NAREVA_ROUND", "0")),
         site=os.environ.get("NAREVA_SITE", ""),
+        cutoff=float(os.environ.get("NAREVA_CUTOFF", "inf")),
     )
     expected_shapes = {name: array.shape for name, array in task.weights.items()}
     returned = train(task)

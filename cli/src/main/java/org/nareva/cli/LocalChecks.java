@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -50,7 +52,7 @@ final class LocalChecks {
     report.accept(checkDisk(config));
     if (self.role() == Role.SITE) {
       report.accept(checkPolicy(config));
-      report.accept(checkTrainer(config));
+      checkTrainer(config).forEach(report);
     } else if (self.role() == Role.NATIONAL) {
       report.accept(checkInitialModel(config));
     }
@@ -154,26 +156,45 @@ final class LocalChecks {
         .orElse(Diagnosis.pass("policy", "accepts the roster's terms"));
   }
 
-  private static Diagnosis checkTrainer(NodeConfig config) {
+  private static List<Diagnosis> checkTrainer(NodeConfig config) {
     boolean hasCommand = config.getTrainer().isPresent();
     String subject = hasCommand ? "trainer" : "records";
     try {
       Trainer trainer = SiteNode.createTrainer(config);
-      TrainerTrial.run(config, trainer, /* sharesCores= */ false);
+      Diagnosis margin =
+          diagnoseMargin(TrainerTrial.measureTrial(config, trainer, /* sharesCores= */ false));
       if (trainer instanceof CsvTrainer csvTrainer) {
         csvTrainer.close();
-        return diagnoseRecords(csvTrainer.getSummary());
+        return List.of(diagnoseRecords(csvTrainer.getSummary()), margin);
       }
+      return List.of(
+          hasCommand
+              ? Diagnosis.pass(subject, "the command passed its trial")
+              : Diagnosis.warn(
+                  subject, "synthetic; set records.csv in node.toml to train on real ones"),
+          margin);
     } catch (NoSuchFileException e) {
-      return Diagnosis.fail(
-          subject, e.getFile() + " does not exist; correct the path in node.toml");
+      return List.of(
+          Diagnosis.fail(subject, e.getFile() + " does not exist; correct the path in node.toml"));
     } catch (IOException | RuntimeException e) {
-      return Diagnosis.fail(subject, String.valueOf(e.getMessage()));
+      return List.of(Diagnosis.fail(subject, String.valueOf(e.getMessage())));
     }
-    if (hasCommand) {
-      return Diagnosis.pass(subject, "the command passed its trial");
-    }
-    return Diagnosis.warn(subject, "synthetic; set records.csv in node.toml to train on real ones");
+  }
+
+  private static Diagnosis diagnoseMargin(TrainerTrial.Result trial) {
+    String detail =
+        String.format(
+            Locale.ROOT,
+            "%d ms; the trial took %d ms and the cutoff is at %d ms, a margin of %.1f times",
+            trial.plan().duration().toMillis(),
+            trial.trialTime().toMillis(),
+            trial.trainerCutoff().toMillis(),
+            (double) trial.trainerCutoff().toNanos() / trial.trialTime().toNanos());
+    return trial.hasFullMargin()
+        ? Diagnosis.pass("training duration", detail)
+        : Diagnosis.warn(
+            "training duration",
+            detail + "; raise training_duration in policy.toml, or the federation's deadline");
   }
 
   private static Diagnosis diagnoseRecords(CsvSummary summary) {

@@ -50,7 +50,9 @@ class LauncherTest {
         StandardOpenOption.APPEND);
 
     assertThat(runLauncher("doctor", nodeFile.toString(), "--timeout", "1"))
-        .contains("OK    trainer: the command passed its trial");
+        .contains("OK    trainer: the command passed its trial")
+        .containsPattern(
+            "OK    training duration: \\d+ ms; the trial took .* a margin of [0-9.]+ times");
   }
 
   /** Lays out a release whose only jar refers to this test's class path, and returns its output. */

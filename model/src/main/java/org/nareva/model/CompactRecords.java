@@ -29,6 +29,37 @@ public record CompactRecords(int[] indices, Scan scan) {
     }
   }
 
+  private static final int RECORDS_PER_BUDGET_CHECK = 4096;
+
+  /** Ends a scan from inside its consumer. */
+  private static final class ScanStoppedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    ScanStoppedException() {
+      super(null, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    }
+  }
+
+  /** Returns the same records, with scans that end early once {@code budget} is exhausted. */
+  CompactRecords limitTime(TimeBudget budget) {
+    return new CompactRecords(
+        indices,
+        consumer -> {
+          long[] recordCount = {0};
+          try {
+            scan.forEach(
+                record -> {
+                  consumer.accept(record);
+                  if (++recordCount[0] % RECORDS_PER_BUDGET_CHECK == 0 && budget.isExhausted()) {
+                    throw new ScanStoppedException();
+                  }
+                });
+          } catch (ScanStoppedException _) {
+            // The consumer has received a prefix of the records.
+          }
+        });
+  }
+
   /** Assigns the slots in one pass over {@code source}. Each later pass looks them up again. */
   static CompactRecords create(Scan source) throws IOException {
     var slots = new FeatureSlots();

@@ -4,6 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -17,10 +19,16 @@ public final class EncodedRecords implements RecordSource, Closeable {
   /** Bounds the heap of encoding and training. */
   public static final int MAX_FEATURE_COUNT = 1_000_000;
 
+  private static final int RECORDS_PER_BLOCK = 128;
+
+  /** The scratch file's offset at each block's start, and at the last block's end. */
+  private final List<Long> blockOffsets = new ArrayList<>();
+
   private final ScratchFile scratchFile;
   private final int dimension;
   private final CsvSummary summary;
   private final int[] indices;
+  private long appendedCount;
 
   private EncodedRecords(CsvRecords source, ScratchFile scratchFile) throws IOException {
     this.scratchFile = scratchFile;
@@ -32,6 +40,7 @@ public final class EncodedRecords implements RecordSource, Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    blockOffsets.add(scratchFile.getAppendOffset());
     scratchFile.flush();
     indices = slots.copyIndices();
   }
@@ -72,6 +81,11 @@ public final class EncodedRecords implements RecordSource, Closeable {
     return new CompactRecords(indices, this::scanRecords);
   }
 
+  @Override
+  public CompactRecords toInterleaved() {
+    return new CompactRecords(indices, this::scanInterleavedBlocks);
+  }
+
   /** Frees the disk space. A pass in progress fails. */
   @Override
   public void close() throws IOException {
@@ -79,6 +93,9 @@ public final class EncodedRecords implements RecordSource, Closeable {
   }
 
   private void appendRecord(EncodedRecord record, FeatureSlots slots, Path file) {
+    if (appendedCount++ % RECORDS_PER_BLOCK == 0) {
+      blockOffsets.add(scratchFile.getAppendOffset());
+    }
     try {
       scratchFile.appendInt(2 * record.getFeatureCount() + (record.isPositive() ? 1 : 0));
       for (int feature = 0; feature < record.getFeatureCount(); feature++) {
@@ -108,6 +125,26 @@ public final class EncodedRecords implements RecordSource, Closeable {
       record.reset(index);
       readRecord(reader, record);
       consumer.accept(record);
+    }
+  }
+
+  /** Visits the blocks in bit-reversed order, since a file may be sorted by date or outcome. */
+  private void scanInterleavedBlocks(Consumer<EncodedRecord> consumer) throws IOException {
+    ScratchFile.Reader reader = scratchFile.createReader();
+    var record = new EncodedRecord(indices.length);
+    int blockCount = blockOffsets.size() - 1;
+    int shift = Integer.numberOfLeadingZeros(blockCount);
+    for (int step = 0; step < 2 * Integer.highestOneBit(blockCount); step++) {
+      int block = Integer.reverse(step) >>> shift;
+      if (block < blockCount) {
+        reader.seekRange(blockOffsets.get(block), blockOffsets.get(block + 1));
+        long endIndex = Math.min(appendedCount, (block + 1L) * RECORDS_PER_BLOCK);
+        for (long index = (long) block * RECORDS_PER_BLOCK; index < endIndex; index++) {
+          record.reset(index);
+          readRecord(reader, record);
+          consumer.accept(record);
+        }
+      }
     }
   }
 

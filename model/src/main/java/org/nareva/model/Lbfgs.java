@@ -36,13 +36,16 @@ final class Lbfgs {
     Point current = base;
     double[] update = new double[current.gradient().length];
     double[] step = computeStep(current, history, firstRate);
-    for (int pass = 1; pass < passCount; pass++) {
+    for (int pass = 1; pass < passCount && !objective.isBudgetExhausted(); pass++) {
       if (-computeDotProduct(current.gradient(), step) < LOSS_TOLERANCE) {
         break;
       }
       double[] candidate = update.clone();
       addScaled(candidate, 1, step);
       Point next = objective.evaluateUpdate(candidate);
+      if (next.recordCount() < current.recordCount()) {
+        break; // The time budget ended this pass, so the two losses are not comparable.
+      }
       if (!(next.loss() < current.loss())) {
         scaleVector(step, 0.25);
         continue;

@@ -46,6 +46,7 @@ final class LogisticObjective {
   private static final int STRIDE = 5;
 
   private final float[] base;
+  private final TimeBudget budget;
   private final int[] indices;
   private final CompactRecords.Scan records;
   private final LongToDoubleFunction regularizationByRecordCount;
@@ -57,13 +58,28 @@ final class LogisticObjective {
   LogisticObjective(
       float[] base, RecordSource records, LongToDoubleFunction regularizationByRecordCount)
       throws IOException {
+    this(base, records, regularizationByRecordCount, TimeBudget.createUnlimited());
+  }
+
+  /** An evaluation that exhausts {@code budget} covers only an even sample of the records. */
+  LogisticObjective(
+      float[] base,
+      RecordSource records,
+      LongToDoubleFunction regularizationByRecordCount,
+      TimeBudget budget)
+      throws IOException {
     Dimensions.requireMatch(base, records.getDimension());
     this.base = base;
-    CompactRecords compact = records.toCompact();
+    this.budget = budget;
+    CompactRecords compact = records.toInterleaved().limitTime(budget);
     indices = compact.indices();
     this.records = compact.scan();
     sums = new double[indices.length * STRIDE];
     this.regularizationByRecordCount = regularizationByRecordCount;
+  }
+
+  boolean isBudgetExhausted() {
+    return budget.isExhausted();
   }
 
   /** Evaluates the zero update, in one pass over the records. */

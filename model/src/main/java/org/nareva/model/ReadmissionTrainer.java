@@ -7,7 +7,10 @@ import java.util.Optional;
 import java.util.function.DoubleSupplier;
 import org.nareva.model.LogisticObjective.Point;
 
-/** Trains logistic regression on one site's records. Deterministic and thread-safe. */
+/**
+ * Trains logistic regression on one site's records. Thread-safe, and deterministic unless its time
+ * budget is exhausted: it then uses the passes that it has completed, or a part of the first.
+ */
 public final class ReadmissionTrainer implements Trainer {
   /** A prior precision on the update, so that a small site spends its norm on frequent features. */
   private static final double PRIOR_PRECISION = 12;
@@ -29,10 +32,7 @@ public final class ReadmissionTrainer implements Trainer {
 
   @Override
   public float[] computeUpdate(float[] model, long round) throws IOException {
-    return Lbfgs.minimize(
-        new LogisticObjective(model, records, _ -> settings.regularization()),
-        settings.learningRate(),
-        settings.localEpochs());
+    return minimizeLoss(model, TimeBudget.createUnlimited());
   }
 
   /**
@@ -40,12 +40,14 @@ public final class ReadmissionTrainer implements Trainer {
    * the features' change is clipped to the norm that the response leaves.
    */
   @Override
-  public float[] computeUpdate(FloatTensors model, long round) throws IOException {
+  public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
+      throws IOException {
     Optional<InterceptQuery> query = InterceptQuery.findIn(model);
     if (query.isEmpty()) {
-      return computeUpdate(model.values(), round);
+      return minimizeLoss(model.values(), budget);
     }
-    var objective = new LogisticObjective(model.values(), records, this::computeRegularization);
+    var objective =
+        new LogisticObjective(model.values(), records, this::computeRegularization, budget);
     Point base = objective.evaluateBase();
     if (base.recordCount() == 0) {
       return new float[model.values().length];
@@ -60,6 +62,13 @@ public final class ReadmissionTrainer implements Trainer {
     }
     update[0] = maxNorm * response;
     return objective.expandUpdate(update);
+  }
+
+  private float[] minimizeLoss(float[] model, TimeBudget budget) throws IOException {
+    return Lbfgs.minimize(
+        new LogisticObjective(model, records, _ -> settings.regularization(), budget),
+        settings.learningRate(),
+        settings.localEpochs());
   }
 
   private double computeRegularization(long recordCount) {

@@ -22,4 +22,9 @@ public interface RecordSource {
   default CompactRecords toCompact() throws IOException {
     return CompactRecords.create(this::forEach);
   }
+
+  /** As {@link #toCompact}, in an order whose every prefix is an even sample of the records. */
+  default CompactRecords toInterleaved() throws IOException {
+    return toCompact();
+  }
 }

@@ -42,6 +42,11 @@ final class ScratchFile implements Closeable {
     writeBuffer.clear();
   }
 
+  /** Returns the offset of the next appended integer. */
+  synchronized long getAppendOffset() {
+    return size + writeBuffer.position();
+  }
+
   Reader createReader() {
     return new Reader();
   }
@@ -52,11 +57,12 @@ final class ScratchFile implements Closeable {
   }
 
   /** Returns the count of bytes read. */
-  private synchronized int readChunk(long offset, ByteBuffer chunk) throws IOException {
+  private synchronized int readChunk(long offset, long endOffset, ByteBuffer chunk)
+      throws IOException {
     if (offset >= size) {
       throw new EOFException("offset " + offset + " is at the end of the scratch file");
     }
-    int length = (int) Math.min(CHUNK_SIZE, size - offset);
+    int length = (int) Math.min(CHUNK_SIZE, Math.min(size, endOffset) - offset);
     file.seek(offset);
     file.readFully(chunk.array(), chunk.arrayOffset(), length);
     return length;
@@ -73,8 +79,16 @@ final class ScratchFile implements Closeable {
     private int valueCount;
     private int nextIndex;
     private long offset;
+    private long endOffset = Long.MAX_VALUE;
 
     private Reader() {}
+
+    /** Continues at {@code start}, and reads ahead no further than {@code end}. */
+    void seekRange(long start, long end) {
+      offset = start;
+      endOffset = end;
+      nextIndex = valueCount;
+    }
 
     int readInt() throws IOException {
       if (nextIndex == valueCount) {
@@ -84,7 +98,7 @@ final class ScratchFile implements Closeable {
     }
 
     private void fillValues() throws IOException {
-      int length = readChunk(offset, chunk);
+      int length = readChunk(offset, endOffset, chunk);
       offset += length;
       valueCount = length / Integer.BYTES;
       nextIndex = 0;

@@ -11,9 +11,11 @@ public interface Trainer {
 
   /**
    * For a trainer that needs the tensors' names and shapes. Sites call this method, which may
-   * overwrite the values of {@code model} and return them.
+   * overwrite the values of {@code model} and return them. A trainer that can stop early does so
+   * once {@code budget} is exhausted.
    */
-  default float[] computeUpdate(FloatTensors model, long round) throws Exception {
+  default float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
+      throws Exception {
     return computeUpdate(model.values(), round);
   }
 }

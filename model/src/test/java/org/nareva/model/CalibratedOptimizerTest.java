@@ -154,7 +154,7 @@ class CalibratedOptimizerTest {
 
     float[] update =
         new ReadmissionTrainer(records, TrainingSettings.DEFAULT, () -> CLIP_NORM)
-            .computeUpdate(model, 1);
+            .computeUpdate(model, 1, TimeBudget.createUnlimited());
 
     assertThat((double) update[0])
         .isCloseTo(Math.copySign(CLIP_NORM * Math.sqrt(share), -intercept), within(1e-4));

@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -15,6 +16,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.model.WeightDifference;
 import org.nareva.protocol.config.FileStamp;
@@ -61,11 +63,11 @@ final class CommandTrainer implements Trainer {
 
   @Override
   public float[] computeUpdate(float[] model, long round) throws IOException, InterruptedException {
-    return computeUpdate(ModelFile.createTensors(model), round);
+    return computeUpdate(ModelFile.createTensors(model), round, TimeBudget.createUnlimited());
   }
 
   @Override
-  public float[] computeUpdate(FloatTensors model, long round)
+  public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
       throws IOException, InterruptedException {
     if (round != TrainerTrial.ROUND && staleRunsDeleted.compareAndSet(false, true)) {
       // Only the process that holds the data directory's lock runs rounds.
@@ -82,7 +84,7 @@ final class CommandTrainer implements Trainer {
           new ProcessBuilder(sandbox.createCommand(runDirectory))
               .directory(config.directory().toFile());
       builder.environment().clear();
-      builder.environment().putAll(createEnvironment(input, output, round));
+      builder.environment().putAll(createEnvironment(input, output, round, budget));
       int status = TrainerProcess.run(builder, getLogFile(node, round));
       if (status != 0) {
         throw new IOException("the command exited with status " + status);
@@ -96,7 +98,8 @@ final class CommandTrainer implements Trainer {
     }
   }
 
-  private Map<String, String> createEnvironment(Path input, Path output, long round) {
+  private Map<String, String> createEnvironment(
+      Path input, Path output, long round, TimeBudget budget) {
     Map<String, String> environment = new HashMap<>();
     environment.put("PATH", System.getenv().getOrDefault("PATH", "/usr/bin:/bin"));
     environment.put("LANG", "C.UTF-8");
@@ -105,6 +108,9 @@ final class CommandTrainer implements Trainer {
     environment.put("NAREVA_MODEL", input.toString());
     environment.put("NAREVA_OUTPUT", output.toString());
     environment.put("NAREVA_ROUND", Long.toString(round));
+    long cutoffMillis = System.currentTimeMillis() + budget.getRemaining().toMillis();
+    environment.put(
+        "NAREVA_CUTOFF", BigDecimal.valueOf(cutoffMillis, /* scale= */ 3).toPlainString());
     environment.put("NAREVA_SITE", node.getSelf().id());
     if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
       environment.put("NAREVA_RECORDS", path.toString());

@@ -14,6 +14,7 @@ import org.nareva.model.CsvSummary;
 import org.nareva.model.EncodedRecords;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidRecordsException;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
@@ -104,8 +105,8 @@ public final class CsvTrainer implements Trainer, Closeable {
   }
 
   @Override
-  public float[] computeUpdate(FloatTensors model, long round) throws Exception {
-    return trainer.computeUpdate(model, round);
+  public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget) throws Exception {
+    return trainer.computeUpdate(model, round, budget);
   }
 
   @Override

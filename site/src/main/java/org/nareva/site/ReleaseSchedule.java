@@ -5,15 +5,17 @@ import java.time.Duration;
 
 /**
  * The times of one release, as offsets from the start of training. They are a function of public
- * values only. docs/site.md has the argument.
+ * values only. docs/training-duration.md has the argument.
  *
- * @param trainingCutoff ends all work whose time can depend on records: training, clipping and
+ * @param trainerCutoff when the trainer is told to have returned
+ * @param trainingTimeout ends all work whose time can depend on records: training, clipping and
  *     rounding
  * @param buildStart starts the work that is the same for every update: noise, mask, payload and
  *     ledger. The gap before it absorbs the handling of an overrun.
  * @param duration when the release, or a decline, is sent
  */
-record ReleaseSchedule(Duration trainingCutoff, Duration buildStart, Duration duration) {
+record ReleaseSchedule(
+    Duration trainerCutoff, Duration trainingTimeout, Duration buildStart, Duration duration) {
   /** Several times slower than one core builds a release. */
   private static final int VALUES_BUILT_PER_SECOND = 4_000_000;
 
@@ -23,18 +25,18 @@ record ReleaseSchedule(Duration trainingCutoff, Duration buildStart, Duration du
             duration.dividedBy(4),
             Duration.ofSeconds(Math.ceilDiv(dimension, VALUES_BUILT_PER_SECOND)));
     Duration buildStart = duration.minus(buildTime);
-    return new ReleaseSchedule(buildStart.minus(buildTime.dividedBy(5)), buildStart, duration);
+    Duration trainingTimeout = buildStart.minus(buildTime.dividedBy(5));
+    return new ReleaseSchedule(
+        trainingTimeout.minus(buildTime), trainingTimeout, buildStart, duration);
   }
 
-  /**
-   * Returns {@code duration}, shortened so that the last quarter of the round's {@code deadline} is
-   * left for the upload, but not below a quarter of it.
-   *
-   * @param elapsed the time since the site learned of the round
-   */
-  static Duration limitDuration(Duration duration, Duration deadline, Duration elapsed) {
-    Duration quarter = deadline.dividedBy(4);
-    Duration remaining = deadline.minus(quarter).minus(elapsed);
-    return Comparators.min(duration, Comparators.max(remaining, quarter));
+  /** Returns the highest step of the training duration, which allows for a late spec. */
+  static Duration getMaxDuration(Duration deadline) {
+    return deadline.minus(deadline.dividedBy(4));
+  }
+
+  /** Returns whether a start at {@code roundAge} leaves an eighth of {@code deadline} to upload. */
+  boolean fitsRound(Duration roundAge, Duration deadline) {
+    return roundAge.plus(duration).plus(deadline.dividedBy(8)).compareTo(deadline) <= 0;
   }
 }

@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import java.io.IOException;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
@@ -130,15 +129,13 @@ final class RoundWorker implements Runnable {
     emitEvent(new SiteEvent.ModelDownloaded(round));
   }
 
-  /** Returns, or fails, only at the end of the training duration, unless it is interrupted. */
+  /**
+   * Once training has started, returns or fails only at the end of the training duration, unless it
+   * is interrupted.
+   */
   private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
-    Duration duration =
-        ReleaseSchedule.limitDuration(
-            site.training().getDuration(),
-            settings.schedule().deadline(),
-            Duration.ofNanos(System.nanoTime() - startNanos));
-    var release =
-        new ScheduledRelease(site, draw, ReleaseSchedule.create(duration, settings.dimension()));
+    var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
+    var release = new ScheduledRelease(site, draw, schedule, startNanos);
     try {
       Signed header = release.buildPayload();
       recordRelease(header, release.getOutcome());

@@ -6,6 +6,8 @@ import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import org.nareva.model.FloatTensors;
 import org.nareva.privacy.Release;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 
 /**
@@ -20,10 +22,15 @@ final class ScheduledRelease {
   private final SiteAction.Draw draw;
   private final ReleaseSchedule schedule;
   private final long round;
-  private long startNanos = System.nanoTime();
+  private final long openingNanos;
+  private boolean started;
+  private long startNanos;
   private TrainingOutcome outcome = TrainingOutcome.SUCCEEDED;
 
-  ScheduledRelease(SiteContext site, SiteAction.Draw draw, ReleaseSchedule schedule) {
+  /** {@code openingNanos} is the {@link System#nanoTime} at which the round opened. */
+  ScheduledRelease(
+      SiteContext site, SiteAction.Draw draw, ReleaseSchedule schedule, long openingNanos) {
+    this.openingNanos = openingNanos;
     this.site = site;
     this.draw = draw;
     this.schedule = schedule;
@@ -34,7 +41,9 @@ final class ScheduledRelease {
   Signed buildPayload() throws IOException, InterruptedException {
     try (var workspace = Workspace.acquire(draw.spec().getCalibration().dimension())) {
       FloatTensors model = site.readModel(draw.model(), workspace);
+      requireTimeForRelease();
       site.unpaidTrainingLimit().recordTraining();
+      started = true;
       startNanos = System.nanoTime();
       try {
         site.listener().accept(trainModel(model, workspace));
@@ -61,16 +70,28 @@ final class ScheduledRelease {
 
   /** Returns once the site may send the release or a decline. */
   void awaitEnd() throws InterruptedException {
-    Thread.sleep(getTimeUntil(schedule.duration()));
+    if (started) {
+      Thread.sleep(getTimeUntil(schedule.duration()));
+    }
+  }
+
+  /** The duration is never shortened, which would make a healthy trainer pay for an overrun. */
+  private void requireTimeForRelease() {
+    Duration roundAge = Duration.ofNanos(System.nanoTime() - openingNanos);
+    Duration deadline = site.config().getRoster().getSettings().schedule().deadline();
+    if (!schedule.fitsRound(roundAge, deadline)) {
+      throw new RefusedException(
+          Reason.DEADLINE_MISSED,
+          "the training duration of %d ms and the upload no longer fit the round's deadline of %d ms"
+              .formatted(schedule.duration().toMillis(), deadline.toMillis()));
+    }
   }
 
   /** Leaves the rounded update, or the encoded failure, in the workspace's release buffer. */
   private SiteEvent trainModel(FloatTensors model, Workspace workspace)
       throws IOException, InterruptedException {
     try {
-      site.training()
-          .computeRoundedUpdate(
-              model, round, workspace.getReleaseBuffer(), schedule.trainingCutoff());
+      site.training().computeRoundedUpdate(model, round, workspace.getReleaseBuffer(), schedule);
       return new SiteEvent.Trained(round);
     } catch (ExecutionException failure) {
       PlatformTask.run(

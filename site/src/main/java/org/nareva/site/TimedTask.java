@@ -2,15 +2,21 @@ package org.nareva.site;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Runs training on a platform thread of its own, under a timeout. */
 final class TimedTask {
+  @FunctionalInterface
+  interface Body {
+    /** {@code elapsed} gives the time that has counted toward the timeout. */
+    void run(Supplier<Duration> elapsed) throws Exception;
+  }
+
   private TimedTask() {}
 
   /**
@@ -21,7 +27,7 @@ final class TimedTask {
    *     continues until it has used that much of it.
    * @throws ExecutionException with the task's failure, or with a {@link TimeoutException}
    */
-  static Duration run(Callable<?> task, Duration timeout, boolean excludesCoreWaits)
+  static Duration run(Body task, Duration timeout, boolean excludesCoreWaits)
       throws ExecutionException, InterruptedException {
     LongSupplier clock =
         excludesCoreWaits ? () -> getCpuNanos(Thread.currentThread()) : System::nanoTime;
@@ -29,8 +35,9 @@ final class TimedTask {
         new FutureTask<>(
             () -> {
               long startNanos = clock.getAsLong();
-              task.call();
-              return Duration.ofNanos(clock.getAsLong() - startNanos);
+              Supplier<Duration> elapsed = () -> Duration.ofNanos(clock.getAsLong() - startNanos);
+              task.run(elapsed);
+              return elapsed.get();
             });
     Thread thread = Thread.ofPlatform().daemon().name("site-trainer").start(result);
     try {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Trainer;
@@ -16,6 +17,8 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.TrainerConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a trainer before the site starts, at no cost in budget, and chooses the training duration.
@@ -23,16 +26,30 @@ import org.nareva.protocol.config.TrainerConfig;
  * the site if it has a certain record.
  */
 public final class TrainerTrial {
+  /**
+   * A passed trial.
+   *
+   * @param trainerCutoff the time that the trainer gets in a round
+   */
+  public record Result(TrainingPlan plan, Duration trialTime, Duration trainerCutoff) {
+    /** Returns whether the duration has the safety factor of a derived one. */
+    public boolean hasFullMargin() {
+      return trialTime.multipliedBy(SAFETY_FACTOR).compareTo(plan.duration()) <= 0;
+    }
+  }
+
   static final long ROUND = 0;
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(TrainerTrial.class);
   private static final Duration MIN_DURATION = Duration.ofSeconds(1);
 
-  /** The start of a process can take seconds longer once its files have left the page cache. */
-  private static final Duration MIN_COMMAND_DURATION = Duration.ofSeconds(4);
+  /** A command can take many seconds longer than its trial, as when its files are not cached. */
+  private static final Duration MIN_COMMAND_DURATION = Duration.ofSeconds(16);
 
   /** Covers reading a CSV file of several hundred thousand records, and the trial. */
   private static final Duration MIN_START_UP_TIME = Duration.ofSeconds(8);
 
+  private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int SAFETY_FACTOR = 3;
 
   /** The first runs of an in-process trainer include JIT compilation. */
@@ -41,59 +58,72 @@ public final class TrainerTrial {
   private TrainerTrial() {}
 
   /**
-   * Creates the site's trainer and runs its trial. The region sees how long a restart takes, so a
-   * site with real records and its own cores returns only at the end of a {@link TimeBuckets
-   * bucket}.
+   * Creates the site's trainer, and repeats its trial for as long as that is too slow. The region
+   * sees how long a restart takes, so a site with real records and its own cores returns only at
+   * the end of a {@link TimeBuckets bucket}, which covers all attempts.
    */
   public static TrainingPlan runAtStartUp(NodeConfig config, boolean sharesCores)
       throws IOException {
     long startNanos = System.nanoTime();
-    TrainingPlan plan = run(config, SiteNode.createTrainer(config), sharesCores);
     boolean hasRealRecords =
         config.getTrainer().isPresent() || config.getRecords() instanceof RecordsConfig.Csv;
-    if (hasRealRecords && !sharesCores) {
-      try {
+    try {
+      TrainingPlan plan = runWithRetries(config, SiteNode.createTrainer(config), sharesCores);
+      if (hasRealRecords && !sharesCores) {
         TimeBuckets.sleepUntilBucketEnd(
             startNanos, Comparators.max(MIN_START_UP_TIME, plan.duration()));
-      } catch (InterruptedException _) {
-        throw convertInterrupt();
       }
+      return plan;
+    } catch (InterruptedException _) {
+      throw convertInterrupt();
     }
-    return plan;
+  }
+
+  /** Returns the plan of {@link #measureTrial}. */
+  public static TrainingPlan run(NodeConfig config, Trainer trainer, boolean sharesCores)
+      throws IOException {
+    return measureTrial(config, trainer, sharesCores).plan();
   }
 
   /**
-   * Returns the plan for {@code trainer}, with the policy's {@code training_duration} if it has
-   * one.
+   * Runs the trial. The plan has the policy's {@code training_duration} if there is one.
    *
-   * @throws ConfigException if the trainer fails, or would overrun in every round
+   * @throws ConfigException if the trainer fails
+   * @throws SlowTrialException if it would overrun in a round
    */
-  public static TrainingPlan run(NodeConfig config, Trainer trainer, boolean sharesCores)
+  public static Result measureTrial(NodeConfig config, Trainer trainer, boolean sharesCores)
       throws IOException {
     Settings settings = config.getRoster().getSettings();
     FloatTensors model = readModel(config);
-    Duration minimum = config.getTrainer().isPresent() ? MIN_COMMAND_DURATION : MIN_DURATION;
+    Duration configured = config.getPolicy().trainingDuration();
+    Duration limit = ReleaseSchedule.getMaxDuration(settings.schedule().deadline());
+    Duration maximum = configured == null ? limit : Comparators.min(configured, limit);
+    Duration minimum =
+        Objects.requireNonNullElse(
+            configured, config.getTrainer().isPresent() ? MIN_COMMAND_DURATION : MIN_DURATION);
     Duration trialTime =
         measureTrainer(
-            config, new TrainingPlan(trainer, model.layout(), minimum, sharesCores), model);
-    Duration requested =
-        Objects.requireNonNullElse(
-            config.getPolicy().trainingDuration(), selectDuration(trialTime, minimum));
-    Duration duration =
-        ReleaseSchedule.limitDuration(requested, settings.schedule().deadline(), Duration.ZERO);
-    Duration cutoff = ReleaseSchedule.create(duration, settings.dimension()).trainingCutoff();
-    if (trialTime.compareTo(cutoff) > 0) {
-      throw new ConfigException(
-          "%s: the trainer's trial took %d ms, but a round cuts training off after %d ms; raise %s"
+            config,
+            new TrainingPlan(trainer, model.layout(), minimum, sharesCores),
+            model,
+            createTrialSchedule(config, maximum));
+    Duration duration = Comparators.min(selectDuration(trialTime, minimum), maximum);
+    var schedule = ReleaseSchedule.create(duration, settings.dimension());
+    if (trialTime.compareTo(schedule.trainingTimeout()) > 0) {
+      throw new SlowTrialException(
+          "%s: the trainer's trial took %d ms, but a round stops training after %d ms; raise %s"
               .formatted(
                   config.getSelf().id(),
                   trialTime.toMillis(),
-                  cutoff.toMillis(),
-                  duration.equals(requested)
-                      ? "training_duration in policy.toml"
-                      : "the federation's deadline, or shorten the training"));
+                  schedule.trainingTimeout().toMillis(),
+                  duration.equals(limit)
+                      ? "the federation's deadline, or shorten the training"
+                      : "training_duration in policy.toml"));
     }
-    return new TrainingPlan(trainer, model.layout(), duration, sharesCores);
+    return new Result(
+        new TrainingPlan(trainer, model.layout(), duration, sharesCores),
+        trialTime,
+        schedule.trainerCutoff());
   }
 
   /** Returns the smallest {@code minimum * 4^k} that is at least 3 times {@code trialTime}. */
@@ -101,35 +131,66 @@ public final class TrainerTrial {
     return TimeBuckets.roundUp(trialTime.multipliedBy(SAFETY_FACTOR), minimum);
   }
 
-  /** Returns the shortest time of the runs, which end once one fits the duration of the plan. */
-  private static Duration measureTrainer(NodeConfig config, TrainingPlan plan, FloatTensors model)
-      throws IOException {
-    TrainerConfig command = config.getTrainer().orElse(null);
+  private static TrainingPlan runWithRetries(
+      NodeConfig config, Trainer trainer, boolean sharesCores)
+      throws IOException, InterruptedException {
+    Duration delay = FIRST_RETRY_DELAY;
+    while (true) {
+      try {
+        return run(config, trainer, sharesCores);
+      } catch (SlowTrialException e) {
+        LOGGER.error("{}; the trial is retried in {} s", e.getMessage(), delay.toSeconds());
+        Thread.sleep(delay);
+        delay = Comparators.min(delay.multipliedBy(2), ReloadPolicy.RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Tells the trainer the latest cutoff that a round could have, but waits for a slower one. */
+  private static ReleaseSchedule createTrialSchedule(NodeConfig config, Duration maxDuration) {
     Duration timeout =
-        command == null ? TrainerConfig.DEFAULT_TRIAL_TIMEOUT : command.trialTimeout();
+        config
+            .getTrainer()
+            .map(TrainerConfig::trialTimeout)
+            .orElse(TrainerConfig.DEFAULT_TRIAL_TIMEOUT);
+    var longest =
+        ReleaseSchedule.create(
+            Comparators.min(maxDuration, timeout), config.getRoster().getSettings().dimension());
+    return new ReleaseSchedule(longest.trainerCutoff(), timeout, timeout, timeout);
+  }
+
+  /** Returns the shortest time of the runs, which end once one fits the duration of the plan. */
+  private static Duration measureTrainer(
+      NodeConfig config, TrainingPlan plan, FloatTensors model, ReleaseSchedule schedule)
+      throws IOException {
+    boolean isCommand = config.getTrainer().isPresent();
     int[] rounded = new int[Release.getLength(model.values().length)];
-    Duration shortest = timeout;
+    Duration shortest = schedule.trainingTimeout();
     try (var training = new Training(config, plan)) {
-      for (int count = 0; count < (command == null ? MAX_RUN_COUNT : 1); count++) {
+      for (int count = 0; count < (isCommand ? 1 : MAX_RUN_COUNT); count++) {
         // A trainer may overwrite its model.
         var copy = new FloatTensors(model.layout(), model.values().clone(), model.metadata());
         shortest =
-            Comparators.min(shortest, training.computeRoundedUpdate(copy, ROUND, rounded, timeout));
+            Comparators.min(
+                shortest, training.computeRoundedUpdate(copy, ROUND, rounded, schedule));
         if (selectDuration(shortest, plan.duration()).equals(plan.duration())) {
           break;
         }
       }
       return shortest;
     } catch (ExecutionException e) {
-      throw new ConfigException(
+      String message =
           "%s: the trainer failed its start-up trial: %s%s"
               .formatted(
                   config.getSelf().id(),
                   Objects.requireNonNullElse(e.getCause(), e).getMessage(),
-                  command == null
-                      ? ""
-                      : "; its output is in " + CommandTrainer.getLogFile(config, ROUND)),
-          e);
+                  isCommand
+                      ? "; its output is in " + CommandTrainer.getLogFile(config, ROUND)
+                      : "");
+      if (e.getCause() instanceof TimeoutException) {
+        throw new SlowTrialException(message);
+      }
+      throw new ConfigException(message, e);
     } catch (InterruptedException _) {
       throw convertInterrupt();
     }

@@ -11,6 +11,7 @@ import org.nareva.masking.Vectors;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InterceptQuery;
 import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Release;
@@ -18,6 +19,8 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the trainer, and separates the two kinds of failure. A bad model is refused before any
@@ -30,6 +33,7 @@ final class Training implements AutoCloseable {
           Reason.INVALID_MODEL,
           "the model's tensor names or shapes differ from those of the trainer's trial model");
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(Training.class);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
 
   private final NodeConfig config;
@@ -106,13 +110,15 @@ final class Training implements AutoCloseable {
    * Trains, and overwrites {@code rounded} with the clipped and rounded update. An interrupt or the
    * timeout interrupts the trainer, but does not wait for it: it may go on writing to both arrays.
    *
-   * @return the time that counted toward {@code timeout}
+   * @return the time that counted toward the timeout
    */
-  Duration computeRoundedUpdate(FloatTensors model, long round, int[] rounded, Duration timeout)
+  Duration computeRoundedUpdate(
+      FloatTensors model, long round, int[] rounded, ReleaseSchedule schedule)
       throws ExecutionException, InterruptedException {
     return TimedTask.run(
-        () -> runTrainer(model, round, rounded),
-        timeout,
+        elapsed ->
+            runTrainer(model, round, rounded, () -> schedule.trainerCutoff().minus(elapsed.get())),
+        schedule.trainingTimeout(),
         /* excludesCoreWaits= */ plan.sharesCores() && config.getTrainer().isEmpty());
   }
 
@@ -124,10 +130,17 @@ final class Training implements AutoCloseable {
     }
   }
 
-  private int[] runTrainer(FloatTensors model, long round, int[] rounded) throws Exception {
+  private void runTrainer(FloatTensors model, long round, int[] rounded, TimeBudget budget)
+      throws Exception {
     trainerLock.acquire();
     try {
-      float[] update = plan.trainer().computeUpdate(model, round);
+      float[] update = plan.trainer().computeUpdate(model, round, budget);
+      if (budget.isExhausted()) {
+        LOGGER.warn(
+            "{}: the trainer reached its cutoff in round {}, and may have stopped early; see 'nareva doctor'",
+            config.getSelf().id(),
+            round);
+      }
       if (!isValid(update)) {
         throw new IllegalStateException(
             "the update does not consist of " + dimension + " finite values");
@@ -138,7 +151,6 @@ final class Training implements AutoCloseable {
           config.getRoster().getSettings().clipNorm(),
           config.getSelf().weight(),
           Keystream.createSecret());
-      return rounded;
     } finally {
       trainerLock.release();
     }

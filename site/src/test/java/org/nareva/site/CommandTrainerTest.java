@@ -29,6 +29,7 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.model.TensorLayout;
 import org.nareva.model.TensorLayout.Tensor;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.RefusedException;
@@ -76,7 +77,8 @@ class CommandTrainerTest {
             sandbox,
             "cmp initial \"$NAREVA_MODEL\"; echo $NAREVA_SITE $NAREVA_ROUND $OPTION; cat \"$NAREVA_RECORDS\" >&2; "
                 + COPY_TRAINED);
-    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 7)).containsExactly(0.5f, 0, -2);
+    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 7, TimeBudget.createUnlimited()))
+        .containsExactly(0.5f, 0, -2);
     assertThat(getTrainerDirectory(site).resolve("round.log"))
         .hasContent("north-site-0 7 value\nsecret-row");
     assertThat(getTrainerDirectory(site).toFile().list())
@@ -119,7 +121,10 @@ class CommandTrainerTest {
     int[] rounded = new int[Release.getLength(3)];
     Thread worker =
         Thread.startVirtualThread(
-            new FutureTask<>(() -> training.computeRoundedUpdate(MODEL, 1, rounded, TIMEOUT)));
+            new FutureTask<>(
+                () ->
+                    training.computeRoundedUpdate(
+                        MODEL, 1, rounded, ReleaseSchedule.create(TIMEOUT, 3))));
     waitUntil(() -> listSleepingProcesses().size() == 2);
     List<ProcessHandle> processes = listSleepingProcesses();
     worker.interrupt();
@@ -127,7 +132,8 @@ class CommandTrainerTest {
     // A zombie is alive until it is reaped, but has no command.
     waitUntil(() -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
     training.close();
-    assertThat(plan.trainer().computeUpdate(MODEL, 2)).containsExactly(0.5f, 0, -2);
+    assertThat(plan.trainer().computeUpdate(MODEL, 2, TimeBudget.createUnlimited()))
+        .containsExactly(0.5f, 0, -2);
   }
 
   @Test
@@ -149,7 +155,8 @@ class CommandTrainerTest {
     FloatTensors model = createModel(TENSORS, 1.003f, 2.007f, 100.2f);
     writeModel("trained", createModel(TENSORS, 1, 2, 100));
     Trainer trainer = SiteNode.createTrainer(createSite("none", COPY_TRAINED));
-    assertThat(trainer.computeUpdate(model, 1)).containsExactly(0, 0, 0);
+    assertThat(trainer.computeUpdate(model, 1, TimeBudget.createUnlimited()))
+        .containsExactly(0, 0, 0);
   }
 
   @Test
@@ -173,9 +180,10 @@ class CommandTrainerTest {
     NodeConfig site =
         createSite("none", "echo round $NAREVA_ROUND; [ $NAREVA_ROUND != 1 ]; " + COPY_TRAINED);
     Trainer trainer = runTrial(site).trainer();
-    assertThatThrownBy(() -> trainer.computeUpdate(MODEL, 1)).isInstanceOf(IOException.class);
-    trainer.computeUpdate(MODEL, 2);
-    trainer.computeUpdate(MODEL, 3);
+    assertThatThrownBy(() -> trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited()))
+        .isInstanceOf(IOException.class);
+    trainer.computeUpdate(MODEL, 2, TimeBudget.createUnlimited());
+    trainer.computeUpdate(MODEL, 3, TimeBudget.createUnlimited());
     assertThat(getTrainerDirectory(site).resolve("last-failure.log")).hasContent("round 1");
   }
 
@@ -275,6 +283,42 @@ class CommandTrainerTest {
   void failsATrialThatHangs() throws Exception {
     NodeConfig site = createSite("none", "sleep 600", "trial_timeout = '200ms'");
     assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("timeout of 200 ms");
+  }
+
+  @Test
+  void quickTrialGetsSixteenSecondsAndTheCommandLearnsItsCutoff() throws Exception {
+    NodeConfig site = createSite("none", "echo $NAREVA_CUTOFF; " + COPY_TRAINED);
+    TrainingPlan plan = runTrial(site);
+    assertThat(plan.duration()).isGreaterThanOrEqualTo(Duration.ofSeconds(16));
+
+    long startMillis = System.currentTimeMillis();
+    try (var training = new Training(site, plan)) {
+      training.computeRoundedUpdate(
+          MODEL,
+          1,
+          new int[Release.getLength(3)],
+          ReleaseSchedule.create(Duration.ofSeconds(16), 3));
+    }
+    double cutoffSeconds =
+        Double.parseDouble(Files.readString(getTrainerDirectory(site).resolve("round.log")));
+    assertThat(Math.round(cutoffSeconds * 1000) - 13_800)
+        .isBetween(startMillis - 1000, System.currentTimeMillis());
+  }
+
+  @Test
+  void retriesAStartUpTrialThatIsTooSlow() throws Exception {
+    NodeConfig site =
+        createSite("none", "if [ ! -e booted ]; then touch booted; sleep 1; fi; " + COPY_TRAINED);
+    Files.writeString(
+        site.getFile().resolveSibling("policy.toml"),
+        "training_duration = '1s'\n",
+        StandardOpenOption.APPEND);
+
+    TrainingPlan plan =
+        TrainerTrial.runAtStartUp(NodeConfig.load(site.getFile()), /* sharesCores= */ true);
+
+    assertThat(plan.duration()).hasSeconds(1);
+    assertThat(getTrainerDirectory(site).resolve("trial.log.1")).exists();
   }
 
   private NodeConfig createSite(String sandbox, String script, String... trainerLines)

@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nareva.model.ModelFile;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.FileStamp;
@@ -191,6 +193,18 @@ class RecordsMonitorTest {
     assertThat(countRecords()).isEqualTo(100);
   }
 
+  @Test
+  void trainerWithoutTimeUsesAnEvenSampleOfAFileSortedByOutcome() throws Exception {
+    try (CsvTrainer trainer =
+        loadTrainer(HEADER + "1,A,12\n".repeat(10_001) + "0,A,12\n".repeat(40_000))) {
+      var model = ModelFile.createTensors(new float[DIMENSION]);
+      float[] complete = trainer.computeUpdate(model, 1, TimeBudget.createUnlimited());
+      float[] partial = trainer.computeUpdate(model, 1, () -> Duration.ZERO);
+      // The sample has 32 blocks. A prefix of the file would give the opposite sign.
+      assertThat(partial[0]).isNotEqualTo(complete[0]).isCloseTo(complete[0], withinPercentage(25));
+    }
+  }
+
   private static CsvTrainer loadTrainer(String text) throws IOException {
     Files.writeString(file, text);
     return CsvTrainer.loadFile(config, file, FileStamp.read(file), LineStatistics.read(file));
@@ -217,6 +231,9 @@ class RecordsMonitorTest {
   }
 
   private float[] computeUpdate() throws Exception {
-    return training.getTrainer().computeUpdate(ModelFile.createTensors(new float[DIMENSION]), 1);
+    return training
+        .getTrainer()
+        .computeUpdate(
+            ModelFile.createTensors(new float[DIMENSION]), 1, TimeBudget.createUnlimited());
   }
 }

@@ -21,9 +21,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelFile;
+import org.nareva.model.SyntheticRecords;
 import org.nareva.model.Trainer;
+import org.nareva.privacy.Release;
 import org.nareva.protocol.RoundSpec;
-import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -115,6 +118,49 @@ class ReleaseTimingTest {
   }
 
   @Test
+  void declinesAtNoCostWhenALateSpecLeavesTooLittleTime(@TempDir Path directory) throws Exception {
+    site = new SiteFixture(directory.resolve("late"), DIMENSION, Duration.ofSeconds(8));
+    site.trainer = createTrainer(TrainingOutcome.SUCCEEDED);
+    site.trainingDuration = Duration.ofSeconds(6);
+    site.startSite();
+    site.publishView(1, Phase.PHASE_OPEN);
+    site.awaitEvent(SiteEvent.ModelDownloaded.class);
+    Thread.sleep(1100);
+    site.publishView(1, Phase.PHASE_COLLECTING);
+
+    assertThat(site.region.awaitDecline(1)).isEqualTo(Reason.DEADLINE_MISSED);
+    assertThat(trainerStarts.availablePermits()).isZero();
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"24, 4000, true", "24, 4001, false", "16, 12000, true", "16, 17000, false"})
+  void durationFitsUntilAnEighthOfTheDeadlineRemains(int seconds, int ageMillis, boolean expected) {
+    var schedule = ReleaseSchedule.create(Duration.ofSeconds(seconds), DIMENSION);
+    assertThat(schedule.fitsRound(Duration.ofMillis(ageMillis), Duration.ofSeconds(32)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void builtInTrainerStopsAtItsCutoffAndSucceeds() throws Exception {
+    NodeConfig config = site.federation.site;
+    var records = new SyntheticRecords(0, 0, Integer.MAX_VALUE, DIMENSION);
+    FloatTensors model = ModelFile.createTensors(new float[DIMENSION]);
+    Duration duration = Duration.ofSeconds(2);
+    var plan =
+        new TrainingPlan(
+            SiteNode.createBuiltInTrainer(config, records),
+            model.layout(),
+            duration,
+            /* sharesCores= */ true);
+    int[] rounded = new int[Release.getLength(DIMENSION)];
+    try (var training = new Training(config, plan)) {
+      training.computeRoundedUpdate(model, 1, rounded, ReleaseSchedule.create(duration, DIMENSION));
+    }
+    assertThat(rounded[0]).as("the intercept's change, for a rate under one half").isNegative();
+  }
+
+  @Test
   void limitAllowsAnyPaidTrainingAndOneUnpaidInEachPeriod() {
     Duration period = Duration.ofMinutes(20);
     var limit = new UnpaidTrainingLimit(period, 0);
@@ -148,7 +194,7 @@ class ReleaseTimingTest {
         };
 
     assertThatThrownBy(() -> TrainerTrial.run(config, slowTrainer, /* sharesCores= */ false))
-        .isInstanceOf(ConfigException.class)
+        .isInstanceOf(SlowTrialException.class)
         .hasMessageContainingAll("after 210 ms", "raise training_duration");
     assertThat(TrainerTrial.run(config, site.trainer, /* sharesCores= */ true).duration())
         .hasMillis(300);
@@ -160,12 +206,11 @@ class ReleaseTimingTest {
     assertThatThrownBy(
             () ->
                 TimedTask.run(
-                    () -> {
+                    _ -> {
                       while (!Thread.interrupted()) {
                         Thread.onSpinWait();
                       }
                       stopped.countDown();
-                      return true;
                     },
                     Duration.ofMillis(50),
                     /* excludesCoreWaits= */ true))

@@ -52,11 +52,7 @@ class SiteRoundTest {
 
   @BeforeEach
   void startSite() throws IOException {
-    startSite("federation", Duration.ofMinutes(5));
-  }
-
-  private void startSite(String name, Duration deadline) throws IOException {
-    site = new SiteFixture(directory.resolve(name), DIMENSION, deadline);
+    site = new SiteFixture(directory.resolve("federation"), DIMENSION, Duration.ofMinutes(5));
     region = site.region;
     site.startSite();
   }
@@ -143,8 +139,6 @@ class SiteRoundTest {
 
   @Test
   void releasesNoiseWhenTrainerIgnoresTimeout() throws Exception {
-    site.close();
-    startSite("short", Duration.ofMillis(400));
     var finished = new CountDownLatch(1);
     site.trainer =
         (model, _) -> {

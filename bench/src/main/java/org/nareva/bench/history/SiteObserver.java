@@ -29,6 +29,7 @@ import org.nareva.bench.history.HistoryEvent.TrainingFailed;
 import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
 import org.nareva.bench.history.HistoryEvent.UploadStarted;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Offer;
@@ -82,8 +83,9 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       }
 
       @Override
-      public float[] computeUpdate(FloatTensors model, long round) throws Exception {
-        return markUpdate(trainer.computeUpdate(model, round));
+      public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
+          throws Exception {
+        return markUpdate(trainer.computeUpdate(model, round, budget));
       }
     };
   }

@@ -3,6 +3,7 @@ package org.nareva.bench.node;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 
 /** Returns a new dense update, uniform in [-1, 1], for each site and round. */
@@ -15,7 +16,7 @@ public record RandomTrainer(SitePlan plan, SiteIndex site) implements Trainer {
   }
 
   @Override
-  public float[] computeUpdate(FloatTensors model, long round) {
+  public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget) {
     return fillUpdate(model.values(), round);
   }
 

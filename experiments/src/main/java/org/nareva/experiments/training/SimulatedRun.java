@@ -11,6 +11,7 @@ import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ReadmissionTrainer;
 import org.nareva.model.RecordSource;
+import org.nareva.model.TimeBudget;
 import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.ServerStep;
@@ -75,7 +76,7 @@ public final class SimulatedRun {
     double[] sum = new double[settings.dimension()];
     for (RecordSource records : sites.subList(0, participation.trainedCount())) {
       var trainer = new ReadmissionTrainer(records, settings.training(), settings::clipNorm);
-      addClippedUpdate(sum, trainer.computeUpdate(model, round));
+      addClippedUpdate(sum, trainer.computeUpdate(model, round, TimeBudget.createUnlimited()));
     }
     int listedCount = participation.listedCount();
     double scale = listedCount / (participation.trainedCount() * calibration.getUnit());
