@@ -92,6 +92,17 @@ tests:
           - exp_labels: {severity: info, node: site-0}
             exp_annotations: {summary: "site-0 skips invalid rows of its records file. Run nareva doctor."}
       - {eval_time: 45m, alertname: NarevaSiteRecordsPartial}
+  - name: a spend in doubt alerts until it is resolved
+    interval: 1m
+    input_series:
+      - {series: 'nareva_site_spend_in_doubt{node="site-0"}', values: 1x5 0x5}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: NarevaSiteSpendInDoubt
+        exp_alerts:
+          - exp_labels: {severity: critical, node: site-0}
+            exp_annotations: {summary: "site-0 declines every round, because its spend is in doubt. Run nareva ledger."}
+      - {eval_time: 8m, alertname: NarevaSiteSpendInDoubt}
   - name: no node has ever answered
     interval: 1m
     input_series:

@@ -54,6 +54,10 @@ groups:
         expr: nareva_site_records_partial == 1
         labels: {severity: info}
         annotations: {summary: "{{ $labels.node }} skips invalid rows of its records file. Run nareva doctor."}
+      - alert: NarevaSiteSpendInDoubt
+        expr: nareva_site_spend_in_doubt == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} declines every round, because its spend is in doubt. Run nareva ledger."}
       - alert: NarevaSiteBudgetLow
         expr: nareva_site_releases_remaining < 72
         labels: {severity: info}

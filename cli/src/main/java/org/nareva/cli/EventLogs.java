@@ -106,11 +106,10 @@ public final class EventLogs {
       case SiteEvent.CheckedIn _ -> log.info("round {}: checked in", round);
       case SiteEvent.Declined e ->
           log.warn("round {}: declined: {}", round, Output.formatRefusal(e.refusal()));
-      case SiteEvent.SpendAssumed e ->
-          log.warn(
-              "round {}: assumed a spend of {}e-12 rho for rounds without a verifiable record",
-              round,
-              e.cost());
+      case SiteEvent.SpendInDoubt e ->
+          log.error(
+              "the spend in {} is in doubt, so the site declines every round; run 'nareva ledger'",
+              e.doubt().describeRounds());
       case SiteEvent.TotalAdopted e ->
           log.warn(
               "round {}: ledger was behind; adopted a total of {}e-12 rho", round, e.totalSpent());

@@ -18,9 +18,12 @@ import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Header;
+import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
 import org.nareva.site.LedgerEntry;
 import org.nareva.site.LedgerNote;
+import org.nareva.site.SpendDoubt;
+import org.nareva.site.SpendDoubt.Resolution;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -31,7 +34,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "ledger",
-    description = "Show or export a site's releases and privacy spend. The site may be running.")
+    description =
+        "Show or export a site's releases and privacy spend, or resolve a spend that is in doubt.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class LedgerCommand implements Callable<Integer> {
   private static final int RECENT_RELEASE_COUNT = 10;
@@ -51,6 +55,13 @@ final class LedgerCommand implements Callable<Integer> {
 
   private record Note(long round, String recordedAt, String kind, String description) {}
 
+  private record Doubt(
+      long firstRound,
+      long lastRound,
+      double maxEpsilonSpent,
+      String updatedAt,
+      @Nullable String resolution) {}
+
   /** {@code rhoAssumed} is the part of the budget's spend that no signed header confirms. */
   private record Export(
       String federation,
@@ -60,7 +71,8 @@ final class LedgerCommand implements Callable<Integer> {
       @Nullable String reconciledAt,
       List<String> warnings,
       List<Release> releases,
-      List<Note> notes) {}
+      List<Note> notes,
+      List<Doubt> doubts) {}
 
   @Spec CommandSpec spec;
   @Mixin SiteOptions options;
@@ -71,13 +83,32 @@ final class LedgerCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the budget and every release as one JSON object.")
   boolean json;
 
+  @Option(
+      names = "--confirm-current",
+      description = "Resolve a doubt at no cost: this ledger has every release that the site sent.")
+  boolean confirmCurrent;
+
+  @Option(
+      names = "--accept-max-spend",
+      description = "Resolve a doubt by charging the largest spend that is possible.")
+  boolean acceptMaxSpend;
+
   @Override
   public Integer call() throws IOException {
     if (csv && json) {
       throw new ParameterException(spec.commandLine(), "Give at most one of --csv and --json");
     }
+    if (confirmCurrent && acceptMaxSpend) {
+      throw new ParameterException(
+          spec.commandLine(), "Give at most one of --confirm-current and --accept-max-spend");
+    }
     NodeConfig config = options.loadConfig();
     Export export = readLedger(config);
+    if (confirmCurrent || acceptMaxSpend) {
+      Ledger.resolveDoubt(
+          config.getDataDirectory(), confirmCurrent ? Resolution.CONFIRMED : Resolution.ACCEPTED);
+      export = readLedger(config);
+    }
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       Output.printJson(out, export);
@@ -111,7 +142,17 @@ final class LedgerCommand implements Callable<Integer> {
         contents.reconciledAt(),
         ledger.listWarnings(),
         contents.entries().stream().map(entry -> createRelease(entry, delta)).toList(),
-        contents.notes().stream().map(LedgerCommand::createNote).toList());
+        contents.notes().stream().map(LedgerCommand::createNote).toList(),
+        contents.doubts().stream().map(doubt -> createDoubt(doubt, delta)).toList());
+  }
+
+  private static Doubt createDoubt(SpendDoubt doubt, double delta) {
+    return new Doubt(
+        doubt.firstRound(),
+        doubt.lastRound(),
+        Accountant.computeEpsilonForUnits(doubt.maxTotal(), delta),
+        doubt.updatedAt(),
+        doubt.resolution() == null ? null : formatName(doubt.resolution()));
   }
 
   private static Note createNote(LedgerNote note) {

@@ -2,15 +2,19 @@ package org.nareva.cli;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.nareva.privacy.Accountant;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
+import org.nareva.site.SpendDoubt;
 
 /** The contents of a site's own ledger at one time. The site may be running. */
-record LedgerSnapshot(LedgerContents contents) {
+record LedgerSnapshot(LedgerContents contents, double delta) {
   /**
    * Reads the ledger in the data directory of {@code site}.
    *
@@ -25,7 +29,7 @@ record LedgerSnapshot(LedgerContents contents) {
           "the ledger in %s belongs to site %s, not to %s"
               .formatted(site.getDataDirectory(), contents.siteId(), siteId));
     }
-    return new LedgerSnapshot(contents);
+    return new LedgerSnapshot(contents, site.getPolicy().budget().delta());
   }
 
   /** Returns the spend in units of 1e-12 rho. */
@@ -36,6 +40,26 @@ record LedgerSnapshot(LedgerContents contents) {
   /** Returns one sentence for each reason why the true spend may differ from the total. */
   List<String> listWarnings() {
     List<String> warnings = new ArrayList<>();
+    SpendDoubt open = contents.computeState().getOpenDoubt();
+    if (open != null) {
+      warnings.add(
+          ("the spend is in doubt, so the site declines every round. No verifiable record covers %s."
+                  + " If this ledger has every release that the site sent, run 'nareva ledger SITE"
+                  + " --confirm-current'. Otherwise run it with --accept-max-spend, which raises the"
+                  + " spend to epsilon %s.")
+              .formatted(
+                  open.describeRounds(),
+                  Output.formatEpsilon(Accountant.computeEpsilonForUnits(open.maxTotal(), delta))));
+    }
+    for (SpendDoubt doubt : contents.doubts()) {
+      if (doubt.resolution() == SpendDoubt.Resolution.CONFIRMED) {
+        warnings.add(
+            "no verifiable record covers %s. The site's operator confirmed this ledger at %s."
+                .formatted(
+                    doubt.describeRounds(),
+                    Instant.parse(doubt.updatedAt()).truncatedTo(ChronoUnit.SECONDS)));
+      }
+    }
     long assumedSpend = contents.computeAssumedSpend();
     if (assumedSpend > 0) {
       warnings.add(

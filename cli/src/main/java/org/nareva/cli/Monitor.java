@@ -1,6 +1,5 @@
 package org.nareva.cli;
 
-import java.io.IOException;
 import java.util.function.Consumer;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
@@ -28,7 +27,7 @@ interface Monitor {
 
   default void addAggregator(NodeConfig config, AggregatorNode node) {}
 
-  default void addSite(NodeConfig config, SiteNode node) throws IOException {}
+  default void addSite(NodeConfig config, SiteNode node) {}
 
   default void addKeyHolder(NodeConfig config) {}
 

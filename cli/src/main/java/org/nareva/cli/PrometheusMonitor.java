@@ -23,7 +23,6 @@ import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.site.Ledger;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 
@@ -91,8 +90,8 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
 
   /** A site has no process metrics, because its memory and CPU time depend on its records. */
   @Override
-  public void addSite(NodeConfig config, SiteNode node) throws IOException {
-    getSiteMetrics(config).addGauges(Ledger.readState(config.getDataDirectory()).totalSpent());
+  public void addSite(NodeConfig config, SiteNode node) {
+    getSiteMetrics(config).addGauges(node::getLedgerState);
     getSiteMetrics(config).addRecordsGauges(node);
     addNode(config, node::isConnected);
   }

@@ -4,8 +4,9 @@ import io.micrometer.core.instrument.Counter;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.nareva.protocol.SiteHeader;
+import java.util.function.Supplier;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.site.LedgerState;
 import org.nareva.site.RecordsState;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
@@ -23,7 +24,6 @@ final class SiteMetrics implements Consumer<SiteEvent> {
   private final Counter trainingOverruns;
   private final AtomicLong consecutiveFailureCount = new AtomicLong();
   private final AtomicLong round = new AtomicLong();
-  private final AtomicLong totalSpent = new AtomicLong();
 
   SiteMetrics(NodeMeters meters) {
     this.meters = meters;
@@ -34,14 +34,13 @@ final class SiteMetrics implements Consumer<SiteEvent> {
     meters.registerRefusals("site");
   }
 
-  /** {@code ledgerTotal} is the ledger's spend at any time since the listener was installed. */
-  void addGauges(long ledgerTotal) {
-    raiseTotal(ledgerTotal);
+  void addGauges(Supplier<LedgerState> ledger) {
     meters.addGauge("round", round::get);
     meters.addGauge("site.training.consecutive.failures", consecutiveFailureCount::get);
-    meters.addGauge("site.epsilon.spent", () -> getBudget().epsilonSpent());
-    meters.addGauge("site.epsilon.cap", () -> getBudget().epsilonCap());
-    meters.addGauge("site.releases.remaining", () -> getBudget().remainingReleases());
+    meters.addGauge("site.epsilon.spent", () -> getBudget(ledger.get()).epsilonSpent());
+    meters.addGauge("site.epsilon.cap", () -> getBudget(ledger.get()).epsilonCap());
+    meters.addGauge("site.releases.remaining", () -> getBudget(ledger.get()).remainingReleases());
+    meters.addGauge("site.spend.in.doubt", () -> ledger.get().getOpenDoubt() == null ? 0 : 1);
   }
 
   /** Each is 0 or 1, because a count of rows would reveal more about the records. */
@@ -57,8 +56,6 @@ final class SiteMetrics implements Consumer<SiteEvent> {
   public void accept(SiteEvent event) {
     switch (event) {
       case SiteEvent.RoundOpened e -> round.set(e.round());
-      case SiteEvent.SpendAssumed e -> raiseTotal(e.totalSpent());
-      case SiteEvent.TotalAdopted e -> raiseTotal(e.totalSpent());
       case SiteEvent.Trained _ -> consecutiveFailureCount.set(0);
       case SiteEvent.TrainingFailed e -> {
         consecutiveFailureCount.incrementAndGet();
@@ -67,10 +64,7 @@ final class SiteMetrics implements Consumer<SiteEvent> {
           trainingOverruns.increment();
         }
       }
-      case SiteEvent.Recorded e -> {
-        raiseTotal(SiteHeader.parse(e.header()).getTotalSpent());
-        recorded.increment();
-      }
+      case SiteEvent.Recorded _ -> recorded.increment();
       case SiteEvent.Delivered _ -> delivered.increment();
       case SiteEvent.Declined e -> meters.countRefusal("site", e.refusal());
       case SiteEvent.Refused e -> meters.countRefusal("site", e.refusal());
@@ -78,13 +72,9 @@ final class SiteMetrics implements Consumer<SiteEvent> {
     }
   }
 
-  private void raiseTotal(long total) {
-    totalSpent.accumulateAndGet(total, Math::max);
-  }
-
-  private BudgetStatus getBudget() {
+  private BudgetStatus getBudget(LedgerState ledger) {
     NodeConfig config = meters.config();
     return BudgetStatus.create(
-        config.getPolicy(), config.getRoster().getSettings(), totalSpent.get(), Instant.now());
+        config.getPolicy(), config.getRoster().getSettings(), ledger.totalSpent(), Instant.now());
   }
 }

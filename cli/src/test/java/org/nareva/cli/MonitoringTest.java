@@ -41,6 +41,7 @@ import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.site.LedgerState;
 import org.nareva.site.SiteEvent;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -176,7 +177,7 @@ class MonitoringTest {
   void siteMetricsShowAFailedTrainingAndNothingOfASuccessfulOne() {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var metrics = new SiteMetrics(new NodeMeters(registry, federation.loadNode("region-0-site-0")));
-    metrics.addGauges(0);
+    metrics.addGauges(() -> LedgerState.EMPTY);
     String before = registry.scrape();
 
     metrics.accept(new SiteEvent.Trained(1));

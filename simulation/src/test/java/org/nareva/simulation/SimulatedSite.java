@@ -81,7 +81,7 @@ final class SimulatedSite {
     ledger = LedgerState.EMPTY;
     getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
     if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
-      ledger = new LedgerState(ledger.totalSpent(), null, 0);
+      ledger = new LedgerState(ledger.totalSpent(), null, 0, null);
     }
     pollRegion();
   }

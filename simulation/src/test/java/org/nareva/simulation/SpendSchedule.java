@@ -32,6 +32,8 @@ import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.site.LedgerEntry;
 import org.nareva.site.LedgerEntry.Origin;
 import org.nareva.site.LedgerState;
+import org.nareva.site.SpendDoubt;
+import org.nareva.site.SpendDoubt.Resolution;
 import org.nareva.site.SpendReconciler;
 
 /**
@@ -86,6 +88,9 @@ final class SpendSchedule {
   }
 
   final Map<String, Long> counters = new TreeMap<>();
+
+  /** Whether a national tier that is never restored restarts instead. */
+  boolean restartsNational;
 
   private final SplittableRandom random;
   private final Federation federation;
@@ -181,6 +186,8 @@ final class SpendSchedule {
               national.getState(), firstForgotten, highestRound));
       endRound(national);
       incrementCounter("national restore");
+    } else if (restartsNational) {
+      national.setState(SpendTransitions.recordInterruption(national.getState()));
     }
   }
 
@@ -252,17 +259,40 @@ final class SpendSchedule {
     }
     SpendRecord merged = SpendRecords.mergeRegional(witness.build(), site.id, record.build());
     var reconciler = new SpendReconciler(site.id, federation.roster, CAP, COST);
-    for (LedgerEntry entry : reconciler.computeEntries(site.ledger.getState(), merged, "")) {
-      site.ledger.setState(site.ledger.getState().withEntry(entry));
-      incrementCounter(entry.origin().name());
+    LedgerState ledger = site.ledger.getState();
+    SpendReconciler.Result result = reconciler.reconcileLedger(ledger, false, merged, "");
+    for (LedgerEntry entry : result.adoptedEntries()) {
+      ledger = ledger.withEntry(entry);
+      incrementCounter("ADOPTED");
+    }
+    if (result.doubt() != null) {
       require(
-          restoresNational || entry.origin() == Origin.ADOPTED,
-          "exactness: spend is assumed although the national tier lost nothing");
+          restoresNational || (restartsNational && !result.adoptedEntries().isEmpty()),
+          "P9: a doubt, although neither the ledger nor the national tier lost anything");
+      ledger = resolveDoubt(site, ledger, result.doubt());
+    }
+    if (!ledger.equals(site.ledger.getState())) {
+      site.ledger.setState(ledger);
     }
     require(
         site.ledger.getState().totalSpent() >= site.departures.size() * COST,
         "P4: the recovered ledger is below the true spend");
     site.reconciled = true;
+  }
+
+  /** The operator confirms exactly the ledgers that are current. */
+  private LedgerState resolveDoubt(Site site, LedgerState ledger, SpendDoubt doubt) {
+    boolean isCurrent =
+        site.departures.keySet().stream().allMatch(round -> round <= ledger.getLastRound());
+    Resolution resolution = isCurrent ? Resolution.CONFIRMED : Resolution.ACCEPTED;
+    incrementCounter(resolution.name());
+    LedgerState resolved =
+        ledger
+            .withDoubt(doubt.withResolution(resolution, ""))
+            .withClosedRound(Math.max(ledger.closedRound(), doubt.lastRound()));
+    return isCurrent
+        ? resolved
+        : resolved.withEntry(LedgerEntry.createAssumed(site.id, ledger.totalSpent(), doubt));
   }
 
   private void drawRelease(Site site, long round) {

@@ -38,8 +38,18 @@ class SpendSimulationTest {
     }
 
     System.out.println(scheduleCount + " schedules: " + counters);
-    assertThat(counters).containsKeys("ADOPTED", "ASSUMED", "cap reached", "stale header");
+    assertThat(counters)
+        .containsKeys("ADOPTED", "CONFIRMED", "ACCEPTED", "cap reached", "stale header");
     assertThat(counters.get("release")).isGreaterThan(10 * scheduleCount);
+  }
+
+  @Test
+  void nationalRestartsPutNoIntactLedgerInDoubt() {
+    for (long seed = 0; seed < 200; seed += 2) {
+      var schedule = new SpendSchedule(seed, federation, null);
+      schedule.restartsNational = true;
+      assertThat(schedule.runSchedule()).as("seed %d", seed).isEmpty();
+    }
   }
 
   @ParameterizedTest

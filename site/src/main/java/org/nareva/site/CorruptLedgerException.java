@@ -9,7 +9,7 @@ final class CorruptLedgerException extends IOException {
 
   CorruptLedgerException(Path file, String problem) {
     super(
-        "%s is corrupt: %s. Move it out of the data directory and start the site, which recovers its spend"
+        "%s is corrupt: %s. Move only that file out of the data directory and start the site, which recovers its spend"
             .formatted(file, problem));
   }
 }

@@ -7,19 +7,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.site.LedgerEntry.Origin;
 import org.nareva.storage.DurableFiles;
 
 /**
- * A copy of the ledger entry with the highest total, outside SQLite. It exposes a database that is
- * consistent but old, as after a damaged write-ahead log or a restored backup.
+ * A copy of the signed ledger entry with the highest total, outside SQLite. It exposes a database
+ * that is missing, or consistent but old, as after a damaged write-ahead log or a restored backup.
  */
 final class HighWaterMark {
-  /** Not matched by {@code ledger.db*}, so restoring a backup does not replace it. */
-  static final String FILE_NAME = "ledger.hwm";
+  /** Not matched by {@code ledger.*}, so restoring or removing those files lowers no total. */
+  static final String FILE_NAME = "spend.hwm";
+
+  private static final String FORMAT_2_FILE_NAME = "ledger.hwm";
 
   private HighWaterMark() {}
 
@@ -34,11 +38,18 @@ final class HighWaterMark {
     ByteString body = buffer.toByteString();
     DurableFiles.write(
         dataDirectory.resolve(FILE_NAME), Hashes.compute(body).concat(body).toByteArray());
+    Files.deleteIfExists(dataDirectory.resolve(FORMAT_2_FILE_NAME));
   }
 
   /** Returns the entry as a database that lacks it must record it, or empty without a file. */
   static Optional<LedgerEntry> readEntry(Path dataDirectory) throws IOException {
-    Path file = dataDirectory.resolve(FILE_NAME);
+    return Stream.concat(
+            readFile(dataDirectory.resolve(FORMAT_2_FILE_NAME)).stream(),
+            readFile(dataDirectory.resolve(FILE_NAME)).stream())
+        .max(Comparator.comparingLong(entry -> entry.getHeader().getTotalSpent()));
+  }
+
+  private static Optional<LedgerEntry> readFile(Path file) throws IOException {
     ByteString content;
     try {
       content = ByteString.copyFrom(Files.readAllBytes(file));

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +20,7 @@ import org.nareva.storage.DurableFiles;
  * A site's durable record of its privacy spend: a database and its {@link HighWaterMark}.
  *
  * <p>Each write is fsynced before it returns. The site holds its data directory's lock, so it is
- * the only writer and can keep the state in memory.
+ * the only writer and can keep the state in memory. The exception is {@link #resolveDoubt}.
  */
 public final class Ledger implements AutoCloseable {
   public static final String FILE_NAME = "ledger.db";
@@ -42,7 +41,7 @@ public final class Ledger implements AutoCloseable {
     database = new SqlConnection(loader.file(), SqlConnection.Mode.READ_WRITE);
   }
 
-  /** Opens the ledger of {@code siteId} for writing. Creates it, or migrates it from format 1. */
+  /** Opens the ledger of {@code siteId} for writing. Creates it, or migrates an older format. */
   static Ledger open(Path dataDirectory, String siteId) throws IOException {
     Path file = dataDirectory.resolve(FILE_NAME);
     if (Files.notExists(file)) {
@@ -53,8 +52,9 @@ public final class Ledger implements AutoCloseable {
     requireOwner(file, contents.siteId(), siteId);
     var ledger = new Ledger(dataDirectory);
     try {
-      if (ledger.loader.selectFormatVersion(ledger.database) < FORMAT_VERSION) {
-        LedgerSchema.createTables(ledger.database, siteId, contents.entries());
+      int formatVersion = ledger.loader.selectFormatVersion(ledger.database);
+      if (formatVersion < FORMAT_VERSION) {
+        LedgerSchema.migrateTables(ledger.database, formatVersion, siteId, contents.entries());
       }
       ledger.synchronizeMark(contents);
       // SQLite recovers a commit that a killed process wrote but never fsynced, and does not fsync
@@ -81,7 +81,8 @@ public final class Ledger implements AutoCloseable {
     Path file = dataDirectory.resolve(FILE_NAME);
     LedgerContents contents =
         mark.isPresent() && Files.notExists(file)
-            ? new LedgerContents(mark.get().getHeader().getSiteId(), List.of(), List.of(), null, 0)
+            ? new LedgerContents(
+                mark.get().getHeader().getSiteId(), List.of(), List.of(), List.of(), null, 0)
             : new LedgerLoader(file).loadContents();
     return mark.isPresent() && isBehindMark(dataDirectory, contents, mark.get())
         ? contents.withEntry(mark.get())
@@ -98,7 +99,41 @@ public final class Ledger implements AutoCloseable {
     return readContents(dataDirectory).computeState();
   }
 
+  /**
+   * Commits the operator's {@code resolution} of the open doubt. The site may be running.
+   *
+   * @throws IllegalArgumentException if the ledger has no open doubt
+   */
+  public static void resolveDoubt(Path dataDirectory, SpendDoubt.Resolution resolution)
+      throws IOException {
+    LedgerContents contents = readContents(dataDirectory);
+    LedgerState state = contents.computeState();
+    SpendDoubt doubt = state.getOpenDoubt();
+    if (doubt == null) {
+      throw new IllegalArgumentException("the spend of " + contents.siteId() + " is not in doubt");
+    }
+    SpendDoubt resolved = doubt.withResolution(resolution, Instant.now().toString());
+    try (var database =
+        new SqlConnection(dataDirectory.resolve(FILE_NAME), SqlConnection.Mode.READ_WRITE)) {
+      database.runTransaction(
+          () -> {
+            LedgerSchema.updateDoubt(database, contents.doubts().size(), resolved);
+            if (resolution == SpendDoubt.Resolution.ACCEPTED) {
+              LedgerSchema.insertRow(
+                  database,
+                  LedgerEntry.createAssumed(contents.siteId(), state.totalSpent(), resolved));
+            }
+          });
+      database.checkpointLog(/* waitForReaders= */ true);
+    }
+  }
+
   synchronized LedgerState getState() throws IOException {
+    if (state != null
+        && state.getOpenDoubt() != null
+        && database.selectValue("SELECT id FROM doubts WHERE resolution IS NULL").isEmpty()) {
+      state = null;
+    }
     return state == null ? synchronizeMark(loader.loadContents()) : state;
   }
 
@@ -123,17 +158,36 @@ public final class Ledger implements AutoCloseable {
 
   /** Commits a header that this site signed earlier. The caller has verified the signature. */
   synchronized void adoptHeader(Signed signedHeader) throws IOException {
+    reconciled = false;
     appendEntry(new LedgerEntry(Origin.ADOPTED, signedHeader, Instant.now().toString(), null));
   }
 
-  /** Commits the {@code entries} that a comparison with the aggregators gave, and its time. */
-  synchronized void recordReconciliation(List<LedgerEntry> entries) throws IOException {
-    for (LedgerEntry entry : entries) {
-      appendEntry(entry);
+  /** Commits {@code result} atomically, because a ledger that has adopted looks current. */
+  synchronized void recordReconciliation(SpendReconciler.Result result) throws IOException {
+    if (result.doubt() != null || !result.adoptedEntries().isEmpty()) {
+      state = null;
     }
-    LedgerSchema.updateReconciledAt(database, Instant.now().toString());
-    reconciled = true;
+    database.runTransaction(
+        () -> {
+          if (result.doubt() != null) {
+            LedgerSchema.insertDoubt(database, result.doubt());
+          }
+          for (LedgerEntry entry : result.adoptedEntries()) {
+            LedgerSchema.insertRow(database, entry);
+          }
+          LedgerSchema.updateReconciledAt(database, Instant.now().toString());
+        });
     database.checkpointLog(/* waitForReaders= */ false);
+    state = getState();
+    reconciled = true;
+  }
+
+  /** Returns whether the newest entry was adopted after the last reconciliation. */
+  synchronized boolean hasLostEntries() throws IOException {
+    LedgerEntry lastEntry = getState().lastEntry();
+    return lastEntry != null
+        && lastEntry.origin() == Origin.ADOPTED
+        && database.selectValue("SELECT reconciled_at IS NULL FROM site").equals("1");
   }
 
   /** Returns whether {@link #recordReconciliation} has succeeded since the ledger was opened. */
@@ -182,7 +236,7 @@ public final class Ledger implements AutoCloseable {
     database.checkpointLog(/* waitForReaders= */ false);
     state = null;
     LedgerSchema.insertEntry(database, entry);
-    if (entry.getHeader().getTotalSpent() >= previous.totalSpent()) {
+    if (getTotalSpent(entry) >= previous.totalSpent()) {
       HighWaterMark.writeEntry(dataDirectory, entry);
     }
     state = previous.withEntry(entry);
@@ -191,17 +245,20 @@ public final class Ledger implements AutoCloseable {
   /** Raises the database or the mark, whichever is behind, and returns the new state. */
   private synchronized LedgerState synchronizeMark(LedgerContents stored) throws IOException {
     Optional<LedgerEntry> mark = HighWaterMark.readEntry(dataDirectory);
-    LedgerState result = stored.computeState();
+    LedgerContents contents = stored;
     if (mark.isPresent() && isBehindMark(dataDirectory, stored, mark.get())) {
       LedgerSchema.insertEntry(database, mark.get());
-      result = result.withEntry(mark.get());
-    } else if (result.totalSpent() > mark.map(Ledger::getTotalSpent).orElse(0L)) {
-      HighWaterMark.writeEntry(
-          dataDirectory,
-          Collections.max(stored.entries(), Comparator.comparingLong(Ledger::getTotalSpent)));
+      contents = stored.withEntry(mark.get());
     }
-    state = result;
-    return result;
+    Optional<LedgerEntry> highestSigned =
+        contents.entries().stream()
+            .filter(entry -> entry.origin() != Origin.ASSUMED)
+            .max(Comparator.comparingLong(Ledger::getTotalSpent));
+    if (highestSigned.isPresent()) {
+      HighWaterMark.writeEntry(dataDirectory, highestSigned.get());
+    }
+    state = contents.computeState();
+    return state;
   }
 
   private static long getTotalSpent(LedgerEntry entry) {
@@ -232,7 +289,7 @@ public final class Ledger implements AutoCloseable {
     }
     Files.deleteIfExists(temporary);
     try (var database = new SqlConnection(temporary, SqlConnection.Mode.READ_WRITE)) {
-      LedgerSchema.createTables(database, siteId, List.of());
+      LedgerSchema.migrateTables(database, 0, siteId, List.of());
       database.checkpointLog(/* waitForReaders= */ true);
     }
     DurableFiles.move(temporary, file);

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.site.LedgerEntry.Origin;
 
 /**
- * A verified ledger at one time. Both lists are in order of insertion.
+ * A verified ledger at one time. The lists are in order of insertion.
  *
  * @param reconciledAt the ISO 8601 instant of the last comparison with the aggregators' records
  * @param closedRound as in {@link LedgerState}
@@ -15,6 +15,7 @@ public record LedgerContents(
     String siteId,
     List<LedgerEntry> entries,
     List<LedgerNote> notes,
+    List<SpendDoubt> doubts,
     @Nullable String reconciledAt,
     long closedRound) {
 
@@ -23,7 +24,7 @@ public record LedgerContents(
     for (LedgerEntry entry : entries) {
       state = state.withEntry(entry);
     }
-    return state;
+    return doubts.isEmpty() ? state : state.withDoubt(doubts.getLast());
   }
 
   /** Returns the cost of the {@link Origin#ASSUMED} entries, in units of 1e-12 rho. */
@@ -39,6 +40,7 @@ public record LedgerContents(
         siteId,
         Stream.concat(entries.stream(), Stream.of(entry)).toList(),
         notes,
+        doubts,
         reconciledAt,
         closedRound);
   }

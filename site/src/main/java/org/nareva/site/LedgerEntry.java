@@ -26,8 +26,8 @@ public record LedgerEntry(
     /** The site's own header was recovered after the ledger lost it. */
     ADOPTED,
     /**
-     * The most that the site can have spent in rounds without a verifiable record. The header is
-     * unsigned and has no payload; its round is the last of them.
+     * The largest spend of a {@link SpendDoubt}, which the operator accepted; format 2 did not ask.
+     * The header is unsigned and has no payload.
      */
     ASSUMED
   }
@@ -35,6 +35,15 @@ public record LedgerEntry(
   public LedgerEntry(
       Origin origin, Signed signedHeader, String recordedAt, @Nullable Receipt receipt) {
     this(origin, signedHeader, recordedAt, receipt, TrainingOutcome.UNKNOWN);
+  }
+
+  /** Returns the entry that raises {@code totalSpent} to the largest total of {@code doubt}. */
+  public static LedgerEntry createAssumed(String siteId, long totalSpent, SpendDoubt doubt) {
+    long total = Math.max(totalSpent, doubt.maxTotal());
+    Header.Builder header = Header.newBuilder().setSiteId(siteId).setRound(doubt.lastRound());
+    header.setCost(total - totalSpent).setTotalSpent(total);
+    Signed unsigned = Signed.newBuilder().setBody(header.build().toByteString()).build();
+    return new LedgerEntry(Origin.ASSUMED, unsigned, doubt.updatedAt(), null);
   }
 
   LedgerEntry withReceipt(Receipt newReceipt) {

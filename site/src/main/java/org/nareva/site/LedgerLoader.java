@@ -16,7 +16,7 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.site.LedgerEntry.Origin;
 import org.nareva.site.SqlConnection.Mode;
 
-/** Reads and verifies the ledger database {@code file}, of format 1 or 2, without changing it. */
+/** Reads and verifies the ledger database {@code file}, of any format, without changing it. */
 record LedgerLoader(Path file) {
   /**
    * Returns the committed contents. The site may be running.
@@ -71,18 +71,18 @@ record LedgerLoader(Path file) {
 
   private LedgerContents selectContents(SqlConnection database) throws IOException {
     database.executeUpdate("BEGIN"); // One snapshot, until the connection closes.
-    boolean isFormat1 = selectFormatVersion(database) == 1;
+    int formatVersion = selectFormatVersion(database);
     require(database.selectValue("PRAGMA integrity_check").equals("ok"), "integrity_check failed");
     String siteId = database.selectValue("SELECT site_id FROM site");
     try {
       List<LedgerEntry> entries =
           database.selectRows(
               "SELECT round, origin, cost, total_spent, header, recorded_at, receipt, %s AS training"
-                      .formatted(isFormat1 ? "'U'" : "training")
+                      .formatted(formatVersion == 1 ? "'U'" : "training")
                   + " FROM releases ORDER BY id",
               this::parseEntry);
-      if (isFormat1) {
-        return new LedgerContents(siteId, entries, List.of(), null, 0);
+      if (formatVersion == 1) {
+        return new LedgerContents(siteId, entries, List.of(), List.of(), null, 0);
       }
       String digest = "";
       for (LedgerEntry entry : entries) {
@@ -97,6 +97,9 @@ record LedgerLoader(Path file) {
           entries,
           database.selectRows(
               "SELECT round, kind, recorded_at FROM notes ORDER BY rowid", LedgerLoader::parseNote),
+          formatVersion == 2
+              ? List.of()
+              : database.selectRows("SELECT * FROM doubts ORDER BY id", LedgerLoader::parseDoubt),
           reconciledAt.isEmpty() ? null : reconciledAt,
           Long.parseLong(database.selectValue("SELECT closed_round FROM site")));
     } catch (InvalidProtocolBufferException | RefusedException | IllegalArgumentException e) {
@@ -127,6 +130,16 @@ record LedgerLoader(Path file) {
         row.getLong("round"),
         LedgerNote.Kind.valueOf(row.getString("kind")),
         row.getString("recorded_at"));
+  }
+
+  private static SpendDoubt parseDoubt(ResultSet row) throws SQLException {
+    String resolution = row.getString("resolution");
+    return new SpendDoubt(
+        row.getLong("first_round"),
+        row.getLong("last_round"),
+        row.getLong("max_total"),
+        row.getString("updated_at"),
+        resolution == null ? null : SpendDoubt.Resolution.valueOf(resolution));
   }
 
   private void require(boolean condition, String problem) throws CorruptLedgerException {

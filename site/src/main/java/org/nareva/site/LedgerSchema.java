@@ -10,9 +10,9 @@ import org.nareva.protocol.v1.Receipt;
 
 /** The ledger's tables, as in {@code docs/ledger.md}, and every statement that writes them. */
 final class LedgerSchema {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
-  private static final List<String> CREATE_STATEMENTS =
+  private static final List<String> FORMAT_2_STATEMENTS =
       List.of(
           "DROP TABLE IF EXISTS site",
           "DROP TABLE IF EXISTS releases",
@@ -42,24 +42,63 @@ final class LedgerSchema {
             kind TEXT NOT NULL,
             recorded_at TEXT NOT NULL,
             UNIQUE (round, kind)
-          ) STRICT""",
-          "PRAGMA user_version = " + FORMAT_VERSION);
+          ) STRICT""");
+
+  private static final String FORMAT_3_STATEMENT =
+      """
+      CREATE TABLE doubts (
+        id INTEGER PRIMARY KEY,
+        first_round INTEGER NOT NULL,
+        last_round INTEGER NOT NULL,
+        max_total INTEGER NOT NULL,
+        updated_at TEXT NOT NULL,
+        resolution TEXT CHECK (resolution IN ('CONFIRMED', 'ACCEPTED'))
+      ) STRICT""";
 
   private LedgerSchema() {}
 
-  /** Creates the tables with {@code entries} in one transaction, replacing those of format 1. */
-  static void createTables(SqlConnection database, String siteId, List<LedgerEntry> entries)
+  /**
+   * Migrates a database from {@code formatVersion}, which is 0 if it is new, in one transaction.
+   *
+   * @param entries those of the database
+   */
+  static void migrateTables(
+      SqlConnection database, int formatVersion, String siteId, List<LedgerEntry> entries)
       throws IOException {
     database.runTransaction(
         () -> {
-          for (String statement : CREATE_STATEMENTS) {
-            database.executeUpdate(statement);
+          if (formatVersion < 2) {
+            for (String statement : FORMAT_2_STATEMENTS) {
+              database.executeUpdate(statement);
+            }
+            database.executeUpdate("INSERT INTO site VALUES (?, '', NULL, 0)", siteId);
+            for (LedgerEntry entry : entries) {
+              insertRow(database, entry);
+            }
           }
-          database.executeUpdate("INSERT INTO site VALUES (?, '', NULL, 0)", siteId);
-          for (LedgerEntry entry : entries) {
-            insertRow(database, entry);
-          }
+          database.executeUpdate(FORMAT_3_STATEMENT);
+          database.executeUpdate("PRAGMA user_version = " + FORMAT_VERSION);
         });
+  }
+
+  static void insertDoubt(SqlConnection database, SpendDoubt doubt) throws IOException {
+    database.executeUpdate(
+        "INSERT INTO doubts VALUES (NULL, ?, ?, ?, ?, NULL)",
+        doubt.firstRound(),
+        doubt.lastRound(),
+        doubt.maxTotal(),
+        doubt.updatedAt());
+  }
+
+  /** Resolves the doubt {@code id} and those that it includes, and closes its rounds. */
+  static void updateDoubt(SqlConnection database, long id, SpendDoubt resolved) throws IOException {
+    database.executeUpdate(
+        "UPDATE doubts SET resolution = ?, updated_at = ? WHERE id <= ? AND resolution IS NULL",
+        String.valueOf(resolved.resolution()),
+        resolved.updatedAt(),
+        id);
+    database.executeUpdate(
+        "UPDATE site SET closed_round = MAX(closed_round, ?)", resolved.lastRound());
   }
 
   static void insertEntry(SqlConnection database, LedgerEntry entry) throws IOException {
@@ -101,7 +140,8 @@ final class LedgerSchema {
             ByteString.copyFromUtf8(fields).concat(entry.signedHeader().toByteString())));
   }
 
-  private static void insertRow(SqlConnection database, LedgerEntry entry) throws IOException {
+  /** Requires a transaction. An adopted entry invalidates the last reconciliation. */
+  static void insertRow(SqlConnection database, LedgerEntry entry) throws IOException {
     Header header = entry.getHeader();
     database.executeUpdate(
         "INSERT INTO releases (round, origin, cost, total_spent, payload_sha256, header,"
@@ -114,6 +154,9 @@ final class LedgerSchema {
         entry.signedHeader().toByteArray(),
         entry.recordedAt(),
         entry.training().getCode());
+    if (entry.origin() == LedgerEntry.Origin.ADOPTED) {
+      database.executeUpdate("UPDATE site SET reconciled_at = NULL");
+    }
     if (entry.receipt() != null) {
       updateReceipt(database, entry, entry.receipt());
     }

@@ -9,9 +9,14 @@ import org.nareva.protocol.v1.Header;
  * @param totalSpent the highest total of any entry, in units of 1e-12 rho
  * @param lastEntry the newest entry of the highest round
  * @param closedRound the last round that closed without a release after a reconciliation, or 0
+ * @param lastDoubt the newest doubt, whether or not it is resolved
  */
-public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry, long closedRound) {
-  public static final LedgerState EMPTY = new LedgerState(0, null, 0);
+public record LedgerState(
+    long totalSpent,
+    @Nullable LedgerEntry lastEntry,
+    long closedRound,
+    @Nullable SpendDoubt lastDoubt) {
+  public static final LedgerState EMPTY = new LedgerState(0, null, 0, null);
 
   /** Returns the highest round with a release, or 0. */
   public long getLastRound() {
@@ -23,6 +28,16 @@ public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry, long
     return Math.max(getLastRound(), closedRound);
   }
 
+  /** Returns the round up to which the total or a doubt accounts for every release, or 0. */
+  long getReconciledRound() {
+    return Math.max(getCoveredRound(), lastDoubt == null ? 0 : lastDoubt.lastRound());
+  }
+
+  /** Returns the doubt that prevents new releases until the operator resolves it. */
+  public @Nullable SpendDoubt getOpenDoubt() {
+    return lastDoubt == null || lastDoubt.resolution() != null ? null : lastDoubt;
+  }
+
   /** Returns whether {@code header} shows a spend or a round beyond this ledger. */
   public boolean isBehind(Header header) {
     return header.getTotalSpent() > totalSpent || header.getRound() > getLastRound();
@@ -30,7 +45,8 @@ public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry, long
 
   /** Returns whether a new release with {@code header} continues this ledger within {@code cap}. */
   public boolean canRecord(Header header, long cap) {
-    return header.getRound() > getCoveredRound()
+    return getOpenDoubt() == null
+        && header.getRound() > getCoveredRound()
         && header.getCost() > 0
         && header.getCost() <= cap - totalSpent
         && header.getTotalSpent() == totalSpent + header.getCost();
@@ -42,10 +58,15 @@ public record LedgerState(long totalSpent, @Nullable LedgerEntry lastEntry, long
     return new LedgerState(
         Math.max(totalSpent, header.getTotalSpent()),
         header.getRound() >= getLastRound() ? entry : lastEntry,
-        closedRound);
+        closedRound,
+        lastDoubt);
   }
 
   public LedgerState withClosedRound(long round) {
-    return new LedgerState(totalSpent, lastEntry, round);
+    return new LedgerState(totalSpent, lastEntry, round, lastDoubt);
+  }
+
+  public LedgerState withDoubt(SpendDoubt doubt) {
+    return new LedgerState(totalSpent, lastEntry, closedRound, doubt);
   }
 }

@@ -113,9 +113,10 @@ final class RoundWorker implements Runnable {
     emitEvent(new SiteEvent.CheckedIn(round));
   }
 
-  private void adoptHeader(Signed header) throws IOException {
+  private void adoptHeader(Signed header) throws IOException, InterruptedException {
     PlatformTask.run(() -> site.ledger().adoptHeader(header));
     emitEvent(new SiteEvent.TotalAdopted(round, site.ledger().getState().totalSpent(), header));
+    SpendRecovery.reconcileLedger(site, round);
   }
 
   private void downloadModel(BlobRef model) throws IOException, InterruptedException {

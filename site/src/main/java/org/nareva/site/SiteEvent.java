@@ -28,8 +28,8 @@ public sealed interface SiteEvent {
   /** The ledger was behind an aggregator's copy of the site's own signed {@code header}. */
   record TotalAdopted(long round, long totalSpent, Signed header) implements SiteEvent {}
 
-  /** The ledger was charged {@code cost} for rounds without a verifiable record. */
-  record SpendAssumed(long round, long totalSpent, long cost) implements SiteEvent {}
+  /** The site declines every round until its operator resolves {@code doubt}. */
+  record SpendInDoubt(long round, SpendDoubt doubt) implements SiteEvent {}
 
   /** The model is on disk and its hash is verified. The spec is next. */
   record ModelDownloaded(long round) implements SiteEvent {}

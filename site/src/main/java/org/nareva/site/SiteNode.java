@@ -130,6 +130,15 @@ public final class SiteNode implements AutoCloseable {
         records, settings.training(), () -> config.getRoster().getSettings().clipNorm());
   }
 
+  /** Includes the resolution of a doubt by another process. */
+  public LedgerState getLedgerState() {
+    try {
+      return site.ledger().getState();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
   public RecordsState getRecordsState() {
     return site.getRecordsState();
   }

@@ -147,6 +147,13 @@ public final class SiteStateMachine {
   }
 
   private void checkEligibility(LedgerState ledger, RoundView view) {
+    SpendDoubt doubt = ledger.getOpenDoubt();
+    if (doubt != null) {
+      throw new RefusedException(
+          Reason.SPEND_IN_DOUBT,
+          "the spend in %s is in doubt; the site's operator must run 'nareva ledger'"
+              .formatted(doubt.describeRounds()));
+    }
     if (view.getRound() <= ledger.getCoveredRound()) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION,

@@ -1,8 +1,12 @@
 package org.nareva.site;
 
-import com.google.common.math.LongMath;
+import static com.google.common.math.LongMath.saturatedAdd;
+import static com.google.common.math.LongMath.saturatedMultiply;
+
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Roster;
@@ -14,81 +18,74 @@ import org.nareva.protocol.v1.UnrecordedRounds;
 import org.nareva.site.LedgerEntry.Origin;
 
 /**
- * Raises a ledger of any age to an upper bound on the site's true spend, as a pure function of the
- * aggregators' record. The bound is exact unless both tiers have missed a round that the ledger
- * does not cover.
+ * Compares a ledger of any age with the aggregators' record, as a pure function. Only the site's
+ * own signature raises its total. Any other evidence of a release gives a {@link SpendDoubt}.
  *
  * @param allowance the most that the site's own policy lets a release cost
  */
 public record SpendReconciler(String siteId, Roster roster, long cap, long allowance) {
+  /** What the ledger must commit in one transaction. {@code doubt} includes any unresolved one. */
+  public record Result(List<LedgerEntry> adoptedEntries, @Nullable SpendDoubt doubt) {}
 
   /**
-   * Returns the entries that {@code ledger} lacks, in order.
+   * Returns what {@code ledger} lacks.
    *
+   * @param hasLostEntries the ledger has adopted a header since its last reconciliation
    * @throws RefusedException if {@code record} has a malformed header, or another site's
    */
-  public List<LedgerEntry> computeEntries(
-      LedgerState ledger, SpendRecord record, String recordedAt) {
-    List<LedgerEntry> entries = new ArrayList<>();
+  public Result reconcileLedger(
+      LedgerState ledger, boolean hasLostEntries, SpendRecord record, String now) {
+    List<LedgerEntry> adopted = new ArrayList<>();
     LedgerState state = ledger;
-    for (Signed header : record.getHeadersList()) {
-      if (state.isBehind(SiteHeader.parse(header))) {
-        entries.add(recoverHeader(state, header, recordedAt));
-        state = state.withEntry(entries.getLast());
+    Header unverified = Header.getDefaultInstance();
+    for (Signed signed : record.getHeadersList()) {
+      Header header = SiteHeader.parse(signed);
+      if (!header.getSiteId().equals(siteId)) {
+        throw new RefusedException(
+            Reason.INVALID_HEADER, "the spend record has a header that is not from " + siteId);
       }
+      if (state.isBehind(header) && hasOwnSignature(signed)) {
+        adopted.add(new LedgerEntry(Origin.ADOPTED, signed, now, null));
+        state = state.withEntry(adopted.getLast());
+      } else if (header.getTotalSpent() > unverified.getTotalSpent()) {
+        unverified = header;
+      }
+    }
+
+    SpendDoubt open = state.getOpenDoubt();
+    long knownTotal = Math.max(state.totalSpent(), open == null ? 0 : open.maxTotal());
+    long maxTotal = knownTotal;
+    long firstRound = open == null ? Long.MAX_VALUE : open.firstRound();
+    long lastRound = state.getReconciledRound();
+    if (unverified.getTotalSpent() > knownTotal) {
+      maxTotal = unverified.getTotalSpent();
+      firstRound = Longs.min(firstRound, state.getLastRound() + 1, unverified.getRound());
+      lastRound = Math.max(lastRound, unverified.getRound());
     }
     // An interrupted round is an ordinary restart, unless this ledger has demonstrably lost data.
-    boolean hasLostEntries = !entries.isEmpty();
-    long lastRound = state.getCoveredRound();
-    long total = state.totalSpent();
+    boolean isOutdated = hasLostEntries || !adopted.isEmpty() || maxTotal > knownTotal;
     for (UnrecordedRounds rounds : record.getUnrecordedList()) {
-      long firstRound = Math.max(rounds.getFirstRound(), LongMath.saturatedAdd(lastRound, 1));
-      if (firstRound <= rounds.getLastRound()
-          && rounds.getMaxCost() > 0
-          && (hasLostEntries || !rounds.getIsInterrupted())) {
+      if (rounds.getLastRound() > lastRound && (isOutdated || !rounds.getIsInterrupted())) {
+        long first = Math.clamp(rounds.getFirstRound(), lastRound + 1, rounds.getLastRound());
+        long cost = Math.max(rounds.getMaxCost(), record.getLacksRosters() ? allowance : 0);
+        firstRound = Math.min(firstRound, first);
         lastRound = rounds.getLastRound();
-        long maxCost = Math.max(rounds.getMaxCost(), record.getLacksRosters() ? allowance : 0);
-        total =
-            LongMath.saturatedAdd(
-                total, LongMath.saturatedMultiply(lastRound - firstRound + 1, maxCost));
+        maxTotal = saturatedAdd(maxTotal, saturatedMultiply(lastRound - first + 1, cost));
       }
     }
-    if (Math.min(total, cap) > state.totalSpent()) {
-      entries.add(createAssumedEntry(state, lastRound, total, recordedAt));
-    }
-    return entries;
+    maxTotal = Math.min(maxTotal, cap); // The site never spent past its cap.
+    return new Result(
+        adopted,
+        maxTotal > knownTotal ? new SpendDoubt(firstRound, lastRound, maxTotal, now, null) : null);
   }
 
-  private LedgerEntry recoverHeader(LedgerState state, Signed signed, String recordedAt) {
-    Header header = SiteHeader.parse(signed);
-    if (!header.getSiteId().equals(siteId)) {
-      throw new RefusedException(
-          Reason.INVALID_HEADER, "the spend record has a header that is not from " + siteId);
-    }
+  /** A site that was removed and enrolled again has no earlier keys in the roster. */
+  private boolean hasOwnSignature(Signed header) {
     try {
-      SiteHeader.verifyEarlierSignature(signed, roster);
-      return new LedgerEntry(Origin.ADOPTED, signed, recordedAt, null);
+      SiteHeader.verifyEarlierSignature(header, roster);
+      return true;
     } catch (RefusedException _) {
-      // A site that was removed and enrolled again has no earlier keys in the roster.
-      return createAssumedEntry(state, header.getRound(), header.getTotalSpent(), recordedAt);
+      return false;
     }
-  }
-
-  /** The site never spent past its cap, so that is the most that it assumes. */
-  private LedgerEntry createAssumedEntry(
-      LedgerState state, long round, long total, String recordedAt) {
-    long cost = Math.max(state.totalSpent(), Math.min(total, cap)) - state.totalSpent();
-    Header header =
-        Header.newBuilder()
-            .setSiteId(siteId)
-            .setRound(round)
-            .setCost(cost)
-            .setTotalSpent(state.totalSpent() + cost)
-            .build();
-    return new LedgerEntry(
-        Origin.ASSUMED,
-        Signed.newBuilder().setBody(header.toByteString()).build(),
-        recordedAt,
-        null);
   }
 }

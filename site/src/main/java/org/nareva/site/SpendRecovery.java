@@ -2,7 +2,6 @@ package org.nareva.site;
 
 import java.io.IOException;
 import java.time.Instant;
-import java.util.List;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.SpendRecord;
@@ -21,18 +20,19 @@ final class SpendRecovery {
     SpendRecord record = site.upstream().getSpend();
     NodeConfig config = site.config();
     Budget budget = config.getPolicy().budget();
-    List<LedgerEntry> entries =
+    SpendReconciler.Result result =
         new SpendReconciler(
                 config.getSelf().id(), config.getRoster(), budget.getCap(), budget.getAllowance())
-            .computeEntries(ledger.getState(), record, Instant.now().toString());
-    PlatformTask.run(() -> ledger.recordReconciliation(entries));
-    for (LedgerEntry entry : entries) {
+            .reconcileLedger(
+                ledger.getState(), ledger.hasLostEntries(), record, Instant.now().toString());
+    PlatformTask.run(() -> ledger.recordReconciliation(result));
+    for (LedgerEntry entry : result.adoptedEntries()) {
       long total = entry.getHeader().getTotalSpent();
-      site.listener()
-          .accept(
-              entry.origin() == LedgerEntry.Origin.ASSUMED
-                  ? new SiteEvent.SpendAssumed(round, total, entry.getHeader().getCost())
-                  : new SiteEvent.TotalAdopted(round, total, entry.signedHeader()));
+      site.listener().accept(new SiteEvent.TotalAdopted(round, total, entry.signedHeader()));
+    }
+    SpendDoubt doubt = ledger.getState().getOpenDoubt();
+    if (doubt != null) {
+      site.listener().accept(new SiteEvent.SpendInDoubt(round, doubt));
     }
   }
 }

@@ -24,6 +24,7 @@ import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.UnrecordedRounds;
 
 /** A region with one site, in memory. It enforces the reservation rules and records each call. */
 final class FakeRegion implements Upstream {
@@ -45,6 +46,7 @@ final class FakeRegion implements Upstream {
   private RoundView acknowledgedView = view;
   private ByteString model = ByteString.EMPTY;
   private Signed highestHeader;
+  private SpendRecord spendRecord = SpendRecord.getDefaultInstance();
   private Stall stall = Stall.NONE;
   private boolean stalled;
 
@@ -129,8 +131,16 @@ final class FakeRegion implements Upstream {
 
   @Override
   public synchronized SpendRecord getSpend() {
-    SpendRecord.Builder record = SpendRecord.newBuilder();
+    SpendRecord.Builder record = spendRecord.toBuilder();
     return (highestHeader == null ? record : record.addHeaders(highestHeader)).build();
+  }
+
+  synchronized void setUnrecordedRounds(UnrecordedRounds.Builder rounds) {
+    spendRecord = SpendRecord.newBuilder().addUnrecorded(rounds).build();
+  }
+
+  synchronized void clearHighestHeader() {
+    highestHeader = null;
   }
 
   @Override

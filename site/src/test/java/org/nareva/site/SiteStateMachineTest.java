@@ -243,10 +243,10 @@ class SiteStateMachineTest {
     try (var connection =
             DriverManager.getConnection("jdbc:sqlite:" + directory.resolve(Ledger.FILE_NAME));
         var statement = connection.createStatement()) {
-      statement.execute("PRAGMA user_version = 3");
+      statement.execute("PRAGMA user_version = 4");
     }
     assertThatThrownBy(() -> Ledger.open(directory, SITE_ID))
-        .hasMessageContaining("format version 3");
+        .hasMessageContaining("format version 4");
   }
 
   private SiteAction decideAction() {

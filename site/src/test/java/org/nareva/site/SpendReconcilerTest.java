@@ -6,7 +6,7 @@ import static org.nareva.site.TestFederation.SITE_ID;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,7 +14,7 @@ import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
-import org.nareva.site.LedgerEntry.Origin;
+import org.nareva.site.SpendDoubt.Resolution;
 
 class SpendReconcilerTest {
   private static final long CAP = 1000;
@@ -30,55 +30,64 @@ class SpendReconcilerTest {
   }
 
   @Test
-  void chargesOnlyUnrecordedRoundsAfterTheLastHeaderAndOnlyOnce() {
+  void doubtsOnlyUnrecordedRoundsAfterTheLastHeaderAndChargesNothing() {
     record.addHeaders(createHeader(SITE_ID, 2, 20)).addHeaders(createHeader(SITE_ID, 5, 40));
     addUnrecorded(1, 3, 10);
     addUnrecorded(5, 7, 11);
     addUnrecorded(10, 10, 100);
 
-    assertThat(reconcileLedger()).containsExactly(Origin.ADOPTED, Origin.ADOPTED, Origin.ASSUMED);
-    assertThat(ledger.totalSpent()).isEqualTo(40 + 2 * 11 + 100);
-    assertThat(ledger.getLastRound()).isEqualTo(10);
-    assertThat(reconcileLedger()).isEmpty();
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(6, 10, 40 + 2 * 11 + 100));
+    assertThat(ledger.totalSpent()).isEqualTo(40);
+    assertThat(reconcileLedger()).isNull();
   }
 
   @Test
-  void chargesNoRoundThatClosedAfterAReconciliation() {
+  void doubtsNoRoundThatClosedAfterAReconciliation() {
     ledger = ledger.withClosedRound(8);
     addUnrecorded(1, 9, 10);
 
-    assertThat(reconcileLedger()).containsExactly(Origin.ASSUMED);
-    assertThat(ledger.totalSpent()).isEqualTo(10);
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(9, 9, 10));
   }
 
   @Test
-  void chargesAnInterruptedRoundOnlyIfTheLedgerLacksAHeader() {
-    addUnrecorded(3, 3, 10);
+  void doubtsAnInterruptedRoundOnlyIfTheLedgerLacksAHeader() {
+    addUnrecorded(1, 1500, 10);
     record.getUnrecordedBuilder(0).setIsInterrupted(true);
-    assertThat(reconcileLedger()).isEmpty();
+    assertThat(reconcileLedger()).isNull();
 
-    record.addHeaders(createHeader(SITE_ID, 2, 20));
+    record.addHeaders(createHeader(SITE_ID, 1499, 20));
 
-    assertThat(reconcileLedger()).containsExactly(Origin.ADOPTED, Origin.ASSUMED);
-    assertThat(ledger.totalSpent()).isEqualTo(30);
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(1500, 1500, 30));
   }
 
   @Test
-  void assumesAtMostTheCapWithoutOverflow() {
+  void newLossExtendsAnOpenDoubtButNotAResolvedOne() {
+    addUnrecorded(1, 2, 10);
+    reconcileLedger();
+    addUnrecorded(5, 5, 10);
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(1, 5, 30));
+
+    ledger = ledger.withDoubt(createDoubt(1, 5, 30).withResolution(Resolution.CONFIRMED, ""));
+    assertThat(reconcileLedger()).isNull();
+    addUnrecorded(7, 7, 10);
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(7, 7, 10));
+  }
+
+  @Test
+  void doubtsAtMostTheCapWithoutOverflow() {
     addUnrecorded(1, 2, -5);
     addUnrecorded(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
-    assertThat(reconcileLedger()).containsExactly(Origin.ASSUMED);
-    assertThat(ledger.totalSpent()).isEqualTo(CAP);
-    assertThat(reconcileLedger()).isEmpty();
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(1, Long.MAX_VALUE, CAP));
+    assertThat(reconcileLedger()).isNull();
   }
 
   @Test
-  void assumesTheTotalOfAnUnverifiableHeader() {
+  void doubtsTheTotalOfAnUnverifiableHeader() {
     record.addHeaders(createHeader(SITE_ID, 4, 40).toBuilder().clearSignature());
 
-    assertThat(reconcileLedger()).containsExactly(Origin.ASSUMED);
-    assertThat(ledger.totalSpent()).isEqualTo(40);
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(1, 4, 40));
+    assertThat(ledger.totalSpent()).isZero();
   }
 
   @Test
@@ -88,12 +97,17 @@ class SpendReconcilerTest {
     assertThatThrownBy(this::reconcileLedger).hasMessageContaining("not from " + SITE_ID);
   }
 
-  private List<Origin> reconcileLedger() {
-    List<LedgerEntry> entries =
+  private @Nullable SpendDoubt reconcileLedger() {
+    SpendReconciler.Result result =
         new SpendReconciler(SITE_ID, federation.roster, CAP, ALLOWANCE)
-            .computeEntries(ledger, record.build(), "");
-    entries.forEach(entry -> ledger = ledger.withEntry(entry));
-    return entries.stream().map(LedgerEntry::origin).toList();
+            .reconcileLedger(ledger, /* hasLostEntries= */ false, record.build(), "");
+    result.adoptedEntries().forEach(entry -> ledger = ledger.withEntry(entry));
+    ledger = result.doubt() == null ? ledger : ledger.withDoubt(result.doubt());
+    return result.doubt();
+  }
+
+  private static SpendDoubt createDoubt(long firstRound, long lastRound, long maxTotal) {
+    return new SpendDoubt(firstRound, lastRound, maxTotal, "", null);
   }
 
   private void addUnrecorded(long firstRound, long lastRound, long maxCost) {

@@ -32,6 +32,7 @@ public final class SpendRegistry {
 
   private final LocalReplica replica;
   private final Map<CommittedRoster, RosterTerms> termsCache = new HashMap<>();
+  private final Format1Headers format1Headers = new Format1Headers();
 
   public SpendRegistry(LocalReplica replica) {
     this.replica = replica;
@@ -62,18 +63,24 @@ public final class SpendRegistry {
     List<RosterTerms> rosters = state.getMissedRoundsCount() == 0 ? List.of() : readTerms(state);
     boolean mayBeInLostRoster =
         SpendRecords.lacksRosters(state) && replica.getRoster().wasSiteRemoved(siteId);
-    return SpendRecords.createNational(
-        state,
-        siteId,
-        version ->
-            rosters.stream()
-                .filter(
-                    terms ->
-                        mayBeInLostRoster
-                            || (terms.version() <= version && terms.siteIds().contains(siteId)))
-                .mapToLong(RosterTerms::allowance)
-                .max()
-                .orElse(0));
+    SpendRecord.Builder record =
+        SpendRecords.createNational(
+            state,
+            siteId,
+            version ->
+                rosters.stream()
+                    .filter(
+                        terms ->
+                            mayBeInLostRoster
+                                || (terms.version() <= version && terms.siteIds().contains(siteId)))
+                    .mapToLong(RosterTerms::allowance)
+                    .max()
+                    .orElse(0))
+            .toBuilder();
+    if (record.getHeadersCount() == 0 && record.getUnrecordedCount() > 0) {
+      format1Headers.findHeader(state, replica.getPayloads(), siteId).ifPresent(record::addHeaders);
+    }
+    return record.build();
   }
 
   /** Synchronized, so that sites that start together cause one read of each roster. */

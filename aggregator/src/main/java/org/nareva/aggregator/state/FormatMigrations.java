@@ -22,6 +22,6 @@ final class FormatMigrations {
   }
 
   private static GroupState upgradeFromFormat2(GroupState state) {
-    return state;
+    return SpendTransitions.upgradeFromFormat2(state);
   }
 }

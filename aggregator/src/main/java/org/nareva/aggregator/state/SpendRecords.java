@@ -5,8 +5,7 @@ import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
-import java.util.List;
-import java.util.Map;
+import java.util.Comparator;
 import java.util.function.LongUnaryOperator;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.MissedRounds;
@@ -22,9 +21,6 @@ import org.nareva.protocol.v1.UnrecordedRounds;
 
 /** Reads one site's spend from the state that {@link SpendTransitions} maintains. */
 public final class SpendRecords {
-  /** What is known about rounds whose record may be incomplete. */
-  private record Gap(long maxCost, boolean isInterrupted) {}
-
   private SpendRecords() {}
 
   /** Returns whether the national tier lacks a roster before its last one. */
@@ -40,13 +36,18 @@ public final class SpendRecords {
    */
   public static SpendRecord createNational(
       GroupState state, String siteId, LongUnaryOperator maxCostByRoster) {
-    RangeMap<Long, Gap> gaps = TreeRangeMap.create();
-    for (MissedRounds missed : state.getMissedRoundsList()) {
+    RangeMap<Long, UnrecordedRounds> gaps = TreeRangeMap.create();
+    // A loss comes last, so that it replaces an interruption of the same round.
+    var lossesLast = Comparator.comparing(MissedRounds::getIsInterrupted).reversed();
+    for (MissedRounds missed : state.getMissedRoundsList().stream().sorted(lossesLast).toList()) {
       long maxCost = maxCostByRoster.applyAsLong(missed.getRosterVersion());
       if (maxCost > 0) {
         gaps.put(
             createRange(missed.getFirstRound(), missed.getLastRound()),
-            new Gap(maxCost, missed.getIsInterrupted()));
+            UnrecordedRounds.newBuilder()
+                .setMaxCost(maxCost)
+                .setIsInterrupted(missed.getIsInterrupted())
+                .build());
       }
     }
     SpendRecord.Builder record =
@@ -77,59 +78,39 @@ public final class SpendRecords {
       throw new RefusedException(
           Reason.ROUND_NOT_READY, "the region has not opened round " + national.getRound());
     }
-    RangeMap<Long, Gap> gaps = TreeRangeMap.create();
+    RangeMap<Long, UnrecordedRounds> gaps = TreeRangeMap.create();
     for (UnrecordedRounds rounds : national.getUnrecordedList()) {
-      gaps.put(
-          createRange(rounds.getFirstRound(), rounds.getLastRound()),
-          new Gap(rounds.getMaxCost(), rounds.getIsInterrupted()));
+      gaps.put(createRange(rounds.getFirstRound(), rounds.getLastRound()), rounds);
     }
-    boolean isBehind = gaps.get(state.getRound().getNumber() + 1) != null;
-    RangeSet<Long> recorded = findRecordedRounds(state, siteId, isBehind);
-    for (Range<Long> lost : recorded.complement().asRanges()) {
-      Map.copyOf(gaps.subRangeMap(lost).asMapOfRanges())
-          .forEach((rounds, gap) -> gaps.put(rounds, new Gap(gap.maxCost(), false)));
+    Round round = state.getRound();
+    RangeSet<Long> recorded = TreeRangeSet.create();
+    if (round.getChildrenList().stream().anyMatch(site -> site.getId().equals(siteId))) {
+      // If it missed the next round, the state may be a backup from the middle of its own.
+      long lastRound = round.getNumber() - (gaps.get(round.getNumber() + 1) == null ? 0 : 1);
+      recorded.add(createRange(state.getFirstRoundsOrDefault(siteId, 0), lastRound));
     }
-    recorded.removeAll(listMissedRanges(state, true));
+    for (MissedRounds missed : state.getMissedRoundsList()) {
+      recorded.remove(createRange(missed.getFirstRound(), missed.getLastRound()));
+    }
     recorded.asRanges().forEach(gaps::remove);
     return buildRecord(national.toBuilder().clearUnrecorded(), state, siteId, gaps);
   }
 
-  /** If it missed a whole round, {@code state} may be a backup from the middle of its round. */
-  private static RangeSet<Long> findRecordedRounds(
-      GroupState state, String siteId, boolean isBehind) {
-    Round round = state.getRound();
-    RangeSet<Long> recorded = TreeRangeSet.create();
-    long firstRound = state.getFirstRoundsOrDefault(siteId, 0);
-    long lastRound = round.getNumber() - (isBehind ? 1 : 0);
-    if (firstRound <= lastRound
-        && round.getChildrenList().stream().anyMatch(site -> site.getId().equals(siteId))) {
-      recorded.add(createRange(firstRound, lastRound));
-    }
-    recorded.removeAll(listMissedRanges(state, false));
-    return recorded;
-  }
-
-  private static List<Range<Long>> listMissedRanges(GroupState state, boolean isInterrupted) {
-    return state.getMissedRoundsList().stream()
-        .filter(missed -> missed.getIsInterrupted() == isInterrupted)
-        .map(missed -> createRange(missed.getFirstRound(), missed.getLastRound()))
-        .toList();
-  }
-
   private static SpendRecord buildRecord(
-      SpendRecord.Builder record, GroupState state, String siteId, RangeMap<Long, Gap> gaps) {
+      SpendRecord.Builder record,
+      GroupState state,
+      String siteId,
+      RangeMap<Long, UnrecordedRounds> gaps) {
     if (state.containsHighestHeaders(siteId)) {
       record.addHeaders(state.getHighestHeadersOrThrow(siteId));
     }
     gaps.asMapOfRanges()
         .forEach(
-            (rounds, gap) ->
+            (range, gap) ->
                 record.addUnrecorded(
-                    UnrecordedRounds.newBuilder()
-                        .setFirstRound(rounds.lowerEndpoint())
-                        .setLastRound(rounds.upperEndpoint() - 1)
-                        .setMaxCost(gap.maxCost())
-                        .setIsInterrupted(gap.isInterrupted())));
+                    gap.toBuilder()
+                        .setFirstRound(range.lowerEndpoint())
+                        .setLastRound(range.upperEndpoint() - 1)));
     return record.build();
   }
 

@@ -1,7 +1,9 @@
 package org.nareva.aggregator.state;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.MissedRounds;
@@ -12,6 +14,7 @@ import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 
 /**
  * Maintains a group's record of the sites' spends: each site's highest header, and the rounds whose
@@ -19,7 +22,7 @@ import org.nareva.protocol.v1.Signed;
  * either tier alone has the exact spend for each round that it has not missed.
  */
 public final class SpendTransitions {
-  /** Beyond this, the two oldest ranges are merged, which can only raise a recovered spend. */
+  /** Beyond this, the two oldest ranges of a kind are merged, which can only widen a doubt. */
   static final int MAX_MISSED_RANGE_COUNT = 256;
 
   private SpendTransitions() {}
@@ -49,10 +52,10 @@ public final class SpendTransitions {
         : recordHeaders(state, batch.addAllHeaders(summary.getHeadersList()).build());
   }
 
-  /** National tier: records that a restore lost the headers of these rounds, if there are any. */
+  /** National tier: records the evidence that a restore lost these rounds, if there are any. */
   public static GroupState recordForgottenRounds(
       GroupState state, long firstRound, long lastRound) {
-    return addMissedRounds(state, firstRound, lastRound, Rosters.getLast(state).getVersion());
+    return addMissedRounds(state, firstRound, lastRound, /* isInterrupted= */ false);
   }
 
   /**
@@ -66,24 +69,39 @@ public final class SpendTransitions {
   }
 
   /** Records that the current round, if it is unsealed, may have had further headers. */
-  static GroupState recordInterruption(GroupState state) {
+  public static GroupState recordInterruption(GroupState state) {
     Round round = state.getRound();
-    MissedRounds missed =
-        MissedRounds.newBuilder()
-            .setFirstRound(getFirstUnsealedRound(round))
-            .setLastRound(round.getNumber())
-            .setRosterVersion(round.getRosterVersion())
-            .setIsInterrupted(true)
-            .build();
-    return Rounds.isInProgress(round) ? addMissedRounds(state, missed) : state;
+    return Rounds.isInProgress(round)
+        ? addMissedRounds(state, getFirstUnsealedRound(round), round.getNumber(), true)
+        : state;
   }
 
-  /** The national tier recorded no headers in format 1. */
+  /** In format 1 the national tier kept only the headers that are in its versions' manifests. */
   static GroupState upgradeFromFormat1(Tier tier, GroupState state) {
-    Round round = state.getRound();
-    long lastRound = Math.max(round.getNumber(), state.getSkippedThroughRound());
-    return tier == Tier.NATIONAL
-        ? addMissedRounds(state, 1, lastRound, Math.max(1, round.getRosterVersion()))
+    long lastRound = Math.max(state.getRound().getNumber(), state.getSkippedThroughRound());
+    return tier == Tier.NATIONAL ? addMissedRounds(state, 1, lastRound, true) : state;
+  }
+
+  /**
+   * Format 2 stored the rounds of format 1 as lost. A recovery from empty disks also lost the
+   * rounds from 1, but those include a version of format 2, or else its last record has format 1.
+   */
+  static GroupState upgradeFromFormat2(GroupState state) {
+    if (state.getMissedRoundsCount() == 0 || state.getMissedRounds(0).getFirstRound() != 1) {
+      return state;
+    }
+    MissedRounds oldest = state.getMissedRounds(0);
+    List<Version> chain = state.getVersionsList().stream().map(Rounds::parseVersion).toList();
+    long format1Count = chain.stream().filter(version -> version.getFormatVersion() == 1).count();
+    long recoveredCount = state.getRecovery().getRecoveredCount();
+    boolean isFormat1 =
+        format1Count > 0
+            && (recoveredCount == 0 || recoveredCount > format1Count)
+            && chain.stream()
+                .skip(format1Count)
+                .allMatch(next -> next.getRound() == 0 || next.getRound() > oldest.getLastRound());
+    return isFormat1
+        ? state.toBuilder().setMissedRounds(0, oldest.toBuilder().setIsInterrupted(true)).build()
         : state;
   }
 
@@ -105,7 +123,7 @@ public final class SpendTransitions {
     // of any round that is past its opening, and more of the round in which the backup was taken.
     boolean hasSkipped = number > previous.getNumber() + 1;
     return hasSkipped || isLate
-        ? addMissedRounds(next.build(), previous.getNumber(), isLate ? number : number - 1, 0)
+        ? addMissedRounds(next.build(), previous.getNumber(), isLate ? number : number - 1, false)
         : next.build();
   }
 
@@ -115,27 +133,28 @@ public final class SpendTransitions {
   }
 
   private static GroupState addMissedRounds(
-      GroupState state, long firstRound, long lastRound, long rosterVersion) {
-    return addMissedRounds(
-        state,
+      GroupState state, long firstRound, long lastRound, boolean isInterrupted) {
+    long rosterVersion =
+        isInterrupted ? state.getRound().getRosterVersion() : Rosters.getLast(state).getVersion();
+    MissedRounds missed =
         MissedRounds.newBuilder()
             .setFirstRound(firstRound)
             .setLastRound(lastRound)
-            .setRosterVersion(rosterVersion)
-            .build());
-  }
-
-  private static GroupState addMissedRounds(GroupState state, MissedRounds missed) {
-    if (missed.getFirstRound() > missed.getLastRound()
-        || state.getMissedRoundsList().contains(missed)) {
+            .setRosterVersion(Math.max(1, rosterVersion))
+            .setIsInterrupted(isInterrupted)
+            .build();
+    if (firstRound > lastRound || state.getMissedRoundsList().contains(missed)) {
       return state;
     }
     GroupState.Builder next = state.toBuilder().addMissedRounds(missed);
-    if (next.getMissedRoundsCount() > MAX_MISSED_RANGE_COUNT) {
-      next.getMissedRoundsBuilder(1)
-          .setFirstRound(next.getMissedRounds(0).getFirstRound())
-          .clearIsInterrupted();
-      next.removeMissedRounds(0);
+    int[] indexes =
+        IntStream.range(0, next.getMissedRoundsCount())
+            .filter(index -> next.getMissedRounds(index).getIsInterrupted() == isInterrupted)
+            .toArray();
+    if (indexes.length > MAX_MISSED_RANGE_COUNT) {
+      next.getMissedRoundsBuilder(indexes[1])
+          .setFirstRound(next.getMissedRounds(indexes[0]).getFirstRound());
+      next.removeMissedRounds(indexes[0]);
     }
     return next.build();
   }

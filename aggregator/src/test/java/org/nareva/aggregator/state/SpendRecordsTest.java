@@ -6,11 +6,15 @@ import static org.nareva.aggregator.state.TestGroup.COST;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.Version;
 
-/** The rounds that a site is charged for. The simulation checks that none is omitted. */
+/** The rounds that a site may be in doubt about. The simulation checks that none is omitted. */
 class SpendRecordsTest {
   private final TestGroup national = new TestGroup(Tier.NATIONAL);
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
@@ -44,7 +48,7 @@ class SpendRecordsTest {
     region.state = GroupTransitions.INITIAL_STATE;
     assertThatThrownBy(() -> listUnrecorded("c0", COST)).hasMessageContaining("has not opened");
     region.apply(region.createOpen(4, 1).mergeOpen(Open.newBuilder().setIsLate(true).build()));
-    assertThat(listUnrecorded("c0", COST)).containsExactly("1-4");
+    assertThat(listUnrecorded("c0", COST)).containsExactly("1-4 interrupted");
   }
 
   @Test
@@ -56,7 +60,7 @@ class SpendRecordsTest {
 
     national.state = SpendTransitions.recordInterruption(national.state);
     assertThat(listUnrecorded("c0", COST)).containsExactly("1-1 interrupted");
-    assertThat(listUnrecorded("moved", COST)).containsExactly("1-1");
+    assertThat(listUnrecorded("moved", COST)).containsExactly("1-1 interrupted");
 
     national.state = SpendTransitions.recordForgottenRounds(national.state, 1, 1);
     assertThat(listUnrecorded("c0", COST)).containsExactly("1-1");
@@ -73,6 +77,40 @@ class SpendRecordsTest {
 
     assertThat(region.state.getMissedRoundsList()).hasSize(SpendTransitions.MAX_MISSED_RANGE_COUNT);
     assertThat(listUnrecorded("c0", COST)).containsExactly("1-19", "22-29");
+  }
+
+  @Test
+  void noNumberOfRestartsBecomesALoss() {
+    national.state = SpendTransitions.recordForgottenRounds(national.state, 1, 1);
+    for (long round = 2; round < 2 * SpendTransitions.MAX_MISSED_RANGE_COUNT; round++) {
+      national.apply(national.createOpen(round, 1));
+      national.state = SpendTransitions.recordInterruption(national.state);
+      national.apply(Commands.createRefusal(round, Reason.BELOW_FLOOR, "").toBuilder());
+    }
+    region.apply(region.createOpen(1000, 1));
+
+    assertThat(listUnrecorded("c0", COST))
+        .hasSize(SpendTransitions.MAX_MISSED_RANGE_COUNT + 1)
+        .startsWith("1-1", "2-256 interrupted", "257-257 interrupted");
+  }
+
+  /** Versions 1 and 2 have format 1, and version 3 is of round 5. */
+  @ParameterizedTest
+  @CsvSource({"4, 0, true", "4, 4, true", "4, 3, false", "5, 4, false"})
+  void format2SnapshotKeepsOnlyTrueLosses(
+      long lastRound, long recoveredCount, boolean isInterrupted) {
+    GroupState.Builder state = GroupState.newBuilder().setFormatVersion(2);
+    for (int round : List.of(0, 1, 2, 5)) {
+      Version.Builder version = Version.newBuilder().setFormatVersion(round < 5 ? 1 : 2);
+      state.addVersions(version.setRound(round).build().toByteString());
+    }
+    state.addMissedRoundsBuilder().setFirstRound(1).setLastRound(lastRound);
+    state.getRecoveryBuilder().setRecoveredCount(recoveredCount);
+    national.state = state.build();
+
+    national.apply(Commands.forRound(0).setStartTerm(Commands.MARKER));
+
+    assertThat(national.state.getMissedRounds(0).getIsInterrupted()).isEqualTo(isInterrupted);
   }
 
   private List<String> listUnrecorded(String siteId, long maxCost) {

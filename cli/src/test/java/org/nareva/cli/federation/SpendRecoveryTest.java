@@ -46,6 +46,10 @@ class SpendRecoveryTest {
   private static final String REPLICA_ID = "region-0-replica-0";
   private static final int LARGE_ROUND_COUNT = 1000;
 
+  /** Does not wait for a region that is down. */
+  private static final Schedule OUTAGE_SCHEDULE =
+      new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, null, null, 0, true);
+
   @TempDir Path directory;
   private InProcessFederation federation;
   private Path rosterFile;
@@ -134,7 +138,7 @@ class SpendRecoveryTest {
   }
 
   @Test
-  void roundsThatEveryTierLostAreAssumedSpent() throws Exception {
+  void roundsThatEveryTierLostAreChargedOnceTheOperatorAccepts() throws Exception {
     provisionFederation(List.of(8, 8), LARGE_ROUND_COUNT, TIMEOUT);
     List<String> otherIds = List.of("region-1-site-0");
     federation.startNodes();
@@ -146,7 +150,7 @@ class SpendRecoveryTest {
         Stream.of(regionNodeIds, otherIds, List.of(NATIONAL_ID)).flatMap(List::stream).toList(),
         "backup");
     // The recovery restores the pause, so training resumes only after it.
-    waitUntil(() -> readLedger(siteIds.getFirst()).totalSpent() > 0);
+    resolveDoubts(siteIds, "--accept-max-spend");
     trainAndPause(siteIds);
 
     // Every forgotten round had a release, so the upper bound is also the true spend.
@@ -162,7 +166,7 @@ class SpendRecoveryTest {
   }
 
   @Test
-  void roundsOfFormat1AreAssumedSpentOnlyWithoutLedgerAndRegion() throws Exception {
+  void manifestsOfFormat1GiveExactSpendWithoutLedgerAndRegion() throws Exception {
     Format1Fixture fixture = Format1Fixture.extract(directory.resolve("fixture"));
     federation = new InProcessFederation(fixture.getDirectory());
     List<String> wipedIds = List.of("south-site-0", "north-site-0");
@@ -178,11 +182,55 @@ class SpendRecoveryTest {
     for (Member site : federation.roster.getSites()) {
       Path data = getData(site.id());
       waitUntil(() -> Ledger.readContents(data).reconciledAt() != null);
-      assertThat(readLedger(site.id()).totalSpent()).isBetween(spend, spend + spend / 100);
-      assertThat(Ledger.readContents(data).computeAssumedSpend() > 0)
-          .as(site.id())
-          .isEqualTo(site.id().equals(wipedIds.getFirst()));
+      assertThat(readLedger(site.id()).totalSpent()).isEqualTo(spend);
+      assertThat(Ledger.readContents(data).doubts()).as(site.id()).isEmpty();
     }
+  }
+
+  @Test
+  void nationalRestartInMidRoundCostsAnOfflineRegionNothing() throws Exception {
+    provisionFederation(List.of(8, 8, 2), LARGE_ROUND_COUNT, OUTAGE_SCHEDULE);
+    federation.startNodes();
+    trainAndPause(siteIds);
+    stopNodes(regionNodeIds);
+    int roundCount = federation.releases.size();
+    federation.isMethodBlocked = "RecordHeaders"::equals; // Keeps the round unsealed.
+    federation.resumeTraining();
+    waitUntil(() -> federation.releases.size() > roundCount);
+
+    federation.stopNode(NATIONAL_ID);
+    federation.isMethodBlocked = _ -> false;
+    federation.startNode(NATIONAL_ID);
+    trainAndPause(List.of("region-1-site-0"));
+    startNodes(regionNodeIds);
+    trainAndPause(siteIds);
+
+    for (String id : siteIds) {
+      assertExactSpend(id);
+    }
+  }
+
+  @Test
+  void nationalRestoreDuringRegionalOutageCostsConfirmedLedgersNothing() throws Exception {
+    provisionFederation(List.of(8, 8, 2), LARGE_ROUND_COUNT, OUTAGE_SCHEDULE);
+    federation.startNodes();
+    trainAndPause(siteIds);
+    backUpData(List.of(NATIONAL_ID), "backup");
+    trainAndPause(siteIds);
+    stopNodes(regionNodeIds);
+    trainAndPause(List.of("region-1-site-0"));
+
+    replaceData(List.of(NATIONAL_ID), "backup");
+    startNodes(regionNodeIds);
+    resolveDoubts(siteIds, "--confirm-current");
+    trainAndPause(siteIds);
+
+    for (String id : siteIds) {
+      assertExactSpend(id);
+    }
+    Path node = getNode(siteIds.getFirst());
+    assertThat(runSuccessfully("ledger", node, "--json")).contains("\"confirmed\"");
+    assertThat(runSuccessfully("privacy", "report", node)).contains("operator confirmed");
   }
 
   @Test
@@ -206,6 +254,7 @@ class SpendRecoveryTest {
     }
     federation.startNode(wipedId);
     federation.startNode(reenrolledId);
+    resolveDoubts(List.of(reenrolledId), "--accept-max-spend");
     try (var _ = RosterWatcher.start(federation.getStartedConfig(runningId), OptionalLong::empty)) {
       trainAndPause(movedIds);
     }
@@ -244,9 +293,9 @@ class SpendRecoveryTest {
     installBudget(8, 10 * LARGE_ROUND_COUNT);
 
     replaceData(Stream.concat(regionNodeIds.stream(), Stream.of(NATIONAL_ID)).toList(), "absent");
+    resolveDoubts(siteIds, "--accept-max-spend");
 
     for (String id : siteIds) {
-      waitUntil(() -> readLedger(id).totalSpent() > 0);
       assertExactSpend(id);
     }
   }
@@ -281,9 +330,18 @@ class SpendRecoveryTest {
     publishRoster("--add", recreateSite(returningId));
     runSuccessfully("enrol", "install", getNode(returningId), rosterFile);
     federation.startNode(returningId);
+    resolveDoubts(List.of(returningId), "--accept-max-spend");
     trainAndPause(List.of(returningId));
 
     assertExactSpend(returningId);
+  }
+
+  private void resolveDoubts(List<String> ids, String option) throws Exception {
+    for (String id : ids) {
+      waitUntil(() -> readLedger(id).getOpenDoubt() != null);
+      assertThat(runSuccessfully("ledger", getNode(id))).contains("is in doubt", option);
+      assertThat(runSuccessfully("ledger", getNode(id), option)).doesNotContain("is in doubt");
+    }
   }
 
   /** Replaces the site's directory with a new one for region 1, and returns its request file. */
@@ -302,6 +360,11 @@ class SpendRecoveryTest {
   private void provisionFederation(
       List<Integer> regionSizes, int plannedRounds, Duration siteTimeout) {
     var schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, siteTimeout, 0, true);
+    provisionFederation(regionSizes, plannedRounds, schedule);
+  }
+
+  private void provisionFederation(
+      List<Integer> regionSizes, int plannedRounds, Schedule schedule) {
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, plannedRounds), 8, schedule);
     federation =
         new InProcessFederation(
@@ -387,6 +450,12 @@ class SpendRecoveryTest {
       if (Files.exists(getNode(id).resolve(backupName))) {
         Files.move(getNode(id).resolve(backupName), getData(id));
       }
+      federation.startNode(id);
+    }
+  }
+
+  private void startNodes(List<String> ids) throws IOException {
+    for (String id : ids) {
       federation.startNode(id);
     }
   }

@@ -1,0 +1,136 @@
+package org.nareva.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.site.TestFederation.SITE_ID;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.UnrecordedRounds;
+import org.nareva.site.SpendDoubt.Resolution;
+
+/** Each test starts with a stopped site that has delivered round 1. */
+@Timeout(120)
+class SpendDoubtTest {
+  private SiteFixture site;
+  private long cost;
+
+  @BeforeEach
+  void deliverFirstRound(@TempDir Path directory) throws Exception {
+    site = new SiteFixture(directory, 3000, Duration.ofMinutes(5));
+    site.startSite();
+    site.completeRound(1);
+    site.stopSite();
+    site.publishView(1, Phase.PHASE_ENDED);
+    cost = readTotal();
+  }
+
+  @AfterEach
+  void stopSite() {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CONFIRMED, 2", "ACCEPTED, 3"})
+  void declinesAtNoCostUntilTheOperatorChooses(Resolution resolution, int costCount)
+      throws Exception {
+    site.region.setUnrecordedRounds(createSecondRound());
+    site.startSite();
+    assertDeclines(3);
+
+    Ledger.resolveDoubt(site.dataDirectory, resolution);
+
+    site.completeRound(4);
+    assertThat(readTotal()).isEqualTo(costCount * cost);
+    assertThat(Ledger.readContents(site.dataDirectory).doubts())
+        .extracting(SpendDoubt::resolution)
+        .containsExactly(resolution);
+    assertThatThrownBy(() -> Ledger.resolveDoubt(site.dataDirectory, resolution))
+        .hasMessageContaining("not in doubt");
+  }
+
+  @Test
+  void interruptedRoundCostsAnIntactLedgerNothing() throws Exception {
+    site.region.setUnrecordedRounds(createSecondRound().setIsInterrupted(true));
+    site.startSite();
+
+    site.completeRound(3);
+
+    assertThat(readTotal()).isEqualTo(2 * cost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ledger.*", "'{ledger,spend}.*'"})
+  void doubtOfALostLedgerSurvivesAdoptionAndRestart(String lostFiles) throws Exception {
+    site.region.setUnrecordedRounds(createSecondRound().setIsInterrupted(true));
+    deleteFiles(lostFiles);
+    Ledger.open(site.dataDirectory, SITE_ID).close(); // A start that does not reach the region.
+    site.startSite();
+    site.awaitEvent(SiteEvent.SpendInDoubt.class);
+    site.stopSite();
+
+    site.startSite();
+
+    assertDeclines(3);
+  }
+
+  @Test
+  void format2LedgerKeepsItsAssumedSpendAndItsRemovalKeepsTheSignedTotal() throws Exception {
+    LedgerEntry assumed =
+        LedgerEntry.createAssumed(SITE_ID, cost, new SpendDoubt(2, 2, 2 * cost, "", null));
+    Path data = site.dataDirectory;
+    try (var database =
+        new SqlConnection(data.resolve(Ledger.FILE_NAME), SqlConnection.Mode.READ_WRITE)) {
+      LedgerSchema.insertEntry(database, assumed);
+      database.executeUpdate("DROP TABLE doubts");
+      database.executeUpdate("PRAGMA user_version = 2");
+    }
+    HighWaterMark.writeEntry(data, assumed);
+    Files.move(data.resolve(HighWaterMark.FILE_NAME), data.resolve("ledger.hwm"));
+    try (Ledger migrated = Ledger.open(data, SITE_ID)) {
+      assertThat(migrated.getState().totalSpent()).isEqualTo(2 * cost);
+    }
+
+    deleteFiles("ledger.*");
+    site.region.clearHighestHeader();
+    site.startSite();
+    site.completeRound(3);
+
+    assertThat(readTotal()).isEqualTo(2 * cost);
+    assertThat(Ledger.readContents(data).computeAssumedSpend()).isZero();
+  }
+
+  private UnrecordedRounds.Builder createSecondRound() {
+    return UnrecordedRounds.newBuilder().setFirstRound(2).setLastRound(2).setMaxCost(cost);
+  }
+
+  private void assertDeclines(long round) throws Exception {
+    site.publishView(round, Phase.PHASE_COLLECTING);
+    assertThat(site.awaitEvent(SiteEvent.Declined.class).refusal().getReason())
+        .isEqualTo(Reason.SPEND_IN_DOUBT);
+    assertThat(readTotal()).isEqualTo(cost);
+  }
+
+  private void deleteFiles(String glob) throws IOException {
+    try (var files = Files.newDirectoryStream(site.dataDirectory, glob)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private long readTotal() throws IOException {
+    return Ledger.readState(site.dataDirectory).totalSpent();
+  }
+}
