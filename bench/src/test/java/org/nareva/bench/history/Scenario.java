@@ -30,7 +30,7 @@ enum Scenario {
   UPLOAD_WITHOUT_RESERVATION("sent_before_reservation"),
   TOTAL_FORGOTTEN_AFTER_WIPE("understated_spend"),
   UNDERSTATED_COST("understated_spend"),
-  CAP_EXCEEDED("cap_exceeded"),
+  CAP_EXCEEDED("cap_exceeded", "false_charge"),
   NO_NOISE("missing_noise"),
   QUANTIZATION_STEP_TOO_LARGE("missing_noise"),
   QUANTIZATION_STEP_EVEN("missing_noise"),
