@@ -10,6 +10,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>org.nareva</groupId>
+      <artifactId>nareva-privacy</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

@@ -21,7 +21,9 @@ import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.Optimizer;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Settings;
 
 /**
  * One audit, from the version after the last verified one to the latest.
@@ -179,10 +181,17 @@ public final class Auditor {
         servedHash);
   }
 
-  /** A verification holds two vectors; the window uses at most half of the heap. */
+  /**
+   * A verification holds two vectors, or six with a Nesterov state; the window uses at most half of
+   * the heap.
+   */
   private int computeWindowSize() {
     Runtime runtime = Runtime.getRuntime();
-    long vectorSize = (long) Integer.BYTES * options.roster().getSettings().dimension();
+    Settings settings = options.roster().getSettings();
+    long vectorSize =
+        (long) Integer.BYTES
+            * settings.dimension()
+            * (settings.optimizer() == Optimizer.NESTEROV ? 3 : 1);
     long affordableCount = runtime.maxMemory() / (4 * vectorSize);
     if (affordableCount < 1) {
       throw new IllegalArgumentException(

@@ -35,6 +35,9 @@ final class PublishedHistory {
   static final Set<Artifact> DOWNLOADED_ARTIFACTS =
       Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(Artifact.ROSTER)));
 
+  /** An optimizer state of the patient unit has the most. */
+  private static final int MAX_VECTOR_COUNT = 4;
+
   private static final long MAX_DOCUMENT_SIZE = 64L << 20;
 
   /** With {@code isLost}, files are missing, and a later record says that a restore lost them. */
@@ -55,7 +58,8 @@ final class PublishedHistory {
   PublishedHistory(ModelReader reader, Path directory, int dimension) {
     this.reader = reader;
     this.directory = directory;
-    maxTensorFileSize = (long) Float.BYTES * Ring.getPaddedLength(dimension) + MAX_DOCUMENT_SIZE;
+    maxTensorFileSize =
+        (long) MAX_VECTOR_COUNT * Float.BYTES * Ring.getPaddedLength(dimension) + MAX_DOCUMENT_SIZE;
   }
 
   /** Returns a version once all its files are downloaded and have the record's hashes. */

@@ -235,7 +235,8 @@ final class EnrolCommand {
       if (config.getSelf().role() == Role.SITE) {
         SitePolicy policy = config.getPolicy();
         out.printf(
-            "Review policy.toml: epsilon %s, delta %s, %d rounds, min_sites %d.%n",
+            "Review policy.toml: unit %s, epsilon %s, delta %s, %d rounds, min_sites %d.%n",
+            policy.unit(),
             policy.budget().epsilon(),
             policy.budget().delta(),
             policy.budget().plannedRounds(),

@@ -11,7 +11,9 @@ import org.nareva.privacy.Accountant;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
+import org.nareva.site.LedgerNote;
 import org.nareva.site.SpendDoubt;
+import org.nareva.site.TrainingOutcome;
 
 /** The contents of a site's own ledger at one time. The site may be running. */
 record LedgerSnapshot(LedgerContents contents, double delta) {
@@ -37,7 +39,11 @@ record LedgerSnapshot(LedgerContents contents, double delta) {
     return contents.computeState().totalSpent();
   }
 
-  /** Returns one sentence for each reason why the true spend may differ from the total. */
+  boolean hasPatientRelease() {
+    return contents.entries().stream().anyMatch(entry -> entry.getHeader().getPatientUnit());
+  }
+
+  /** Returns one sentence for each reason why the privacy loss may differ from the total. */
   List<String> listWarnings() {
     List<String> warnings = new ArrayList<>();
     SpendDoubt open = contents.computeState().getOpenDoubt();
@@ -73,6 +79,18 @@ record LedgerSnapshot(LedgerContents contents, double delta) {
       warnings.add(
           "the site has not yet compared this ledger with its aggregators' record. If it replaces a"
               + " lost ledger, the spend may be higher.");
+    }
+    long visibleEventCount =
+        contents.entries().stream()
+                .filter(entry -> entry.training() == TrainingOutcome.LATE)
+                .count()
+            + contents.notes().stream()
+                .filter(note -> note.kind() == LedgerNote.Kind.TRAINING_FAILED)
+                .count();
+    if (visibleEventCount > 0) {
+      warnings.add(
+          "in %d rounds the region could see that training overran or failed, which is outside the guarantee."
+              .formatted(visibleEventCount));
     }
     return warnings;
   }

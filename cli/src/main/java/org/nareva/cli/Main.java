@@ -24,6 +24,7 @@ import picocli.CommandLine.ParameterException;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       InitCommand.class,
+      SimulateCommand.class,
       EnrolCommand.class,
       RosterCommand.class,
       DoctorCommand.class,

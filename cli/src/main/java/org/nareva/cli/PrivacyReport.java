@@ -19,6 +19,7 @@ import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.SitePolicy;
@@ -93,8 +94,8 @@ final class PrivacyReport {
     return """
     ## The guarantee
 
-    **Epsilon %s at delta %s**, for all training together. It covers any change to this
-    hospital's records, from one patient to all of them. No other party can raise this cap.
+    **Epsilon %s at delta %s**, for all training together. No other party can raise this cap.
+    %s
 
     - Records never leave the hospital. A round takes one release: a model update, noised and masked.
     - Only a total of %d or more hospitals' releases is ever unmasked.
@@ -106,6 +107,7 @@ final class PrivacyReport {
             .formatted(
                 formatNumber(budget.epsilon()),
                 formatNumber(budget.delta()),
+                describeUnit(ledger),
                 minFloor,
                 describeTiming(),
                 ledger.isPresent()
@@ -117,6 +119,22 @@ final class PrivacyReport {
             .map(warning -> "- Warning: " + warning + "\n")
             .collect(Collectors.joining())
         + (status.policyConflict() == null ? "" : "- Warning: " + status.policyConflict() + ".\n");
+  }
+
+  /** One release under the patient unit ends the hospital's guarantee for the ledger's lifetime. */
+  private String describeUnit(Optional<LedgerSnapshot> ledger) {
+    if (policy.unit() == PrivacyUnit.HOSPITAL
+        && ledger.filter(LedgerSnapshot::hasPatientRelease).isEmpty()) {
+      return "It covers any change to this hospital's records, from one patient to all of them.";
+    }
+    return """
+        It covers **each patient**: whether they are in this hospital's records, and all their rows.
+        It does **not** cover facts about the hospital as a whole, such as its size or its outcome
+        rate. Only the sum with the other hospitals hides those. A patient with two ids counts as
+        one at two hospitals."""
+        + (policy.trustsTrainerClipping()
+            ? " The guarantee holds only if the hospital's own trainer clips\neach patient, which the site cannot check."
+            : "");
   }
 
   private String describeTiming() {
@@ -182,8 +200,14 @@ final class PrivacyReport {
     int rosterSize = roster.getSites().size();
     Calibration widest =
         IntStream.rangeClosed(minFloor, maxFloor)
-            .mapToObj(
-                floor -> Calibration.compute(settings.dimension(), rosterSize, floor, allowance))
+            .boxed()
+            .flatMap(
+                floor ->
+                    settings.unit().listQueries().stream()
+                        .map(
+                            query ->
+                                Calibration.compute(
+                                    query, settings.dimension(), rosterSize, floor, allowance)))
             .max(
                 Comparator.comparingInt(Calibration::uploadBits)
                     .thenComparingInt(Calibration::modulus))

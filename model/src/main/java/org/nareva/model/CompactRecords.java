@@ -67,4 +67,23 @@ public record CompactRecords(int[] indices, Scan scan) {
     scan.forEach(_ -> {});
     return new CompactRecords(slots.copyIndices(), scan);
   }
+
+  /**
+   * Scans records that are {@linkplain RecordSource#isGroupedByPatient grouped by patient}, and
+   * runs {@code patientEnd} after each patient's last one.
+   */
+  void forEachPatient(Consumer<EncodedRecord> consumer, Runnable patientEnd) throws IOException {
+    long[] position = {-1};
+    scan.forEach(
+        record -> {
+          if (position[0] >= 0 && position[0] != record.getPosition()) {
+            patientEnd.run();
+          }
+          position[0] = record.getPosition();
+          consumer.accept(record);
+        });
+    if (position[0] >= 0) {
+      patientEnd.run();
+    }
+  }
 }

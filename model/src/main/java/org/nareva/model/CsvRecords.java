@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -59,23 +62,64 @@ public final class CsvRecords implements RecordSource {
    * Passes each row, in order, to {@code records} or to {@code skippedRows}.
    *
    * @throws InvalidRecordsException before the first row if the header is wrong, and after the last
-   *     if {@link CsvSummary#requireUsable} fails
+   *     if {@link CsvSummary#findProblem} finds one
    */
   public CsvSummary readRecords(Consumer<EncodedRecord> records, Consumer<SkippedRow> skippedRows)
       throws IOException {
-    CsvTable table = CsvTable.open(file, schema, labelled);
+    CsvSummary summary =
+        readRows(
+            labelled ? CsvTable.Mode.LABELLED : CsvTable.Mode.UNLABELLED,
+            (record, _) -> records.accept(record),
+            skippedRows);
+    Optional<String> problem = summary.findProblem();
+    if (problem.isPresent()) {
+      throw new InvalidRecordsException(file, problem.get());
+    }
+    return summary;
+  }
+
+  /**
+   * Passes each valid line, in order, with its normalized patient id. Each result depends on that
+   * line and the header only.
+   *
+   * @throws InvalidRecordsException only if the header is wrong
+   */
+  CsvSummary readPatientRows(BiConsumer<EncodedRecord, String> rows) throws IOException {
+    if (!schema.hasIndependentRows()) {
+      throw new IllegalArgumentException("the patient unit needs encoding 3 or later");
+    }
+    return readRows(CsvTable.Mode.BY_PATIENT, rows, _ -> {});
+  }
+
+  private CsvSummary readRows(
+      CsvTable.Mode mode, BiConsumer<EncodedRecord, String> rows, Consumer<SkippedRow> skippedRows)
+      throws IOException {
+    CsvTable table = CsvTable.open(file, schema, mode);
     var record = new EncodedRecord(dimension);
     var summary = new CsvSummary();
     var encoder = new RowEncoder(table, schema, summary);
     Consumer<SkippedRow> skipRow = skippedRows.andThen(summary::addSkippedRow);
-    Consumer<EncodedRecord> addRecord = records.andThen(summary::addRecord);
     table.visitRows(
-        (line, cells) ->
-            encoder
-                .encodeRow(line, cells, record)
-                .ifPresentOrElse(skipRow, () -> addRecord.accept(record)),
+        (line, cells) -> {
+          Optional<SkippedRow> skippedRow = encoder.encodeRow(line, cells, record);
+          if (skippedRow.isPresent()) {
+            skipRow.accept(skippedRow.get());
+            return;
+          }
+          try {
+            rows.accept(
+                record,
+                mode == CsvTable.Mode.BY_PATIENT
+                    ? PatientGrouper.normalizeId(cells[cells.length - 1])
+                    : "");
+            summary.addRecord(record);
+          } catch (InvalidCellException e) {
+            skipRow.accept(
+                e.createSkippedRow(
+                    line, SkippedRow.Kind.INVALID, Objects.requireNonNull(schema.patientId())));
+          }
+        },
         skipRow);
-    summary.requireUsable(file);
     return summary;
   }
 }

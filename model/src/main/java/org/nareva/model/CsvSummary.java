@@ -1,10 +1,10 @@
 package org.nareva.model;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows of one pass over a CSV file, and decides whether the file is usable. */
@@ -21,6 +21,7 @@ public final class CsvSummary {
   private long positiveCount;
   private long skippedRowCount;
   private long invalidRowCount;
+  private long truncatedPatientCount;
   private boolean lastRowIncomplete;
   private @Nullable SkippedRow firstInvalidRow;
   private @Nullable SkippedRow firstInvalidLabel;
@@ -51,11 +52,25 @@ public final class CsvSummary {
    */
   public List<String> listWarnings() {
     List<String> messages = new ArrayList<>(warningsByColumn.values());
+    findProblem()
+        .ifPresent(
+            problem ->
+                messages.addFirst(
+                    "the records are unusable, and releases on them waste budget: " + problem));
     examples.forEach(row -> messages.add("skipped " + row));
     if (skippedRowCount > examples.size()) {
       messages.add("skipped " + (skippedRowCount - examples.size()) + " more rows");
     }
+    if (truncatedPatientCount > 0) {
+      messages.add(
+          "omitted the last rows of %d patients who exceed %d features; check records.patient_id"
+              .formatted(truncatedPatientCount, PatientGrouper.MAX_PATIENT_SIZE));
+    }
     return messages;
+  }
+
+  void addTruncatedPatient() {
+    truncatedPatientCount++;
   }
 
   void addRecord(EncodedRecord record) {
@@ -68,7 +83,7 @@ public final class CsvSummary {
     warningsByColumn.computeIfAbsent(column, _ -> describeCell(line, column, detail));
   }
 
-  /** Makes {@link #requireUsable} fail. */
+  /** Records a result for {@link #findProblem}. */
   void addError(long line, String column, String detail) {
     if (firstError == null) {
       firstError = describeCell(line, column, detail);
@@ -92,23 +107,19 @@ public final class CsvSummary {
     }
   }
 
-  /** Rejects a file whose errors are systematic, because its remaining rows would be biased. */
-  void requireUsable(Path file) throws InvalidRecordsException {
+  /** Describes the file's errors if they are systematic, so that its remaining rows are biased. */
+  public Optional<String> findProblem() {
     if (firstError != null) {
-      throw new InvalidRecordsException(file, firstError);
-    }
-    if (skippedRowCount == 0) {
-      if (recordCount == 0) {
-        throw new InvalidRecordsException(file, "no records below the header");
-      }
-      return;
+      return Optional.of(firstError);
     }
     long rowCount = recordCount + skippedRowCount;
+    if (rowCount == 0) {
+      return Optional.of("no records below the header");
+    }
     if (recordCount == 0
         || (skippedRowCount > MAX_SKIPPED_ROW_COUNT
             && 100 * skippedRowCount > MAX_SKIPPED_PERCENT * rowCount)) {
-      throw new InvalidRecordsException(
-          file,
+      return Optional.of(
           "%d of %d rows cannot be read, and the limit is %d%%; for example %s"
               .formatted(
                   skippedRowCount,
@@ -116,9 +127,8 @@ public final class CsvSummary {
                   MAX_SKIPPED_PERCENT,
                   firstInvalidRow == null ? examples.getFirst() : firstInvalidRow));
     }
-    if (firstInvalidLabel != null && getMinorityClassCount() == 0) {
-      throw new InvalidRecordsException(
-          file, firstInvalidLabel + ", and all valid rows have the same outcome");
-    }
+    return firstInvalidLabel != null && getMinorityClassCount() == 0
+        ? Optional.of(firstInvalidLabel + ", and all valid rows have the same outcome")
+        : Optional.empty();
   }
 }

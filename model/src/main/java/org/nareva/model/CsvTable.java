@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,16 +31,36 @@ final class CsvTable {
   /** Each costs a pass over the lines before it. */
   private static final int MAX_SYNTAX_ERROR_COUNT = 20;
 
+  /**
+   * The separator and the quote for reading whole lines. Decoded text has a low surrogate only
+   * after a high one, so no field starts with that quote.
+   */
+  private static final char LINE_MODE_SEPARATOR = '\uDFFE';
+
+  private static final char LINE_MODE_QUOTE = '\uDFFF';
+
   private static final String SYNTAX_ERROR =
       "malformed CSV: a quote is unbalanced, or the row has more than "
           + MAX_ROW_LENGTH
           + " characters";
 
-  /** Receives a row's feature columns in the schema's order, followed by its label if any. */
+  /**
+   * Receives a row's feature columns in the schema's order, followed by those of the {@link Mode}.
+   */
   interface RowVisitor {
     void visitRow(long line, String[] cells) throws IOException;
   }
 
+  /** Selects the columns after the features, and how the file is divided into rows. */
+  enum Mode {
+    UNLABELLED,
+    /** Adds the label. */
+    LABELLED,
+    /** Adds the label and the patient id. Each line is a row, so no quote affects another line. */
+    BY_PATIENT
+  }
+
+  private final Mode mode;
   private final Path file;
   private final char separator;
   private final CsvRecord header;
@@ -51,8 +72,14 @@ final class CsvTable {
   private final int namedFieldCount;
 
   private CsvTable(
-      Path file, char separator, CsvRecord header, RecordSchema schema, List<String> columns)
+      Path file,
+      char separator,
+      CsvRecord header,
+      RecordSchema schema,
+      List<String> columns,
+      Mode mode)
       throws InvalidRecordsException {
+    this.mode = mode;
     this.file = file;
     this.separator = separator;
     this.header = header;
@@ -75,12 +102,17 @@ final class CsvTable {
   }
 
   /** Finds the header: the first row that names all columns under some separator. */
-  static CsvTable open(Path file, RecordSchema schema, boolean labelled) throws IOException {
+  static CsvTable open(Path file, RecordSchema schema, Mode mode) throws IOException {
     CsvRecords.requireRegularFile(file);
     List<String> columns = new ArrayList<>(schema.listFeatureColumns());
-    if (labelled) {
+    if (mode != Mode.UNLABELLED) {
       columns.add(schema.label());
     }
+    if (mode == Mode.BY_PATIENT) {
+      columns.add(Objects.requireNonNull(schema.patientId()));
+    }
+    CsvRecord header = null;
+    char headerSeparator = 0;
     List<String> fewestMissing = columns;
     long closestLine = 0;
     for (char separator : SEPARATORS) {
@@ -94,8 +126,13 @@ final class CsvTable {
               columns.stream()
                   .filter(column -> !names.contains(CellText.normalizeColumnName(column)))
                   .toList();
+          if (header != null && row.getStartingLineNumber() >= header.getStartingLineNumber()) {
+            break;
+          }
           if (missing.isEmpty()) {
-            return new CsvTable(file, separator, row, schema, columns);
+            header = row;
+            headerSeparator = separator;
+            break;
           }
           if (missing.size() < fewestMissing.size()) {
             fewestMissing = missing;
@@ -105,6 +142,9 @@ final class CsvTable {
       } catch (CsvParseException _) {
         // The rows above the header do not parse with this separator, so the next one is tried.
       }
+    }
+    if (header != null) {
+      return new CsvTable(file, headerSeparator, header, schema, columns, mode);
     }
     if (closestLine > 0) {
       throw new InvalidRecordsException(
@@ -126,13 +166,20 @@ final class CsvTable {
    */
   void visitRows(RowVisitor visitor, Consumer<SkippedRow> skippedRows) throws IOException {
     long errorLine = 0;
-    for (int errorCount = 0; errorCount <= MAX_SYNTAX_ERROR_COUNT; errorCount++) {
+    for (int errorCount = 0;
+        mode == Mode.BY_PATIENT || errorCount <= MAX_SYNTAX_ERROR_COUNT;
+        errorCount++) {
       CsvRecord row = null;
-      try (CsvReader<CsvRecord> reader = openReader(file, separator)) {
+      try (CsvReader<CsvRecord> reader =
+          mode == Mode.BY_PATIENT ? openLineReader() : openReader(file, separator)) {
         skipLines(reader, errorLine);
         for (Iterator<CsvRecord> rows = reader.iterator(); hasNextRow(file, rows); ) {
           row = rows.next();
-          visitRow(row, visitor, skippedRows);
+          if (mode == Mode.BY_PATIENT) {
+            visitLine(row, visitor, skippedRows);
+          } else {
+            visitRow(row, row.getStartingLineNumber(), visitor, skippedRows);
+          }
         }
         return;
       } catch (CsvParseException _) {
@@ -146,9 +193,26 @@ final class CsvTable {
         SYNTAX_ERROR + "; more than " + MAX_SYNTAX_ERROR_COUNT + " rows have this error");
   }
 
-  private void visitRow(CsvRecord row, RowVisitor visitor, Consumer<SkippedRow> skippedRows)
+  private void visitLine(CsvRecord parts, RowVisitor visitor, Consumer<SkippedRow> skippedRows)
       throws IOException {
-    long line = row.getStartingLineNumber();
+    long line = parts.getStartingLineNumber();
+    String text = String.join(String.valueOf(LINE_MODE_SEPARATOR), parts.getFields());
+    if (text.isEmpty() || line <= header.getStartingLineNumber()) {
+      return;
+    }
+    try (CsvReader<CsvRecord> reader = createBuilder(separator).build(createHandler(), text)) {
+      for (CsvRecord row : reader) {
+        visitRow(row, line, visitor, skippedRows);
+      }
+    } catch (CsvParseException _) {
+      String detail = SYNTAX_ERROR + "; under the patient unit, no cell may hold a line break";
+      skippedRows.accept(new SkippedRow(line, Kind.INCOMPLETE, null, detail));
+    }
+  }
+
+  private void visitRow(
+      CsvRecord row, long line, RowVisitor visitor, Consumer<SkippedRow> skippedRows)
+      throws IOException {
     if (line <= header.getStartingLineNumber()
         || countUsedFields(row) == 0
         || row.getFields().equals(header.getFields())) {
@@ -217,7 +281,17 @@ final class CsvTable {
     }
   }
 
+  private CsvReader<CsvRecord> openLineReader() throws IOException {
+    return createBuilder(LINE_MODE_SEPARATOR)
+        .quoteCharacter(LINE_MODE_QUOTE)
+        .build(createHandler(), file);
+  }
+
   private static CsvReader<CsvRecord> openReader(Path file, char separator) throws IOException {
+    return createBuilder(separator).build(createHandler(), file);
+  }
+
+  private static CsvReader.CsvReaderBuilder createBuilder(char separator) {
     return CsvReader.builder()
         .fieldSeparator(separator)
         .detectBomHeader(true)
@@ -226,13 +300,14 @@ final class CsvTable {
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .trimWhitespacesAroundQuotes(true)
         .allowUnclosedQuote(false)
-        .maxBufferSize(MAX_ROW_LENGTH)
-        .build(
-            CsvRecordHandler.builder()
-                .maxFieldSize(MAX_ROW_LENGTH)
-                .maxRecordSize(MAX_ROW_LENGTH)
-                .build(),
-            file);
+        .maxBufferSize(MAX_ROW_LENGTH);
+  }
+
+  private static CsvRecordHandler createHandler() {
+    return CsvRecordHandler.builder()
+        .maxFieldSize(MAX_ROW_LENGTH)
+        .maxRecordSize(MAX_ROW_LENGTH)
+        .build();
   }
 
   private static List<String> normalizeNames(CsvRecord row) {

@@ -12,14 +12,18 @@ import java.util.function.Consumer;
  * An immutable snapshot of a CSV file's valid records. Parsing a row costs far more than training
  * on it, so it happens once. The heap holds only the distinct features, whose count is limited.
  *
- * <p>The scratch file has, for each record, twice its feature count plus its label, and then each
- * feature's slot. A feature whose value is not 1 has the complement of its slot, and its value.
+ * <p>The scratch file has, for each record, 4 times its feature count, plus 2 if it has the
+ * previous record's patient, plus its label, and then each feature's slot. A feature whose value is
+ * not 1 has the complement of its slot, and its value.
  */
 public final class EncodedRecords implements RecordSource, Closeable {
   /** Bounds the heap of encoding and training. */
   public static final int MAX_FEATURE_COUNT = 1_000_000;
 
   private static final int RECORDS_PER_BLOCK = 128;
+  private static final int POSITIVE_FLAG = 1;
+  private static final int SAME_PATIENT_FLAG = 2;
+  private static final int FLAG_COUNT = 2;
 
   /** The scratch file's offset at each block's start, and at the last block's end. */
   private final List<Long> blockOffsets = new ArrayList<>();
@@ -28,15 +32,23 @@ public final class EncodedRecords implements RecordSource, Closeable {
   private final int dimension;
   private final CsvSummary summary;
   private final int[] indices;
+  private final boolean groupedByPatient;
+  private long lastPosition = -1;
   private long appendedCount;
 
-  private EncodedRecords(CsvRecords source, ScratchFile scratchFile) throws IOException {
+  private EncodedRecords(
+      CsvRecords source, ScratchFile scratchFile, Path scratchDirectory, boolean groupedByPatient)
+      throws IOException {
+    this.groupedByPatient = groupedByPatient;
     this.scratchFile = scratchFile;
     dimension = source.getDimension();
     var slots = new FeatureSlots();
     try {
+      Consumer<EncodedRecord> appender = record -> appendRecord(record, slots, source.getFile());
       summary =
-          source.readRecords(record -> appendRecord(record, slots, source.getFile()), _ -> {});
+          groupedByPatient
+              ? PatientGrouper.groupRecords(source, scratchDirectory, appender)
+              : source.readRecords(appender, _ -> {});
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -52,9 +64,18 @@ public final class EncodedRecords implements RecordSource, Closeable {
    */
   public static EncodedRecords encodeFile(CsvRecords source, Path scratchDirectory)
       throws IOException {
+    return encodeFile(source, scratchDirectory, /* groupedByPatient= */ false);
+  }
+
+  /**
+   * With {@code groupedByPatient}, only a wrong header rejects the file, since no patient may
+   * affect the others. The summary then has the other problems.
+   */
+  public static EncodedRecords encodeFile(
+      CsvRecords source, Path scratchDirectory, boolean groupedByPatient) throws IOException {
     var scratchFile = new ScratchFile(scratchDirectory);
     try {
-      return new EncodedRecords(source, scratchFile);
+      return new EncodedRecords(source, scratchFile, scratchDirectory, groupedByPatient);
     } catch (IOException | RuntimeException e) {
       scratchFile.close();
       throw e;
@@ -70,7 +91,12 @@ public final class EncodedRecords implements RecordSource, Closeable {
     return dimension;
   }
 
-  /** A record's position is its index. */
+  @Override
+  public boolean isGroupedByPatient() {
+    return groupedByPatient;
+  }
+
+  /** A record's position is its index, or its patient's if the records are grouped. */
   @Override
   public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
     toCompact().scan().mapIndices(slot -> indices[slot]).forEach(consumer);
@@ -97,10 +123,14 @@ public final class EncodedRecords implements RecordSource, Closeable {
       blockOffsets.add(scratchFile.getAppendOffset());
     }
     try {
-      scratchFile.appendInt(2 * record.getFeatureCount() + (record.isPositive() ? 1 : 0));
+      int flags =
+          (record.getPosition() == lastPosition ? SAME_PATIENT_FLAG : 0)
+              | (record.isPositive() ? POSITIVE_FLAG : 0);
+      lastPosition = record.getPosition();
+      scratchFile.appendInt((record.getFeatureCount() << FLAG_COUNT) | flags);
       for (int feature = 0; feature < record.getFeatureCount(); feature++) {
         int slot = slots.assignSlot(record.getIndex(feature));
-        if (slot > MAX_FEATURE_COUNT) {
+        if (slot > MAX_FEATURE_COUNT && !groupedByPatient) {
           throw new InvalidRecordsException(
               file,
               record.getPosition(),
@@ -121,9 +151,8 @@ public final class EncodedRecords implements RecordSource, Closeable {
   private void scanRecords(Consumer<EncodedRecord> consumer) throws IOException {
     ScratchFile.Reader reader = scratchFile.createReader();
     var record = new EncodedRecord(indices.length);
-    for (long index = 0; index < summary.getRecordCount(); index++) {
-      record.reset(index);
-      readRecord(reader, record);
+    for (long index = 0; index < appendedCount; index++) {
+      readRecord(reader, record, index == 0 ? 0 : record.getPosition() + 1);
       consumer.accept(record);
     }
   }
@@ -140,19 +169,19 @@ public final class EncodedRecords implements RecordSource, Closeable {
         reader.seekRange(blockOffsets.get(block), blockOffsets.get(block + 1));
         long endIndex = Math.min(appendedCount, (block + 1L) * RECORDS_PER_BLOCK);
         for (long index = (long) block * RECORDS_PER_BLOCK; index < endIndex; index++) {
-          record.reset(index);
-          readRecord(reader, record);
+          readRecord(reader, record, index);
           consumer.accept(record);
         }
       }
     }
   }
 
-  private static void readRecord(ScratchFile.Reader reader, EncodedRecord record)
+  private static void readRecord(ScratchFile.Reader reader, EncodedRecord record, long nextPosition)
       throws IOException {
     int header = reader.readInt();
-    record.setPositive((header & 1) != 0);
-    for (int remaining = header / 2; remaining > 0; remaining--) {
+    record.reset((header & SAME_PATIENT_FLAG) == 0 ? nextPosition : record.getPosition());
+    record.setPositive((header & POSITIVE_FLAG) != 0);
+    for (int remaining = header >> FLAG_COUNT; remaining > 0; remaining--) {
       int slot = reader.readInt();
       if (slot >= 0) {
         record.addIndexedFeature(slot, 1);

@@ -1,6 +1,7 @@
 package org.nareva.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
 import java.util.HashSet;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param numeric columns with a number in a cell
  * @param codeLists columns with any number of codes in a cell
  * @param codeSystems by column, for any of {@code categorical} and {@code codeLists}
+ * @param patientId the column that identifies a patient, which only training under the patient unit
+ *     reads
  * @param encoding the version of the rules that map cells to features, which weights depend on
  */
 public record RecordSchema(
@@ -36,7 +39,9 @@ public record RecordSchema(
     @JsonProperty("numeric") List<String> numeric,
     @JsonProperty("code_lists") List<String> codeLists,
     @JsonProperty("code_systems") Map<String, CodeSystem> codeSystems,
-    @JsonProperty("encoding") int encoding) {
+    @JsonProperty("encoding") int encoding,
+    @JsonProperty("patient_id") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable String patientId) {
   /** The encoding of format-1 rosters and models, which compares numeric codes by value. */
   public static final int FIRST_ENCODING = 1;
 
@@ -60,6 +65,11 @@ public record RecordSchema(
       if (!names.add(name)) {
         throw new IllegalArgumentException("column \"" + column + "\" is listed more than once");
       }
+    }
+    if (patientId != null
+        && (patientId.isBlank() || names.contains(CellText.normalizeColumnName(patientId)))) {
+      throw new IllegalArgumentException(
+          "patient_id must name a column that is neither the label nor a feature");
     }
     if (columns.size() == 1) {
       throw new IllegalArgumentException("categorical, numeric and code_lists are all empty");
@@ -108,7 +118,8 @@ public record RecordSchema(
         numeric,
         codeLists,
         Map.of(),
-        LATEST_ENCODING);
+        LATEST_ENCODING,
+        /* patientId= */ null);
   }
 
   /**
@@ -124,7 +135,8 @@ public record RecordSchema(
       @JsonProperty("numeric") @Nullable List<String> numeric,
       @JsonProperty("code_lists") @Nullable List<String> codeLists,
       @JsonProperty("code_systems") @Nullable Map<String, CodeSystem> codeSystems,
-      @JsonProperty("encoding") @Nullable Integer encoding) {
+      @JsonProperty("encoding") @Nullable Integer encoding,
+      @JsonProperty("patient_id") @Nullable String patientId) {
     return new RecordSchema(
         label,
         Objects.requireNonNullElse(positiveValues, List.of("1")),
@@ -133,7 +145,8 @@ public record RecordSchema(
         Objects.requireNonNullElse(numeric, List.of()),
         Objects.requireNonNullElse(codeLists, List.of()),
         Objects.requireNonNullElse(codeSystems, Map.of()),
-        Objects.requireNonNullElse(encoding, FIRST_ENCODING));
+        Objects.requireNonNullElse(encoding, FIRST_ENCODING),
+        patientId);
   }
 
   /** Returns whether no row affects how another row's cells are read. */

@@ -1,10 +1,28 @@
 package org.nareva.model;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A stream of records that can be read repeatedly, by several threads at once. */
 public interface RecordSource {
+  /** Returns the records of all {@code sources}, which have one dimension. */
+  static RecordSource concatenate(List<RecordSource> sources) {
+    return new RecordSource() {
+      @Override
+      public int getDimension() {
+        return sources.getFirst().getDimension();
+      }
+
+      @Override
+      public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
+        for (RecordSource source : sources) {
+          source.forEach(consumer);
+        }
+      }
+    };
+  }
+
   /** Returns the length of the weight vector that the records' features index. */
   int getDimension();
 
@@ -26,5 +44,10 @@ public interface RecordSource {
   /** As {@link #toCompact}, in an order whose every prefix is an even sample of the records. */
   default CompactRecords toInterleaved() throws IOException {
     return toCompact();
+  }
+
+  /** Returns whether each patient's records are consecutive, and alone have their position. */
+  default boolean isGroupedByPatient() {
+    return false;
   }
 }

@@ -74,6 +74,12 @@ public final class SyntheticRecords implements RecordSource {
         vocabulary.indicesBySlot(), consumer -> generateRecords(vocabulary.slotsById(), consumer));
   }
 
+  /** Each record is a patient of its own. */
+  @Override
+  public boolean isGroupedByPatient() {
+    return true;
+  }
+
   private void generateRecords(int[] indicesById, Consumer<EncodedRecord> consumer)
       throws IOException {
     EncodedRecord record = new EncodedRecord(dimension);

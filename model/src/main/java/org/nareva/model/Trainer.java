@@ -1,5 +1,7 @@
 package org.nareva.model;
 
+import java.util.Optional;
+
 /** Computes one site's update. The caller clips it and adds noise. */
 @FunctionalInterface
 public interface Trainer {
@@ -17,5 +19,12 @@ public interface Trainer {
   default float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
       throws Exception {
     return computeUpdate(model.values(), round);
+  }
+
+  /**
+   * Returns the trainer that clips each patient with this product's code, if this is or wraps one.
+   */
+  default Optional<PatientTrainer> findPatientTrainer() {
+    return Optional.empty();
   }
 }

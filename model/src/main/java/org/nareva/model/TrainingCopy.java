@@ -13,8 +13,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The compact form in which sites download a sparse readmission model: a {@link QuantizedCopy}, or
- * a {@link BitmapCopy} for a version of format 1.
+ * The compact form in which sites download a sparse readmission model: a {@link QuantizedCopy}, a
+ * {@link SparseCopy} under the patient unit, or a {@link BitmapCopy} for a version of format 1.
  *
  * <p>Rounding errors do not accumulate: a site releases a difference, which the server step adds to
  * its own unrounded state.
@@ -40,6 +40,10 @@ public final class TrainingCopy {
    */
   public static Optional<byte[]> encode(Checkpoint checkpoint) throws InvalidTensorFileException {
     FloatTensors model = checkpoint.weights();
+    if (FeatureStatistics.isAttached(checkpoint.optimizerState())) {
+      return Optional.of(
+          SparseCopy.encodeState(checkpoint.optimizerState(), model.values().length));
+    }
     if (!isSparseBuiltIn(model)) {
       return Optional.empty();
     }
@@ -90,6 +94,7 @@ public final class TrainingCopy {
       byte[] magic = input.readNBytes(QuantizedCopy.MAGIC.length());
       return switch (new String(magic, StandardCharsets.US_ASCII)) {
         case QuantizedCopy.MAGIC -> QuantizedCopy.readModel(input, Files.size(file), weights);
+        case SparseCopy.MAGIC -> SparseCopy.readModel(input, weights);
         case BitmapCopy.MAGIC -> BitmapCopy.readModel(input, Files.size(file), weights);
         default -> {
           // As a safetensors header length, each magic exceeds the limit: no file is ambiguous.

@@ -159,13 +159,15 @@ class CellEncodingTest {
         List.of("text code", "category", "code list", "number").contains(type)
             ? Map.of()
             : Map.of("X", CodeSystem.parseName(type));
-    var category = RecordSchema.fromJson("y", null, null, column, null, null, systems, encoding);
-    var codeList = RecordSchema.fromJson("y", null, null, null, null, column, systems, encoding);
+    var category =
+        RecordSchema.fromJson("y", null, null, column, null, null, systems, encoding, null);
+    var codeList =
+        RecordSchema.fromJson("y", null, null, null, null, column, systems, encoding, null);
     return switch (type) {
       case "category" -> List.of(category);
       case "code list" -> List.of(codeList);
       case "number" ->
-          List.of(RecordSchema.fromJson("y", null, null, null, column, null, null, encoding));
+          List.of(RecordSchema.fromJson("y", null, null, null, column, null, null, encoding, null));
       default -> List.of(category, codeList);
     };
   }

@@ -63,7 +63,7 @@ class TrainingCopyTest {
     List<String> columns = IntStream.range(0, 30).mapToObj(index -> "lab" + index).toList();
     var schema =
         new RecordSchema(
-            "label", List.of("1"), List.of("0"), List.of(), columns, List.of(), Map.of(), 2);
+            "label", List.of("1"), List.of("0"), List.of(), columns, List.of(), Map.of(), 2, null);
     Checkpoint checkpoint =
         createNoisedCheckpoint(dimension, /* isCalibrated= */ false)
             .withDescription(new ModelDescription("test", ModelDescription.Privacy.NOISED, schema));

@@ -26,7 +26,8 @@ public record Calibration(
     int sigma,
     int quantizationStep,
     int modulus,
-    int uploadBits) {
+    int uploadBits,
+    Query query) {
   public static final int MIN_FLOOR = 8;
   public static final int MIN_SIGMA = 8;
 
@@ -52,7 +53,7 @@ public record Calibration(
           "quantizationStep must be odd and in [1, %d] for sigma %d, got %d"
               .formatted(maxStep, sigma, quantizationStep));
     }
-    long sumRange = computeSumRange(dimension, rosterSize, sigma, quantizationStep);
+    long sumRange = computeSumRange(query, dimension, rosterSize, sigma, quantizationStep);
     if (Modulus.of(modulus).getValue() <= sumRange) {
       throw new IllegalArgumentException("modulus must exceed " + sumRange + ", got " + modulus);
     }
@@ -63,10 +64,27 @@ public record Calibration(
           "uploadBits must be %d or %d, got %d"
               .formatted(minUploadBits, maxUploadBits, uploadBits));
     }
-    if (computeCost(dimension, floor, sigma).bitLength() >= Long.SIZE) {
+    if (computeCost(query, dimension, floor, sigma).bitLength() >= Long.SIZE) {
       throw new IllegalArgumentException(
           "cost overflows 63 bits for dimension " + dimension + " and sigma " + sigma);
     }
+  }
+
+  /** Creates parameters of the hospital unit. */
+  public Calibration(
+      int dimension,
+      int rosterSize,
+      int floor,
+      int sigma,
+      int quantizationStep,
+      int modulus,
+      int uploadBits) {
+    this(dimension, rosterSize, floor, sigma, quantizationStep, modulus, uploadBits, Query.UPDATE);
+  }
+
+  /** Computes the parameters of the hospital unit. */
+  public static Calibration compute(int dimension, int rosterSize, int floor, long allowance) {
+    return compute(Query.UPDATE, dimension, rosterSize, floor, allowance);
   }
 
   /**
@@ -74,14 +92,18 @@ public record Calibration(
    * any admissible step allows, and the smallest step and upload width for that modulus. Throws
    * IllegalArgumentException if sigma would exceed 2^26, or the modulus 2^31.
    */
-  public static Calibration compute(int dimension, int rosterSize, int floor, long allowance) {
+  public static Calibration compute(
+      Query query, int dimension, int rosterSize, int floor, long allowance) {
     checkSizes(dimension, rosterSize, floor);
     if (allowance < 1) {
       throw new IllegalArgumentException("allowance must be at least 1, got " + allowance);
     }
     BigInteger minVariance =
-        divideRoundingUp(computeCost(dimension, floor, 1), BigInteger.valueOf(allowance));
-    long minSigma = computeCeilingSqrt(minVariance).longValueExact();
+        divideRoundingUp(computeCost(query, dimension, floor, 1), BigInteger.valueOf(allowance));
+    long minSigma =
+        Math.max(
+            computeCeilingSqrt(minVariance).longValueExact(),
+            PatientParameters.computeMinSigma(query, dimension, rosterSize));
     if (minSigma > DiscreteGaussian.MAX_SIGMA) {
       throw new IllegalArgumentException(
           "sigma %d at floor %d exceeds the limit of 2^26;".formatted(minSigma, floor)
@@ -89,7 +111,7 @@ public record Calibration(
     }
     int sigma = Math.max(MIN_SIGMA, (int) minSigma);
     long minSumRange =
-        computeSumRange(dimension, rosterSize, sigma, Quantizer.computeMaxStep(sigma));
+        computeSumRange(query, dimension, rosterSize, sigma, Quantizer.computeMaxStep(sigma));
     int modulus =
         Modulus.findSmallestAbove(minSumRange)
             .orElseThrow(
@@ -97,7 +119,10 @@ public record Calibration(
                     new IllegalArgumentException(
                         "no modulus below 2^31 holds the sum of %d sites at dimension %d and sigma %d"
                             .formatted(rosterSize, dimension, sigma)));
-    int step = findMinStep(dimension, rosterSize, sigma, modulus);
+    int step =
+        query.hasPatientUnit()
+            ? Quantizer.computeMaxStep(sigma)
+            : findMinStep(dimension, rosterSize, sigma, modulus);
     return new Calibration(
         dimension,
         rosterSize,
@@ -105,7 +130,8 @@ public record Calibration(
         sigma,
         step,
         modulus,
-        findMinUploadBits(sigma, step, modulus));
+        findMinUploadBits(sigma, step, modulus),
+        query);
   }
 
   /** Returns these parameters for payloads at the modulus's full width. */
@@ -117,7 +143,8 @@ public record Calibration(
         sigma,
         quantizationStep,
         modulus,
-        Modulus.of(modulus).getBitWidth());
+        Modulus.of(modulus).getBitWidth(),
+        query);
   }
 
   /** Returns {@code max(8, minSites, ceil(floorFraction * checkedIn))}. */
@@ -133,7 +160,9 @@ public record Calibration(
 
   /** Returns G, the clip norm in grid units. */
   public int getGrid() {
-    return computeGrid(dimension);
+    return query.hasPatientUnit()
+        ? PatientParameters.computeGrid(dimension)
+        : computeGrid(dimension);
   }
 
   /** Returns the size of one unit of a release, as a fraction of the clip norm. */
@@ -152,9 +181,23 @@ public record Calibration(
     return Math.sqrt(deviation * deviation + errorVariance) * Math.sqrt(siteCount);
   }
 
-  /** Returns B, the largest L2 norm of a rounded update, in grid units. The sensitivity is 2B. */
+  /**
+   * Returns B, in grid units: the sensitivity under the patient unit, and otherwise half of it,
+   * which is the largest L2 norm of a rounded update.
+   */
   public double getBound() {
-    return computeBound(dimension);
+    return query.hasPatientUnit()
+        ? PatientParameters.computeSensitivity(dimension)
+        : computeBound(dimension);
+  }
+
+  /**
+   * Returns b: the whole roster's sum does not wrap if each site's values, before noise, are within
+   * this many units of a release.
+   */
+  public int getValueLimit() {
+    return (modulus / 2 - (int) Math.ceil(computeNoiseBound(rosterSize, sigma, quantizationStep)))
+        / rosterSize;
   }
 
   /** Returns h, the number of listed sites whose noise the guarantee relies on. */
@@ -162,9 +205,9 @@ public record Calibration(
     return computeHonestCount(floor);
   }
 
-  /** Returns {@code (2B)^2 / (2 h sigma^2)} in units of 1e-12 rho, rounded up exactly. */
+  /** Returns {@code sensitivity^2 / (2 h sigma^2)} in units of 1e-12 rho, rounded up exactly. */
   public long getCost() {
-    return computeCost(dimension, floor, sigma).longValueExact();
+    return computeCost(query, dimension, floor, sigma).longValueExact();
   }
 
   /**
@@ -184,7 +227,12 @@ public record Calibration(
     double rootLength = Math.sqrt(aggregate.length);
     double noiseNorm =
         getStandardDeviation(siteCount) * (rootLength + TAIL_DEVIATIONS) + maxError * rootLength;
-    return Math.sqrt(squaredNorm) <= siteCount * getBound() / quantizationStep + noiseNorm;
+    double signalNorm =
+        query.hasPatientUnit()
+            ? siteCount
+                * (PatientParameters.computeNormLimit(this) + rootLength / 2 / quantizationStep)
+            : siteCount * getBound() / quantizationStep;
+    return Math.sqrt(squaredNorm) <= signalNorm + noiseNorm;
   }
 
   /** Returns {@code floor(B^2)} exactly. */
@@ -246,25 +294,36 @@ public record Calibration(
   }
 
   /** Rounding the numerator up first does not change the rounded-up quotient by an integer. */
-  private static BigInteger computeCost(int dimension, int floor, long sigma) {
+  private static BigInteger computeCost(Query query, int dimension, int floor, long sigma) {
     BigInteger units = BigInteger.valueOf(Accountant.UNITS_PER_RHO);
     BigInteger squaredSensitivity =
-        BigInteger.valueOf(computeIntegerTerm(dimension))
-            .multiply(units)
-            .add(computeCeilingSqrt(BigInteger.valueOf(4L * dimension).multiply(units.pow(2))));
+        query.hasPatientUnit()
+            ? BigInteger.valueOf(PatientParameters.computeSensitivity(dimension))
+                .pow(2)
+                .multiply(units)
+            : BigInteger.valueOf(computeIntegerTerm(dimension))
+                .multiply(units)
+                .add(computeCeilingSqrt(BigInteger.valueOf(4L * dimension).multiply(units.pow(2))));
     return divideRoundingUp(
         squaredSensitivity,
         BigInteger.valueOf(2L * computeHonestCount(floor))
             .multiply(BigInteger.valueOf(sigma).pow(2)));
   }
 
-  /** Returns {@code floor(2 (M B / K + 12 t sqrt(M)))}, which the modulus must exceed. */
-  private static long computeSumRange(int dimension, int rosterSize, int sigma, int step) {
-    double noiseBound =
-        TAIL_DEVIATIONS
-            * new Quantizer(step).computeStandardDeviation(sigma)
-            * Math.sqrt(rosterSize);
-    return (long) (2 * (rosterSize * computeBound(dimension) / step + noiseBound));
+  /** Returns what the modulus must exceed; for updates, {@code floor(2 (M B / K + noiseBound))}. */
+  private static long computeSumRange(
+      Query query, int dimension, int rosterSize, int sigma, int step) {
+    double noiseBound = computeNoiseBound(rosterSize, sigma, step);
+    return query.hasPatientUnit()
+        ? PatientParameters.computeSumRange(query, rosterSize, noiseBound)
+        : (long) (2 * (rosterSize * computeBound(dimension) / step + noiseBound));
+  }
+
+  /** Returns {@code 12 t sqrt(M)}. */
+  private static double computeNoiseBound(int rosterSize, int sigma, int step) {
+    return TAIL_DEVIATIONS
+        * new Quantizer(step).computeStandardDeviation(sigma)
+        * Math.sqrt(rosterSize);
   }
 
   /** Bisects the odd steps {@code 2 i + 1} for the smallest whose sum range is below modulus. */
@@ -273,7 +332,7 @@ public record Calibration(
     int high = Quantizer.computeMaxStep(sigma) / 2;
     while (low < high) {
       int middle = (low + high) / 2;
-      if (computeSumRange(dimension, rosterSize, sigma, 2 * middle + 1) < modulus) {
+      if (computeSumRange(Query.UPDATE, dimension, rosterSize, sigma, 2 * middle + 1) < modulus) {
         high = middle;
       } else {
         low = middle + 1;

@@ -15,21 +15,25 @@ import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundKey;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
+import org.nareva.protocol.v1.Version;
 
 /**
  * The verified terms of one round. Immutable and thread-safe.
  *
- * <p>An aggregator chooses only the round, the model, the check-in count and which holders take
- * part. Everything else is derived from the signed roster. A false check-in count changes the
- * floor, but sigma follows the floor, so the cost of a release stays within the allowance.
+ * <p>An aggregator chooses only the round, the model, one of the unit's queries, the check-in count
+ * and which holders take part. Everything else is derived from the signed roster. A false check-in
+ * count changes the floor, but sigma follows the floor, so the cost of a release stays within the
+ * allowance.
  */
 public final class RoundSpec {
   /** The only mechanism that sites release under. */
@@ -40,6 +44,9 @@ public final class RoundSpec {
 
   /** Has no failure coordinate and no modulus switching. */
   private static final int FORMAT_1_MECHANISM = 0;
+
+  /** One round in this many refines the statistics, so they get that share of the budget. */
+  private static final int STATISTICS_INTERVAL = 10;
 
   static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
 
@@ -69,10 +76,32 @@ public final class RoundSpec {
         roster.getSites().stream().mapToInt(site -> site.id().length()).max().orElse(0);
   }
 
-  /** Returns a serialized spec that {@link #verify} accepts. The keys may be in any order. */
+  /** Returns the query of the round that follows {@code base}. */
+  public static Query selectQuery(PrivacyUnit unit, Version base) {
+    if (unit == PrivacyUnit.HOSPITAL) {
+      return Query.UPDATE;
+    }
+    // A version that no round produced may have no statistics.
+    return base.getRound() == 0 || base.getNumber() % STATISTICS_INTERVAL == 0
+        ? Query.PATIENT_STATISTICS
+        : Query.PATIENT_GRADIENT;
+  }
+
+  /** Returns a serialized spec for training from {@code base}, under the roster's privacy unit. */
+  public static ByteString create(
+      Roster roster, long round, Version base, int checkedIn, List<Signed> roundKeys) {
+    Query query = selectQuery(roster.getSettings().unit(), base);
+    ByteString modelHash = Versions.getTrainingModel(base).getHash();
+    return deriveTerms(roster, CURRENT_MECHANISM, query, round, modelHash, checkedIn, roundKeys)
+        .message()
+        .toByteString();
+  }
+
+  /** Returns a serialized spec of the hospital unit. The keys may be in any order. */
   public static ByteString create(
       Roster roster, long round, ByteString modelHash, int checkedIn, List<Signed> roundKeys) {
-    return deriveTerms(roster, CURRENT_MECHANISM, round, modelHash, checkedIn, roundKeys)
+    return deriveTerms(
+            roster, CURRENT_MECHANISM, Query.UPDATE, round, modelHash, checkedIn, roundKeys)
         .message()
         .toByteString();
   }
@@ -88,7 +117,12 @@ public final class RoundSpec {
     int siteCount = roster.getSites().size();
     int floor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), siteCount);
     Calibration calibration =
-        Calibration.compute(dimension, siteCount, floor, settings.budget().getAllowance());
+        Calibration.compute(
+            settings.unit().listQueries().getLast(),
+            dimension,
+            siteCount,
+            floor,
+            settings.budget().getAllowance());
     List<HolderKey> keys = new ArrayList<>();
     for (Member holder : roster.getKeyHolders()) {
       ByteString publicKey = ShareSealing.generateKeyPair(Keystream.createSecret()).getPublicKey();
@@ -114,10 +148,16 @@ public final class RoundSpec {
         Reason.INVALID_SPEC,
         "the spec has the unknown mechanism %d",
         actual.getMechanism());
+    require(
+        actual.getQuery() != Spec.Query.UNRECOGNIZED,
+        Reason.INVALID_SPEC,
+        "the spec has the unknown query %d",
+        actual.getQueryValue());
     Terms terms =
         deriveTerms(
             roster,
             actual.getMechanism(),
+            Query.valueOf(actual.getQuery().name()),
             actual.getRound(),
             actual.getModelHash(),
             actual.getCheckedIn(),
@@ -149,6 +189,7 @@ public final class RoundSpec {
   private static Terms deriveTerms(
       Roster roster,
       int mechanism,
+      Query query,
       long round,
       ByteString modelHash,
       int checkedIn,
@@ -160,7 +201,7 @@ public final class RoundSpec {
         "model_hash has %d bytes; expected %d",
         modelHash.size(),
         Hashes.LENGTH);
-    Calibration calibration = calibrate(roster, checkedIn);
+    Calibration calibration = calibrate(roster, query, checkedIn);
     if (mechanism == FORMAT_1_MECHANISM) {
       calibration = calibration.withoutModulusSwitch();
     }
@@ -191,6 +232,7 @@ public final class RoundSpec {
             .setRosterVersion(roster.getVersion())
             .setRosterHash(roster.getHash())
             .setMechanism(mechanism)
+            .setQuery(Spec.Query.valueOf(query.name()))
             .setRound(round)
             .setModelHash(modelHash)
             .setDimension(calibration.dimension())
@@ -205,7 +247,7 @@ public final class RoundSpec {
     return new Terms(message, calibration, List.copyOf(keys.values()));
   }
 
-  private static Calibration calibrate(Roster roster, int checkedIn) {
+  private static Calibration calibrate(Roster roster, Query query, int checkedIn) {
     int rosterSize = roster.getSites().size();
     require(
         checkedIn >= 0 && checkedIn <= rosterSize,
@@ -214,11 +256,17 @@ public final class RoundSpec {
         checkedIn,
         rosterSize);
     Settings settings = roster.getSettings();
+    require(
+        settings.unit().listQueries().contains(query),
+        Reason.INVALID_SPEC,
+        "the query is %s; the roster has the %s unit",
+        query,
+        settings.unit());
     try {
       int floor =
           Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
       return Calibration.compute(
-          settings.dimension(), rosterSize, floor, settings.budget().getAllowance());
+          query, settings.dimension(), rosterSize, floor, settings.budget().getAllowance());
     } catch (IllegalArgumentException e) {
       throw new RefusedException(
           Reason.INVALID_SPEC,
@@ -280,12 +328,14 @@ public final class RoundSpec {
   }
 
   public boolean hasFailureCoordinate() {
-    return message.getMechanism() != FORMAT_1_MECHANISM;
+    return message.getMechanism() != FORMAT_1_MECHANISM && !calibration.query().hasPatientUnit();
   }
 
   public int getPaddedLength() {
     int dimension = calibration.dimension();
-    return hasFailureCoordinate() ? Release.getLength(dimension) : Ring.getPaddedLength(dimension);
+    return message.getMechanism() != FORMAT_1_MECHANISM
+        ? Release.getLength(dimension)
+        : Ring.getPaddedLength(dimension);
   }
 
   /** Returns the size of the packed vector in bytes. */

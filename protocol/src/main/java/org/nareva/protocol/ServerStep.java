@@ -7,19 +7,21 @@ import org.nareva.model.CalibratedOptimizer;
 import org.nareva.model.CalibratedOptimizer.Turnout;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.NesterovOptimizer;
 import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
+import org.nareva.protocol.config.Optimizer;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Header;
 
 /**
  * The step from one version's model to the next. Every input is published, so an auditor obtains
- * the same bytes as the national tier. The previous optimizer state selects the optimizer, so a run
- * keeps the one that it started with.
+ * the same bytes as the national tier. Under the hospital unit, the previous optimizer state
+ * selects the optimizer, so a run keeps the one that it started with.
  */
 public final class ServerStep {
   private static final double FAILURE_DEVIATIONS = 3;
@@ -29,6 +31,8 @@ public final class ServerStep {
   private final ServerOptimizer.Step step;
   private final Turnout turnout;
   private final int mechanism;
+  private final Calibration calibration;
+  private final int siteCount;
 
   private ServerStep(
       Settings settings,
@@ -40,6 +44,8 @@ public final class ServerStep {
       Turnout turnout) {
     this.settings = settings;
     this.mechanism = mechanism;
+    this.calibration = calibration;
+    this.siteCount = siteCount;
     this.turnout =
         new Turnout(
             turnout.listedWeight() * estimateTrainedFraction(calibration, aggregate, siteCount),
@@ -99,6 +105,10 @@ public final class ServerStep {
 
   /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
   public Checkpoint apply(FloatTensors previousState) throws IOException {
+    if (settings.optimizer() == Optimizer.NESTEROV) {
+      return NesterovOptimizer.applyStep(
+          previousState, step.aggregate(), calibration, siteCount, settings.records());
+    }
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
     }

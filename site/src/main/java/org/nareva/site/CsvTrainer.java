@@ -9,15 +9,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.EncodedRecords;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidRecordsException;
+import org.nareva.model.PatientTrainer;
 import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Settings;
 
 /**
@@ -63,8 +66,12 @@ public final class CsvTrainer implements Trainer, Closeable {
     Settings settings = config.getRoster().getSettings();
     var source =
         new CsvRecords(file, Objects.requireNonNull(settings.records()), settings.dimension());
-    EncodedRecords records = EncodedRecords.encodeFile(source, findScratchDirectory(config));
-    if (records.getSummary().isLastRowIncomplete() && !lines.endsWithLineBreak()) {
+    EncodedRecords records =
+        EncodedRecords.encodeFile(
+            source, findScratchDirectory(config), settings.unit() == PrivacyUnit.PATIENT);
+    if (!records.isGroupedByPatient()
+        && records.getSummary().isLastRowIncomplete()
+        && !lines.endsWithLineBreak()) {
       records.close();
       throw new InvalidRecordsException(
           file,
@@ -107,6 +114,11 @@ public final class CsvTrainer implements Trainer, Closeable {
   @Override
   public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget) throws Exception {
     return trainer.computeUpdate(model, round, budget);
+  }
+
+  @Override
+  public Optional<PatientTrainer> findPatientTrainer() {
+    return trainer.findPatientTrainer();
   }
 
   @Override

@@ -10,6 +10,7 @@ import org.nareva.model.CsvSummary;
 import org.nareva.model.InvalidRecordsException;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.RecordsConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,8 +130,7 @@ final class RecordsMonitor implements Runnable {
 
   private void compareLines(LineStatistics lines) throws InvalidRecordsException {
     if (acceptedLines.endsWithLineBreak() && !lines.endsWithLineBreak()) {
-      throw new InvalidRecordsException(
-          file,
+      reportContentProblem(
           "the file appears truncated: unlike the previous file, it does not end with a line break; if it is complete, restart the site");
     }
     if (100 * lines.lineBreakCount() < MIN_LINE_PERCENT * acceptedLines.lineBreakCount()) {
@@ -166,10 +166,17 @@ final class RecordsMonitor implements Runnable {
       throws InvalidRecordsException {
     if (next.getMinorityClassCount() == 0
         && previous.getMinorityClassCount() >= MIN_PERSISTENT_CLASS_COUNT) {
-      throw new InvalidRecordsException(
-          file,
+      reportContentProblem(
           "all rows have the same outcome, unlike in the previous file; if that is correct, restart the site");
     }
+  }
+
+  /** Under the patient unit, no patient's rows may decide whether the site takes part. */
+  private void reportContentProblem(String detail) throws InvalidRecordsException {
+    if (config.getRoster().getSettings().unit() == PrivacyUnit.HOSPITAL) {
+      throw new InvalidRecordsException(file, detail);
+    }
+    LOGGER.error("{} uses its changed records, although {}", siteId, detail);
   }
 
   private void requireStamp(FileStamp stamp) throws InvalidRecordsException {

@@ -68,6 +68,7 @@ final class ReleaseBuilder {
             .setPayload(payload)
             .addAllShareHashes(shares.stream().map(Hashes::compute).toList())
             .setCost(spec.getCost())
+            .setPatientUnit(spec.getCalibration().query().hasPatientUnit())
             .setTotalSpent(totalSpent)
             .addAllFingerprint(fingerprint)
             .build();

@@ -210,6 +210,8 @@ final class RoundWorker implements Runnable {
       note = LedgerNote.Kind.RECORDS_INVALID;
     } else if (refusal.equals(Training.LAYOUT_REFUSAL)) {
       note = LedgerNote.Kind.LAYOUT_MISMATCH;
+    } else if (refusal.equals(Training.FAILURE_REFUSAL)) {
+      note = LedgerNote.Kind.TRAINING_FAILED;
     }
     emitEvent(new SiteEvent.Declined(round, refusal));
     try {

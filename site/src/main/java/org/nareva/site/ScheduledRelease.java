@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.nareva.model.FloatTensors;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
@@ -26,6 +28,9 @@ final class ScheduledRelease {
   private boolean started;
   private long startNanos;
   private TrainingOutcome outcome = TrainingOutcome.SUCCEEDED;
+
+  /** The part of a sum over patients that is added after the noise. */
+  private int @Nullable [] quotients;
 
   /** {@code openingNanos} is the {@link System#nanoTime} at which the round opened. */
   ScheduledRelease(
@@ -48,15 +53,18 @@ final class ScheduledRelease {
       try {
         site.listener().accept(trainModel(model, workspace));
         workspace.holdIdle(getTimeUntil(schedule.buildStart()));
-      } catch (InterruptedException interrupt) {
+      } catch (InterruptedException | RefusedException failure) {
         // Also if the trainer has ended: the next round's check-in must not show whether it had.
         PlatformTask.run(workspace::replaceArrays);
-        throw interrupt;
+        throw failure;
       }
 
       var builder = new ReleaseBuilder(site.config(), site.outbox());
       int[] release = workspace.getReleaseBuffer();
       PlatformTask.run(() -> builder.addNoise(release, draw.spec()));
+      if (quotients != null) {
+        SiteSum.addQuotients(release, quotients);
+      }
       Signed header =
           PlatformTask.call(() -> builder.writePayload(release, draw.spec(), draw.totalSpent()));
       site.listener().accept(new SiteEvent.ReleaseDrawn(round, release));
@@ -90,6 +98,14 @@ final class ScheduledRelease {
   /** Leaves the rounded update, or the encoded failure, in the workspace's release buffer. */
   private SiteEvent trainModel(FloatTensors model, Workspace workspace)
       throws IOException, InterruptedException {
+    if (draw.spec().getCalibration().query().hasPatientUnit()) {
+      Training.PatientResult result =
+          site.training()
+              .computePatientSum(model, draw.spec(), workspace.getReleaseBuffer(), schedule);
+      quotients = result.quotients();
+      outcome = result.outcome();
+      return new SiteEvent.Trained(round);
+    }
     try {
       site.training().computeRoundedUpdate(model, round, workspace.getReleaseBuffer(), schedule);
       return new SiteEvent.Trained(round);

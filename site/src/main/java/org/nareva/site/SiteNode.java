@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.client.Upstream;
 import org.nareva.model.ModelFile;
+import org.nareva.model.PatientTrainer;
 import org.nareva.model.ReadmissionTrainer;
 import org.nareva.model.RecordSource;
 import org.nareva.model.SyntheticRecords;
@@ -16,6 +17,7 @@ import org.nareva.model.Trainer;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Optimizer;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.RoundView;
@@ -126,6 +128,15 @@ public final class SiteNode implements AutoCloseable {
 
   static Trainer createBuiltInTrainer(NodeConfig config, RecordSource records) {
     Settings settings = config.getRoster().getSettings();
+    if (settings.optimizer() == Optimizer.NESTEROV) {
+      return new PatientTrainer(records, settings.records());
+    }
+    if (settings.unit() == PrivacyUnit.PATIENT) {
+      throw new ConfigException(
+          "under the patient unit with model.optimizer \"averaging\", "
+              + config.getFile()
+              + " needs a [trainer] table");
+    }
     return new ReadmissionTrainer(
         records, settings.training(), () -> config.getRoster().getSettings().clipNorm());
   }
@@ -146,7 +157,8 @@ public final class SiteNode implements AutoCloseable {
   /** Returns whether the records in use come from a CSV file with an invalid row. */
   public boolean hasInvalidRows() {
     return site.training().getTrainer() instanceof CsvTrainer trainer
-        && trainer.getSummary().getInvalidRowCount() > 0;
+        && (trainer.getSummary().getInvalidRowCount() > 0
+            || trainer.getSummary().findProblem().isPresent());
   }
 
   /** Returns whether the region's leader has answered a heartbeat in the last 15 s. */

@@ -37,6 +37,7 @@ public final class SiteStateMachine {
   private final Roster roster;
   private final int minSites;
   private final long cap;
+  private final boolean acceptsUnit;
 
   /** The most that this site would pay for a valid spec. */
   private final long maxCost;
@@ -45,6 +46,7 @@ public final class SiteStateMachine {
     this.siteId = siteId;
     this.roster = roster;
     this.minSites = policy.minSites();
+    this.acceptsUnit = policy.acceptsUnit(roster.getSettings().unit());
     this.cap = policy.budget().getCap();
     this.maxCost =
         Math.min(policy.budget().getAllowance(), roster.getSettings().budget().getAllowance());
@@ -159,6 +161,10 @@ public final class SiteStateMachine {
           Reason.POLICY_VIOLATION,
           "round %d is not above the recorded round %d"
               .formatted(view.getRound(), ledger.getCoveredRound()));
+    }
+    if (!acceptsUnit) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION, "the site's policy does not accept the patient unit");
     }
     if (view.getBarredSitesList().contains(siteId)) {
       throw new RefusedException(Reason.SITE_BARRED, siteId + " is barred");

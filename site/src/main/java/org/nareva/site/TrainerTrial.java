@@ -170,9 +170,7 @@ public final class TrainerTrial {
       for (int count = 0; count < (isCommand ? 1 : MAX_RUN_COUNT); count++) {
         // A trainer may overwrite its model.
         var copy = new FloatTensors(model.layout(), model.values().clone(), model.metadata());
-        shortest =
-            Comparators.min(
-                shortest, training.computeRoundedUpdate(copy, ROUND, rounded, schedule));
+        shortest = Comparators.min(shortest, training.runTrial(copy, rounded, schedule));
         if (selectDuration(shortest, plan.duration()).equals(plan.duration())) {
           break;
         }

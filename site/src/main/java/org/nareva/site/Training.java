@@ -1,22 +1,34 @@
 package org.nareva.site;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Vectors;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InterceptQuery;
 import org.nareva.model.InvalidTensorFileException;
+import org.nareva.model.PatientTrainer;
 import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.model.TrainingCopy;
+import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Optimizer;
+import org.nareva.protocol.config.PrivacyUnit;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.slf4j.Logger;
@@ -25,13 +37,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the trainer, and separates the two kinds of failure. A bad model is refused before any
  * record is read, so that refusal may be sent. Any later failure may depend on a record, so it is
- * an {@link ExecutionException}, which must change nothing that the region can observe.
+ * an {@link ExecutionException}, which must change nothing that the region can observe. The patient
+ * unit has no substitute for a result, so there an overrun is sent late and a failure is declined.
  */
 final class Training implements AutoCloseable {
   static final Refusal LAYOUT_REFUSAL =
       RefusedException.createRefusal(
           Reason.INVALID_MODEL,
           "the model's tensor names or shapes differ from those of the trainer's trial model");
+
+  static final Refusal FAILURE_REFUSAL =
+      RefusedException.createRefusal(Reason.REASON_UNSPECIFIED, "the site's trainer failed");
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Training.class);
   private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
@@ -43,7 +59,15 @@ final class Training implements AutoCloseable {
   private final Semaphore trainerLock = new Semaphore(1);
 
   private volatile TrainingPlan plan;
+  private volatile Duration minDuration = Duration.ZERO;
   private volatile boolean lastModelRefused;
+
+  @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
+  record PatientResult(int[] quotients, TrainingOutcome outcome) {}
+
+  private interface Task {
+    void run(TimeBudget budget) throws Exception;
+  }
 
   Training(NodeConfig config, TrainingPlan plan) {
     this.config = config;
@@ -52,7 +76,7 @@ final class Training implements AutoCloseable {
   }
 
   Duration getDuration() {
-    return plan.duration();
+    return Comparators.max(plan.duration(), minDuration);
   }
 
   Trainer getTrainer() {
@@ -115,10 +139,98 @@ final class Training implements AutoCloseable {
   Duration computeRoundedUpdate(
       FloatTensors model, long round, int[] rounded, ReleaseSchedule schedule)
       throws ExecutionException, InterruptedException {
+    return runTask(
+        budget -> roundUpdate(computeUpdate(model, round, budget), rounded),
+        schedule,
+        schedule.trainingTimeout());
+  }
+
+  /** Does a round's work on {@code model} under the roster's unit, and returns its time. */
+  Duration runTrial(FloatTensors model, int[] rounded, ReleaseSchedule schedule)
+      throws ExecutionException, InterruptedException {
+    if (config.getRoster().getSettings().unit() == PrivacyUnit.HOSPITAL) {
+      return computeRoundedUpdate(model, TrainerTrial.ROUND, rounded, schedule);
+    }
+    Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
+    Task task =
+        trainer.isPresent()
+            ? _ -> trainer.get().runTrial(model)
+            : budget -> computeTrustedSum(model, TrainerTrial.ROUND, budget);
+    return runTask(task, schedule, schedule.trainingTimeout());
+  }
+
+  /**
+   * Sums over the patients, for as long as the round lasts, and applies {@link
+   * SiteSum#splitValues}. An overrun lengthens the duration of later rounds.
+   */
+  PatientResult computePatientSum(
+      FloatTensors model, RoundSpec spec, int[] remainders, ReleaseSchedule schedule)
+      throws InterruptedException {
+    Calibration calibration = spec.getCalibration();
+    Duration deadline = config.getRoster().getSettings().schedule().deadline();
+    var quotients = new AtomicReference<int[]>();
+    Task task =
+        budget -> {
+          Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
+          SiteSum sum =
+              trainer.isPresent()
+                  ? trainer.get().computeSum(model, calibration)
+                  : computeTrustedSum(model, spec.getRound(), budget);
+          quotients.set(sum.splitValues(calibration, remainders));
+        };
+    try {
+      boolean isLate = runTask(task, schedule, deadline).compareTo(schedule.trainingTimeout()) > 0;
+      if (isLate) {
+        lengthenDuration(deadline);
+      }
+      return new PatientResult(
+          Objects.requireNonNull(quotients.get()),
+          isLate ? TrainingOutcome.LATE : TrainingOutcome.SUCCEEDED);
+    } catch (ExecutionException failure) {
+      LOGGER.error(
+          "{} declines round {}, because its training failed: {}",
+          config.getSelf().id(),
+          spec.getRound(),
+          failure.getMessage());
+      throw new RefusedException(FAILURE_REFUSAL);
+    }
+  }
+
+  private void lengthenDuration(Duration deadline) {
+    Duration current = getDuration();
+    minDuration =
+        Comparators.min(
+            TimeBuckets.roundUp(current.plusNanos(1), current),
+            ReleaseSchedule.getMaxDuration(deadline));
+    LOGGER.error(
+        "{} overran its training duration and sends late, which is outside the privacy guarantee; the duration is now {} s",
+        config.getSelf().id(),
+        minDuration.toSeconds());
+  }
+
+  private SiteSum computeTrustedSum(FloatTensors model, long round, TimeBudget budget)
+      throws Exception {
+    Settings settings = config.getRoster().getSettings();
+    if (!config.getPolicy().trustsTrainerClipping()
+        || settings.optimizer() != Optimizer.AVERAGING) {
+      throw new ConfigException(
+          "under the patient unit, an own trainer needs model.optimizer \"averaging\", and trust_trainer_clipping = true in policy.toml");
+    }
+    return SiteSum.fromTrustedUpdate(computeUpdate(model, round, budget), settings.clipNorm());
+  }
+
+  private Duration runTask(Task task, ReleaseSchedule schedule, Duration timeout)
+      throws ExecutionException, InterruptedException {
     return TimedTask.run(
-        elapsed ->
-            runTrainer(model, round, rounded, () -> schedule.trainerCutoff().minus(elapsed.get())),
-        schedule.trainingTimeout(),
+        elapsed -> {
+          trainerLock.acquire();
+          try {
+            task.run(() -> schedule.trainerCutoff().minus(elapsed.get()));
+          } finally {
+            trainerLock.release();
+          }
+        },
+        timeout,
         /* excludesCoreWaits= */ plan.sharesCores() && config.getTrainer().isEmpty());
   }
 
@@ -130,30 +242,29 @@ final class Training implements AutoCloseable {
     }
   }
 
-  private void runTrainer(FloatTensors model, long round, int[] rounded, TimeBudget budget)
+  private float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
       throws Exception {
-    trainerLock.acquire();
-    try {
-      float[] update = plan.trainer().computeUpdate(model, round, budget);
-      if (budget.isExhausted()) {
-        LOGGER.warn(
-            "{}: the trainer reached its cutoff in round {}, and may have stopped early; see 'nareva doctor'",
-            config.getSelf().id(),
-            round);
-      }
-      if (!isValid(update)) {
-        throw new IllegalStateException(
-            "the update does not consist of " + dimension + " finite values");
-      }
-      Release.roundUpdate(
-          rounded,
-          update,
-          config.getRoster().getSettings().clipNorm(),
-          config.getSelf().weight(),
-          Keystream.createSecret());
-    } finally {
-      trainerLock.release();
+    float[] update = plan.trainer().computeUpdate(model, round, budget);
+    if (budget.isExhausted()) {
+      LOGGER.warn(
+          "{}: the trainer reached its cutoff in round {}, and may have stopped early; see 'nareva doctor'",
+          config.getSelf().id(),
+          round);
     }
+    if (!isValid(update)) {
+      throw new IllegalStateException(
+          "the update does not consist of " + dimension + " finite values");
+    }
+    return update;
+  }
+
+  private void roundUpdate(float[] update, int[] rounded) {
+    Release.roundUpdate(
+        rounded,
+        update,
+        config.getRoster().getSettings().clipNorm(),
+        config.getSelf().weight(),
+        Keystream.createSecret());
   }
 
   private boolean isValid(float[] values) {

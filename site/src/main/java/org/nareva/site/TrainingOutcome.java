@@ -11,6 +11,8 @@ public enum TrainingOutcome {
   FAILED,
   /** The trainer exceeded its duration, so the release holds no update. */
   OVERRAN,
+  /** The trainer exceeded its duration under the patient unit, so its true result was sent late. */
+  LATE,
   /** The entry was recovered, or was written in format 1. */
   UNKNOWN;
 

@@ -128,7 +128,11 @@ public final class NationalPolicy {
         Commands.createSpec(
             number,
             RoundSpec.create(
-                inputs.roster(), number, round.getModel().getHash(), checkedIn, keyReport.keys())));
+                inputs.roster(),
+                number,
+                Rounds.getLatestVersion(state),
+                checkedIn,
+                keyReport.keys())));
   }
 
   /** Returns the known reason why a paid round could not produce a served version. */

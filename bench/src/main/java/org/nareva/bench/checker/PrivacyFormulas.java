@@ -10,11 +10,20 @@ final class PrivacyFormulas {
 
   /** Returns the cost of one release, in units of 1e-12 rho. */
   static double computeCost(SpecInfo spec) {
+    int honestCount = spec.floor() - Math.max(1, Math.ceilDiv(spec.floor(), 10));
+    return UNITS_PER_RHO
+        * computeSquaredSensitivity(spec)
+        / (2.0 * honestCount * spec.sigma() * spec.sigma());
+  }
+
+  private static double computeSquaredSensitivity(SpecInfo spec) {
+    if (spec.patientUnit()) {
+      double rootLength = Math.ceil(Math.sqrt(2048 * Math.ceil((spec.dimension() + 1.0) / 2048)));
+      return Math.pow(129 * rootLength + Math.ceil(rootLength / 8), 2);
+    }
     double root = Math.sqrt(spec.dimension());
     double grid = Math.max(4096, 2 * root);
-    double boundSquared = grid * grid + spec.dimension() / 4.0 + grid + root / 2;
-    int honestCount = spec.floor() - Math.max(1, Math.ceilDiv(spec.floor(), 10));
-    return UNITS_PER_RHO * 4 * boundSquared / (2.0 * honestCount * spec.sigma() * spec.sigma());
+    return 4 * (grid * grid + spec.dimension() / 4.0 + grid + root / 2);
   }
 
   /** Tests the condition under which the cost also holds for quantized releases. */

@@ -18,6 +18,7 @@ import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.config.NodePlan.Endpoint;
 import org.nareva.protocol.config.Optimizer;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Schedule;
@@ -66,12 +67,14 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
             Settings.DEFAULT_CLIP_NORM, workload.getSiteCount(), workload.budget().plannedRounds()),
         switch (workload.trainer()) {
           case RANDOM -> Optimizer.AVERAGING;
-          case READMISSION -> Optimizer.CALIBRATED;
+          case READMISSION ->
+              workload.unit() == PrivacyUnit.PATIENT ? Optimizer.NESTEROV : Optimizer.CALIBRATED;
         },
         TrainingSettings.DEFAULT,
         /* records= */ null,
         schedule,
-        /* initialModelSha256= */ null);
+        /* initialModelSha256= */ null,
+        workload.unit());
   }
 
   /** The read API is on loopback until it gets its credentials. */

@@ -51,7 +51,8 @@ final class Documents {
         spec.getSigma(),
         spec.getQuantizationStep(),
         spec.getModulus(),
-        spec.getUploadBits());
+        spec.getUploadBits(),
+        spec.getQuery() != Spec.Query.UPDATE);
   }
 
   static HeaderInfo parseHeader(Signed signed) throws InvalidProtocolBufferException {

@@ -25,7 +25,8 @@ public sealed interface HistoryEvent {
       int sigma,
       int quantizationStep,
       int modulus,
-      int uploadBits) {}
+      int uploadBits,
+      boolean patientUnit) {}
 
   /** An event that a site's observer reports. */
   sealed interface SiteObservation extends HistoryEvent {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
@@ -29,6 +30,7 @@ import org.nareva.bench.history.HistoryEvent.TrainingFailed;
 import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
 import org.nareva.bench.history.HistoryEvent.UploadStarted;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.PatientTrainer;
 import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.NodeConfig;
@@ -86,6 +88,11 @@ public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent
       public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
           throws Exception {
         return markUpdate(trainer.computeUpdate(model, round, budget));
+      }
+
+      @Override
+      public Optional<PatientTrainer> findPatientTrainer() {
+        return trainer.findPatientTrainer();
       }
     };
   }

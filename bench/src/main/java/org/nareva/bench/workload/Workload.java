@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.PrivacyUnit;
 
 /**
  * A validated workload with its defaults applied; docs/benchmark.md describes each field.
@@ -26,6 +27,7 @@ public record Workload(
     int regionalReplicas,
     int nationalReplicas,
     TrainerKind trainer,
+    PrivacyUnit unit,
     Range records,
     Range trainSeconds,
     Budget budget,

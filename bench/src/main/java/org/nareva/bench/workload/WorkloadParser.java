@@ -15,6 +15,7 @@ import org.nareva.bench.workload.Workload.RoundRegion;
 import org.nareva.bench.workload.Workload.Stragglers;
 import org.nareva.bench.workload.Workload.TrainerKind;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.PrivacyUnit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -31,7 +32,7 @@ public final class WorkloadParser {
       description seed regions dimension rounds period_s deadline_s idle_s site_timeout_s
       regional_replicas national_replicas trainer records train_s epsilon delta budget_rounds
       min_sites floor_fraction link_mbit_s link_rtt_ms national_rtt_ms stragglers dropouts readers
-      faults expect
+      unit faults expect
       """
           .split("\\s+");
 
@@ -85,6 +86,7 @@ public final class WorkloadParser {
         root.find("regional_replicas").map(f -> f.asInt(1, 9)).orElse(3),
         root.find("national_replicas").map(f -> f.asInt(1, 9)).orElse(3),
         root.find("trainer").map(f -> f.asEnum(TrainerKind.class)).orElse(TrainerKind.RANDOM),
+        root.find("unit").map(f -> f.asEnum(PrivacyUnit.class)).orElse(PrivacyUnit.HOSPITAL),
         root.find("records").map(f -> parseRange(f, 1, 1e9)).orElse(new Range(20_000, 400_000)),
         root.find("train_s").map(f -> parseRange(f, 0, 86_400)).orElse(new Range(0, 0)),
         parseBudget(root, rounds),

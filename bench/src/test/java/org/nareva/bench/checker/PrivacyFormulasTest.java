@@ -34,7 +34,8 @@ class PrivacyFormulasTest {
             calibration.sigma(),
             calibration.quantizationStep(),
             calibration.modulus(),
-            calibration.uploadBits());
+            calibration.uploadBits(),
+            calibration.query().hasPatientUnit());
 
     assertThat(PrivacyFormulas.computeCost(spec))
         .isCloseTo((double) calibration.getCost(), withinPercentage(0.05));

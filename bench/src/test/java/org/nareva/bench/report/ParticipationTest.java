@@ -17,7 +17,7 @@ class ParticipationTest {
   void listedReleaseWhoseTrainingFailedIsNotIncluded() {
     List<HeaderInfo> headers =
         Stream.of("a", "b", "c").map(site -> new HeaderInfo("", site, 1, "", "", 1, 1)).toList();
-    var spec = new HistoryEvent.SpecInfo("", 1, 1, 8, 8, 1, 12289, 11);
+    var spec = new HistoryEvent.SpecInfo("", 1, 1, 8, 8, 1, 12289, 11, false);
     List<HistoryEntry> history =
         Stream.of(
                 new HistoryEvent.TrainingFailed("a", 1),

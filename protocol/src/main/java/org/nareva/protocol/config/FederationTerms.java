@@ -11,7 +11,7 @@ import org.nareva.privacy.Budget;
 
 /** What a roster takes from a federation file besides its members. */
 record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {
-  private record Privacy(Budget budget, int minSites, double floorFraction) {}
+  private record Privacy(Budget budget, int minSites, double floorFraction, PrivacyUnit unit) {}
 
   private record Model(
       int dimension,
@@ -31,11 +31,12 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
    */
   static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
     Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
+    Optimizer builtInOptimizer =
+        privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NESTEROV : Optimizer.CALIBRATED;
     Optimizer defaultOptimizer =
-        root.find("trainer").isPresent() ? Optimizer.AVERAGING : Optimizer.CALIBRATED;
+        root.find("trainer").isPresent() ? Optimizer.AVERAGING : builtInOptimizer;
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
-    Model model =
-        root.readTable("model", table -> readModel(table, siteCount, privacy.budget(), optimizer));
+    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
     String name = root.get("name").asString();
     RecordSchema records = readRecords(root, previous);
     if (previous == null && model.initial() != null) {
@@ -72,11 +73,12 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
         records,
         root.readTable("schedule", FederationTerms::readSchedule),
-        model.initial() == null ? null : model.initial().sha256());
+        model.initial() == null ? null : model.initial().sha256(),
+        privacy.unit());
   }
 
   private static Model readModel(
-      TomlTable table, int siteCount, Budget budget, Optimizer defaultOptimizer) {
+      TomlTable table, int siteCount, Privacy privacy, Optimizer defaultOptimizer) {
     double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
     ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
     InitialModel initial =
@@ -89,17 +91,28 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         "dimension is %d, but the initial model has %d values; remove dimension",
         dimension,
         defaultDimension);
+    boolean keepsDefault =
+        initial == null
+            || (defaultOptimizer == Optimizer.NESTEROV && ModelFile.isBuiltIn(initial.tensors()));
+    Optimizer optimizer =
+        table.get(
+            "optimizer",
+            value -> value.convert(Optimizer::parse),
+            keepsDefault ? defaultOptimizer : Optimizer.AVERAGING);
+    ConfigException.require(
+        privacy.unit() == PrivacyUnit.HOSPITAL
+            || optimizer != Optimizer.AVERAGING
+            || table.find("server_rate").isPresent(),
+        "server_rate is required for an own trainer under privacy.unit \"patient\"; set it to the learning rate divided by an average site's patient count");
     return new Model(
         dimension,
         clipNorm,
         table.get(
             "server_rate",
             TomlValue::asDouble,
-            ServerOptimizer.computeDefaultRate(clipNorm, siteCount, budget.plannedRounds())),
-        table.get(
-            "optimizer",
-            value -> value.convert(Optimizer::parse),
-            initial == null ? defaultOptimizer : Optimizer.AVERAGING),
+            ServerOptimizer.computeDefaultRate(
+                clipNorm, siteCount, privacy.budget().plannedRounds())),
+        optimizer,
         initial);
   }
 
@@ -111,7 +124,8 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
             table.get("delta", TomlValue::asDouble, defaults.delta()),
             table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds())),
         table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
-        table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION));
+        table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION),
+        PrivacyUnit.readFrom(table));
   }
 
   private static Schedule readSchedule(TomlTable table) {

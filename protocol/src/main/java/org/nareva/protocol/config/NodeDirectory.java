@@ -106,7 +106,9 @@ public final class NodeDirectory {
     boolean hasRun =
         Files.exists(dataDirectory) && (Files.exists(rosterFile) || hasEntries(dataDirectory));
     if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
-      ConfigFiles.createPrivate(policyFile, SitePolicy.create(roster.getSettings()).toToml());
+      ConfigFiles.createPrivate(
+          policyFile,
+          SitePolicy.create(roster.getSettings(), /* trustsTrainerClipping= */ false).toToml());
     }
     writer.write(rosterFile, roster.toBytes().toByteArray());
     return roster;

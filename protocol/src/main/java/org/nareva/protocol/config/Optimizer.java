@@ -10,15 +10,19 @@ public enum Optimizer {
 
   /** Estimates the intercept separately. Needs the built-in trainer. */
   @JsonProperty("calibrated")
-  CALIBRATED;
+  CALIBRATED,
+  /** Uses sums of patients' gradients. Needs the built-in trainer and the patient unit. */
+  @JsonProperty("nesterov")
+  NESTEROV;
 
   static Optimizer parse(String text) {
     return switch (text) {
       case "averaging" -> AVERAGING;
       case "calibrated" -> CALIBRATED;
+      case "nesterov" -> NESTEROV;
       default ->
           throw new IllegalArgumentException(
-              "expected \"calibrated\" or \"averaging\", got \"" + text + "\"");
+              "expected \"nesterov\", \"calibrated\" or \"averaging\", got \"" + text + "\"");
     };
   }
 }

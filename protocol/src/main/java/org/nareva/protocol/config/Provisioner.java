@@ -39,7 +39,10 @@ public final class Provisioner {
       Settings settings = federation.settings();
       Roster roster =
           rootKey.signRoster(federation.name(), FIRST_ROSTER_VERSION, settings, members);
-      String policy = SitePolicy.create(settings).toToml();
+      // Whoever runs init holds every site's files, and chose their trainer.
+      boolean trustsTrainer =
+          settings.unit() == PrivacyUnit.PATIENT && settings.optimizer() == Optimizer.AVERAGING;
+      String policy = SitePolicy.create(settings, trustsTrainer).toToml();
 
       Files.createDirectories(layout.path());
       rootKey.save(layout.getRootKeyFile());

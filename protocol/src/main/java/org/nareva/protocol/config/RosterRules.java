@@ -26,6 +26,7 @@ public final class RosterRules {
     Settings after = next.getSettings();
     // The saved model has this shape, and each site built and tried its trainer with these values.
     requireUnchanged("model.dimension", before.dimension(), after.dimension());
+    requireUnchanged("privacy.unit", before.unit(), after.unit());
     requireUnchanged("model.initial", before.initialModelSha256(), after.initialModelSha256());
     requireUnchanged("model.optimizer", before.optimizer(), after.optimizer());
     requireUnchanged("[records]", before.records(), after.records());

@@ -1,14 +1,17 @@
 package org.nareva.protocol.config;
 
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CalibratedOptimizer;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.RecordSchema;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.StatisticsQuery;
 import org.nareva.model.TrainingSettings;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Query;
 
 /**
  * The parameters of a federation, signed as part of its roster.
@@ -27,7 +30,8 @@ public record Settings(
     TrainingSettings training,
     @Nullable RecordSchema records,
     Schedule schedule,
-    @Nullable String initialModelSha256) {
+    @Nullable String initialModelSha256,
+    PrivacyUnit unit) {
 
   public static final int MAX_DIMENSION = 400_000_000;
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
@@ -54,8 +58,56 @@ public record Settings(
     // A format-1 roster has no such key.
     optimizer = Objects.requireNonNullElse(optimizer, Optimizer.AVERAGING);
     ConfigException.require(
-        optimizer == Optimizer.AVERAGING || initialModelSha256 == null,
+        optimizer != Optimizer.CALIBRATED || initialModelSha256 == null,
         "model.optimizer must be \"averaging\" when model.initial is set");
+    unit = Objects.requireNonNullElse(unit, PrivacyUnit.HOSPITAL);
+    ConfigException.require(
+        optimizer != (unit == PrivacyUnit.PATIENT ? Optimizer.CALIBRATED : Optimizer.NESTEROV),
+        "model.optimizer \"%s\" is not for privacy.unit \"%s\"",
+        optimizer.name().toLowerCase(Locale.ROOT),
+        unit);
+    if (optimizer == Optimizer.NESTEROV) {
+      requirePatientRecords(dimension, records);
+    }
+  }
+
+  /** Creates settings of the hospital unit. */
+  public Settings(
+      int dimension,
+      Budget budget,
+      int minSites,
+      double floorFraction,
+      double clipNorm,
+      double serverRate,
+      Optimizer optimizer,
+      TrainingSettings training,
+      @Nullable RecordSchema records,
+      Schedule schedule,
+      @Nullable String initialModelSha256) {
+    this(
+        dimension,
+        budget,
+        minSites,
+        floorFraction,
+        clipNorm,
+        serverRate,
+        optimizer,
+        training,
+        records,
+        schedule,
+        initialModelSha256,
+        PrivacyUnit.HOSPITAL);
+  }
+
+  private static void requirePatientRecords(int dimension, @Nullable RecordSchema records) {
+    ConfigException.require(
+        records == null || (records.patientId() != null && records.hasIndependentRows()),
+        "privacy.unit \"patient\" needs records.patient_id, and records.encoding 3 or later");
+    try {
+      var _ = new StatisticsQuery(dimension, records);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("model.dimension: " + e.getMessage(), e);
+    }
   }
 
   /** Returns the built-in model's defaults for a roster of twice {@code minSites} sites. */
@@ -75,10 +127,26 @@ public record Settings(
         /* initialModelSha256= */ null);
   }
 
+  public Settings withDimension(int newDimension) {
+    return new Settings(
+        newDimension,
+        budget,
+        minSites,
+        floorFraction,
+        clipNorm,
+        serverRate,
+        optimizer,
+        training,
+        records,
+        schedule,
+        initialModelSha256,
+        unit);
+  }
+
   /** Returns version 0 of a federation that has no initial model. */
   public Checkpoint createBuiltInModel() {
     return switch (optimizer) {
-      case AVERAGING -> ServerOptimizer.createInitial(dimension);
+      case AVERAGING, NESTEROV -> ServerOptimizer.createInitial(dimension);
       case CALIBRATED -> CalibratedOptimizer.createInitial(dimension);
     };
   }
@@ -103,7 +171,9 @@ public record Settings(
       return;
     }
     try {
-      Calibration.compute(dimension, siteCount, floor, budget.getAllowance());
+      for (Query query : unit.listQueries()) {
+        Calibration.compute(query, dimension, siteCount, floor, budget.getAllowance());
+      }
     } catch (IllegalArgumentException e) {
       throw new ConfigException("privacy: " + e.getMessage(), e);
     }

@@ -14,8 +14,15 @@ import org.nareva.privacy.Calibration;
  *
  * @param trainingDuration the time from the start of training until the release is sent, or null to
  *     derive it from the start-up trial
+ * @param unit the weakest unit that the site accepts
+ * @param trustsTrainerClipping whether an own trainer may clip each patient in place of the site
  */
-public record SitePolicy(Budget budget, int minSites, @Nullable Duration trainingDuration) {
+public record SitePolicy(
+    Budget budget,
+    int minSites,
+    @Nullable Duration trainingDuration,
+    PrivacyUnit unit,
+    boolean trustsTrainerClipping) {
   public SitePolicy {
     ConfigException.require(minSites >= 0, "min_sites must be 0 or more, not %d", minSites);
     ConfigException.require(
@@ -24,16 +31,26 @@ public record SitePolicy(Budget budget, int minSites, @Nullable Duration trainin
   }
 
   public SitePolicy(Budget budget, int minSites) {
-    this(budget, minSites, null);
+    this(budget, minSites, null, PrivacyUnit.HOSPITAL, false);
   }
 
   /** Returns the policy that accepts exactly the terms of {@code settings}. */
-  static SitePolicy create(Settings settings) {
-    return new SitePolicy(settings.budget(), settings.minSites());
+  static SitePolicy create(Settings settings, boolean trustsTrainerClipping) {
+    return new SitePolicy(
+        settings.budget(), settings.minSites(), null, settings.unit(), trustsTrainerClipping);
+  }
+
+  /** The hospital unit's guarantee implies the patient unit's, so every policy accepts it. */
+  public boolean acceptsUnit(PrivacyUnit rosterUnit) {
+    return rosterUnit == PrivacyUnit.HOSPITAL || rosterUnit == unit;
   }
 
   /** Returns why this policy declines some or all rounds under {@code settings}. */
   public Optional<String> findConflict(Settings settings) {
+    if (!acceptsUnit(settings.unit())) {
+      return Optional.of(
+          "the roster's noise protects each patient but not the hospital as a whole, so the site declines every round until policy.toml has unit = \"patient\"");
+    }
     if (budget.getAllowance() < settings.budget().getAllowance()) {
       return Optional.of(
           ("policy.toml allows less for one release than the roster's epsilon %s over %d rounds,"
@@ -59,16 +76,28 @@ public record SitePolicy(Budget budget, int minSites, @Nullable Duration trainin
                     table.get("delta").asDouble(),
                     table.get("planned_rounds").asLong()),
                 table.get("min_sites").asInt(),
-                table.find("training_duration").map(TomlValue::asDuration).orElse(null)));
+                table.find("training_duration").map(TomlValue::asDuration).orElse(null),
+                PrivacyUnit.readFrom(table),
+                table.get("trust_trainer_clipping", TomlValue::asBoolean, false)));
   }
 
   String toToml() {
-    return Mappers.TOML.writeValueAsString(
+    Map<String, Object> values =
         new TreeMap<>(
             Map.of(
-                "epsilon", budget.epsilon(),
-                "delta", budget.delta(),
-                "planned_rounds", budget.plannedRounds(),
-                "min_sites", minSites)));
+                "epsilon",
+                budget.epsilon(),
+                "delta",
+                budget.delta(),
+                "planned_rounds",
+                budget.plannedRounds(),
+                "min_sites",
+                minSites,
+                "unit",
+                unit.toString()));
+    if (trustsTrainerClipping) {
+      values.put("trust_trainer_clipping", true);
+    }
+    return Mappers.TOML.writeValueAsString(values);
   }
 }

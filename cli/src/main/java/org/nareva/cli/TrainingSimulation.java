@@ -1,0 +1,120 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.nareva.masking.Keystream;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.PatientTrainer;
+import org.nareva.model.ReadmissionTrainer;
+import org.nareva.model.RecordSource;
+import org.nareva.model.TimeBudget;
+import org.nareva.model.TrainingCopy;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.ServerStep;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.Version;
+
+/**
+ * A federation's rounds in one process, with the product's trainers, clipping, rounding, training
+ * copy and server step. There is no masking or network, and every site takes part with weight 1.
+ * One site's noise is drawn, and scaled to the deviation of the total.
+ */
+final class TrainingSimulation {
+  private final Settings settings;
+  private final List<RecordSource> sites;
+  private final Path copyFile;
+  private Checkpoint checkpoint;
+  private long round;
+
+  /** {@code copyFile} is overwritten in each round. */
+  TrainingSimulation(
+      Settings settings, List<RecordSource> sites, Checkpoint initial, Path copyFile) {
+    this.settings = settings;
+    this.sites = sites;
+    this.copyFile = copyFile;
+    checkpoint = initial;
+  }
+
+  /** Runs the next round, and returns its published weights. */
+  float[] runRound() throws IOException {
+    Version base = Version.newBuilder().setNumber(round).setRound(round).build();
+    round++;
+    Calibration calibration =
+        Calibration.compute(
+            RoundSpec.selectQuery(settings.unit(), base),
+            settings.dimension(),
+            sites.size(),
+            Calibration.computeFloor(settings.minSites(), settings.floorFraction(), sites.size()),
+            settings.budget().getAllowance());
+    FloatTensors model = readTrainingModel();
+    var sum = new AtomicLongArray(Release.getLength(settings.dimension()));
+    sites.parallelStream().forEach(records -> addContribution(records, model, calibration, sum));
+
+    int[] aggregate =
+        Release.create(
+            new float[settings.dimension()], 1, 1, calibration, Keystream.createSecret());
+    double noiseFactor =
+        calibration.getStandardDeviation(sites.size())
+            / calibration.withoutModulusSwitch().getStandardDeviation(1);
+    for (int index = 0; index < aggregate.length; index++) {
+      aggregate[index] =
+          (int)
+              Math.rint(
+                  (double) sum.get(index) / calibration.quantizationStep()
+                      + noiseFactor * aggregate[index]);
+    }
+    checkpoint =
+        ServerStep.createUnweighted(
+                settings, calibration, aggregate, sites.size(), settings.countRounds() - round)
+            .apply(checkpoint.optimizerState())
+            .withDescription(
+                new ModelDescription(
+                    "simulation", ModelDescription.Privacy.NOISED, settings.records()));
+    return checkpoint.weights().values();
+  }
+
+  private FloatTensors readTrainingModel() throws IOException {
+    Optional<byte[]> copy = TrainingCopy.encode(checkpoint);
+    return copy.isEmpty()
+        ? checkpoint.weights()
+        : TrainingCopy.read(Files.write(copyFile, copy.get()), settings.dimension());
+  }
+
+  /** {@code sum} is in grid units. */
+  private void addContribution(
+      RecordSource records, FloatTensors model, Calibration calibration, AtomicLongArray sum) {
+    try {
+      if (calibration.query().hasPatientUnit()) {
+        new PatientTrainer(records, settings.records())
+            .computeSum(model, calibration)
+            .roundValues(calibration, (index, value) -> addValue(sum, index, value));
+        return;
+      }
+      float[] update =
+          new ReadmissionTrainer(records, settings.training(), settings::clipNorm)
+              .computeUpdate(model, round, TimeBudget.createUnlimited());
+      int[] rounded = new int[sum.length()];
+      Release.roundUpdate(rounded, update, settings.clipNorm(), 1, Keystream.createSecret());
+      for (int index = 0; index < update.length; index++) {
+        addValue(sum, index, rounded[index]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void addValue(AtomicLongArray sum, int index, long value) {
+    if (value != 0) {
+      sum.addAndGet(index, value);
+    }
+  }
+}

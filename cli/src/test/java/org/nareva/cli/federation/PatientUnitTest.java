@@ -1,0 +1,95 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.nareva.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.CommandResult;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Settings;
+import org.nareva.site.Ledger;
+
+class PatientUnitTest {
+  private static final int ROUND_COUNT = 6;
+
+  @Test
+  void consentingSitesTrainAModelThatPassesTheAudit(@TempDir Path directory) throws Exception {
+    // Ward 0 has a rate of 30%, ward 1 of 10%, and each patient has two distant rows.
+    String rows =
+        IntStream.range(0, 4000)
+            .mapToObj(
+                row ->
+                    "%d,%d,%d,%d\n"
+                        .formatted(
+                            row % 2001,
+                            row % 2,
+                            row % 7,
+                            row % 20 < (row % 2 == 0 ? 6 : 2) ? 1 : 0))
+            .collect(Collectors.joining());
+    Path csv =
+        Files.writeString(directory.resolve("records.csv"), "id,ward,stay,readmitted\n" + rows);
+    String text =
+        """
+        name = "test"
+        privacy = { unit = "patient", epsilon = 20, planned_rounds = 10, min_sites = 8 }
+        schedule = { period = "0s", max_rounds = 6, start_paused = true }
+        model.dimension = 1000
+        records = { label = "readmitted", patient_id = "id", categorical = ["ward"], numeric = ["stay"] }
+        regions = [{ id = "north", sites = 9 }]
+        """;
+    Settings settings =
+        FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)).settings();
+    FederationFile file =
+        FederationFile.createLocal(settings, List.of(9), 1, 1)
+            .mapNodes(
+                node ->
+                    node.role() == Role.SITE
+                        ? node.withRecords(1, new RecordsConfig.Csv(csv))
+                        : node);
+    Path nodes = directory.resolve("federation");
+    try (var federation = new InProcessFederation(Provisioner.create(file, nodes))) {
+      Path consenting = federation.directory.getNodeFile("region-0-site-0");
+      Path declining = federation.directory.getNodeFile("region-0-site-8");
+      removeConsent(declining);
+      federation.usesBuiltInTrainer = true;
+      federation.startNodes();
+      federation.resumeTraining();
+      federation.awaitRoundEnd(ROUND_COUNT);
+
+      List<String> predictions = runCommand("model", "predict", nodes, csv).out().lines().toList();
+      assertThat(Double.parseDouble(predictions.get(1).substring(2))).isCloseTo(0.3, within(0.05));
+      assertThat(Double.parseDouble(predictions.get(2).substring(2))).isCloseTo(0.1, within(0.05));
+      assertThat(runCommand("model", "republish", nodes, 3).status()).isZero();
+      CommandResult audit =
+          AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");
+      assertThat(audit.status()).as(audit.err()).isZero();
+
+      assertThat(
+              Ledger.readEntries(
+                  federation.directory.loadNode("region-0-site-8").getDataDirectory()))
+          .isEmpty();
+      assertThat(runCommand("privacy", "report", declining).out())
+          .contains("covers any change to this hospital's records", "declines every round");
+      removeConsent(consenting);
+      assertThat(runCommand("privacy", "report", consenting).out())
+          .contains("covers **each patient**")
+          .doesNotContain("covers any change");
+    }
+  }
+
+  private static void removeConsent(Path nodeFile) throws IOException {
+    Path policy = nodeFile.resolveSibling("policy.toml");
+    Files.writeString(policy, Files.readString(policy).replaceFirst("unit = .*", ""));
+  }
+}

@@ -1,0 +1,190 @@
+package org.nareva.model;
+
+import java.util.Arrays;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Query;
+
+/**
+ * The server step of the built-in model under the patient unit. A statistics round refines the
+ * {@link FeatureStatistics}. A gradient round takes a Nesterov step, preconditioned by the
+ * features' variances, under a Gaussian prior that tightens with the noise. The published weights
+ * are an average of the iterates, each weighted by its step number.
+ *
+ * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
+ * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.
+ * journal/patient-unit.md has the measurements.
+ */
+public final class NesterovOptimizer {
+  private static final double PRIOR_VARIANCE = 0.09;
+  private static final double RATE = 0.15;
+  private static final double MOMENTUM = 0.7;
+  private static final int FULL_RATE_STEP_COUNT = 20;
+
+  /** Bounds a weight's change in one step. */
+  private static final double MAX_CHANGE = 1;
+
+  // The features whose gradients are tested for oscillation, beside the intercept.
+  private static final double MIN_MONITORED_VARIANCE = 0.01;
+  private static final int MAX_MONITORED_COUNT = 4096;
+
+  private final NesterovState state;
+  private final int[] aggregate;
+  private final Calibration calibration;
+  private final int siteCount;
+  private final double unit;
+
+  /** The deviation of each value of the aggregate, in clip norms. */
+  private final double noise;
+
+  /** The terms of the Newton step in one weight. */
+  private record Coordinate(double gradientUnit, double curvature, double ridge) {}
+
+  private NesterovOptimizer(
+      NesterovState state, int[] aggregate, Calibration calibration, int siteCount) {
+    this.state = state;
+    this.aggregate = aggregate;
+    this.calibration = calibration;
+    this.siteCount = siteCount;
+    unit = calibration.getUnit();
+    noise = unit * calibration.getStandardDeviation(siteCount);
+  }
+
+  /**
+   * Returns the next weights and state, and may overwrite the values of {@code previous}. A
+   * statistics round can also follow a first version of the {@link ServerOptimizer}.
+   *
+   * @param schema null for synthetic records
+   */
+  public static Checkpoint applyStep(
+      FloatTensors previous,
+      int[] aggregate,
+      Calibration calibration,
+      int siteCount,
+      @Nullable RecordSchema schema)
+      throws InvalidTensorFileException {
+    int dimension = calibration.dimension();
+    var query = new StatisticsQuery(dimension, schema);
+    NesterovState state = NesterovState.readFrom(previous, dimension, query.getLength());
+    var optimizer = new NesterovOptimizer(state, aggregate, calibration, siteCount);
+    if (calibration.query() == Query.PATIENT_STATISTICS) {
+      return state.createCheckpoint(optimizer.addStatistics(query));
+    }
+    FeatureStatistics statistics = FeatureStatistics.readFrom(previous, dimension);
+    optimizer.applyGradient(statistics);
+    return state.createCheckpoint(statistics);
+  }
+
+  private FeatureStatistics addStatistics(StatisticsQuery query) {
+    float[] values = state.values;
+    for (int index = 0; index < query.getLength(); index++) {
+      values[state.statisticsOffset + index] += (float) (unit * aggregate[index]);
+    }
+    state.contributionCount += siteCount;
+    state.noiseVariance += noise * noise;
+    state.previousGradient = new double[0];
+    FeatureStatistics statistics =
+        query.estimateStatistics(
+            Arrays.copyOfRange(values, state.statisticsOffset, state.velocityOffset),
+            Math.sqrt(state.noiseVariance),
+            state.contributionCount);
+    if (IntStream.range(0, state.dimension).allMatch(index -> values[index] == 0)) {
+      double odds = statistics.baseRate() / (1.0 - statistics.baseRate());
+      values[0] = (float) (StrictMath.log(odds) / EncodedRecord.INTERCEPT_VALUE);
+      values[state.iterateOffset] = values[0];
+    }
+    return statistics;
+  }
+
+  private void applyGradient(FeatureStatistics statistics) {
+    state.stepCount++;
+    var scales = new GradientScales(statistics, calibration);
+    var intercept =
+        new Coordinate(
+            unit / scales.computeInterceptScale(), siteCount * statistics.computeCurvature(1), 0);
+    Coordinate rare = createCoordinate(statistics, scales, 0);
+    int[] indices = statistics.indices();
+    var frequent = new Coordinate[indices.length];
+    Arrays.setAll(
+        frequent,
+        position -> createCoordinate(statistics, scales, statistics.variances()[position]));
+
+    DoubleStream monitored =
+        IntStream.range(0, indices.length)
+            .filter(position -> statistics.variances()[position] > MIN_MONITORED_VARIANCE)
+            .limit(MAX_MONITORED_COUNT)
+            .mapToDouble(position -> normalizeGradient(indices[position], frequent[position]));
+    dampOscillation(
+        DoubleStream.concat(DoubleStream.of(normalizeGradient(0, intercept)), monitored).toArray());
+
+    double rate = RATE * state.rateFactor * Math.min(1, FULL_RATE_STEP_COUNT / state.stepCount);
+    // The gradient is for centered features, and the weights are for the original ones.
+    double interceptChange = computeChange(0, intercept, rate);
+    for (int index = 1, position = 0; index < state.dimension; index++) {
+      boolean isFrequent = position < indices.length && indices[position] == index;
+      double change = computeChange(index, isFrequent ? frequent[position] : rare, rate);
+      if (isFrequent) {
+        interceptChange -= statistics.means()[position++] * change;
+      }
+      applyChange(index, change);
+    }
+    applyChange(0, interceptChange / EncodedRecord.INTERCEPT_VALUE);
+  }
+
+  private Coordinate createCoordinate(
+      FeatureStatistics statistics, GradientScales scales, double variance) {
+    double scale = scales.computeFeatureScale(variance);
+    double curvature = siteCount * statistics.computeCurvature(variance);
+    double noiseVariance = noise * noise / (scale * scale * state.stepCount);
+    return new Coordinate(
+        unit / scale, curvature, (1 + noiseVariance / curvature) / PRIOR_VARIANCE);
+  }
+
+  private double computeGradient(int index, Coordinate coordinate) {
+    return coordinate.gradientUnit * aggregate[index]
+        + coordinate.ridge * state.values[state.iterateOffset + index];
+  }
+
+  /** Returns the gradient in deviations of its noise. */
+  private double normalizeGradient(int index, Coordinate coordinate) {
+    return computeGradient(index, coordinate) / coordinate.gradientUnit * unit / noise;
+  }
+
+  /** Halves the rate if a gradient well above the noise has reversed its direction. */
+  private void dampOscillation(double[] gradient) {
+    double[] previous = state.previousGradient;
+    state.previousGradient = gradient;
+    if (previous.length == gradient.length
+        && computeDotProduct(gradient, previous) < -0.5 * computeDotProduct(previous, previous)
+        && computeDotProduct(gradient, gradient) > 4.0 * gradient.length) {
+      state.rateFactor /= 2;
+      state.previousGradient = new double[0];
+      Arrays.fill(state.values, state.velocityOffset, state.values.length, 0);
+    }
+  }
+
+  /** Also updates the velocity. */
+  private double computeChange(int index, Coordinate coordinate, double rate) {
+    double step = computeGradient(index, coordinate) / (coordinate.curvature + coordinate.ridge);
+    double velocity = MOMENTUM * state.values[state.velocityOffset + index] + step;
+    state.values[state.velocityOffset + index] = (float) velocity;
+    return Math.clamp(-rate * (step + MOMENTUM * velocity), -MAX_CHANGE, MAX_CHANGE);
+  }
+
+  private void applyChange(int index, double change) {
+    float[] values = state.values;
+    double iterate = values[state.iterateOffset + index] + change;
+    values[state.iterateOffset + index] = (float) iterate;
+    values[index] += (float) (2 / (state.stepCount + 1) * (iterate - values[index]));
+  }
+
+  private static double computeDotProduct(double[] left, double[] right) {
+    double sum = 0;
+    for (int i = 0; i < left.length; i++) {
+      sum += left[i] * right[i];
+    }
+    return sum;
+  }
+}

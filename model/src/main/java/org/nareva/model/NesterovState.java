@@ -1,0 +1,93 @@
+package org.nareva.model;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The state of the {@link NesterovOptimizer}: four tensors in one array, and scalars in the
+ * metadata. Mutable.
+ */
+final class NesterovState {
+  private static final String SCALARS = "nesterov_scalars";
+  private static final String PREVIOUS_GRADIENT = "previous_gradient";
+
+  final int dimension;
+
+  /** Starts with the average, which is the published model. */
+  final float[] values;
+
+  final int iterateOffset;
+  final int statisticsOffset;
+  final int velocityOffset;
+
+  double stepCount;
+
+  /** Halved whenever the iterate oscillates. */
+  double rateFactor = 1;
+
+  /** Of all statistics rounds. */
+  double contributionCount;
+
+  /** Of each value of the statistics tensor. */
+  double noiseVariance;
+
+  /** The last gradient at the coordinates that are tested for oscillation; may be empty. */
+  double[] previousGradient = {};
+
+  private NesterovState(int dimension, float[] values) {
+    this.dimension = dimension;
+    this.values = values;
+    iterateOffset = dimension;
+    statisticsOffset = 2 * dimension;
+    velocityOffset = values.length - dimension;
+  }
+
+  /**
+   * Shares the values of this optimizer's {@code state}, or starts from those of a first version.
+   */
+  static NesterovState readFrom(FloatTensors state, int dimension, int statisticsLength)
+      throws InvalidTensorFileException {
+    int valueCount = 3 * dimension + statisticsLength;
+    if (!FeatureStatistics.isAttached(state)) {
+      Dimensions.requireMatch(state.values(), dimension);
+      var result = new NesterovState(dimension, Arrays.copyOf(state.values(), valueCount));
+      System.arraycopy(state.values(), 0, result.values, result.iterateOffset, dimension);
+      return result;
+    }
+    Dimensions.requireMatch(state.values(), valueCount);
+    var result = new NesterovState(dimension, state.values());
+    double[] scalars = new double[5];
+    MetadataNumbers.parseInto(scalars, state, SCALARS);
+    result.stepCount = scalars[0];
+    result.rateFactor = scalars[1];
+    result.contributionCount = scalars[2];
+    result.noiseVariance = scalars[3];
+    result.previousGradient = new double[Math.clamp((long) scalars[4], 0, dimension)];
+    if (result.previousGradient.length > 0) {
+      MetadataNumbers.parseInto(result.previousGradient, state, PREVIOUS_GRADIENT);
+    }
+    return result;
+  }
+
+  Checkpoint createCheckpoint(FeatureStatistics statistics) {
+    float[] weights = Arrays.copyOf(values, dimension);
+    ServerOptimizer.requireFinite(weights);
+    Map<String, String> metadata = new HashMap<>(statistics.toMetadata());
+    double[] scalars = {
+      stepCount, rateFactor, contributionCount, noiseVariance, previousGradient.length
+    };
+    metadata.put(SCALARS, MetadataNumbers.formatArray(scalars));
+    metadata.put(PREVIOUS_GRADIENT, MetadataNumbers.formatArray(previousGradient));
+    var layout =
+        new TensorLayout(
+            List.of(
+                new TensorLayout.Tensor("average", List.of(dimension)),
+                new TensorLayout.Tensor("iterate", List.of(dimension)),
+                new TensorLayout.Tensor("statistics", List.of(velocityOffset - statisticsOffset)),
+                new TensorLayout.Tensor("velocity", List.of(dimension))));
+    return new Checkpoint(
+        ModelFile.createTensors(weights), new FloatTensors(layout, values, metadata));
+  }
+}

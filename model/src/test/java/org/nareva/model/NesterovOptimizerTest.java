@@ -1,0 +1,104 @@
+package org.nareva.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Query;
+import org.nareva.privacy.Release;
+
+class NesterovOptimizerTest {
+  private static final int SITE_COUNT = 8;
+
+  @TempDir Path directory;
+
+  /**
+   * Saved versions are audited against this step, so another hash needs a new mechanism version.
+   */
+  @Test
+  void stepAndCopyAreReproducibleBitForBit() throws Exception {
+    Checkpoint checkpoint = runSteps(1000);
+    var digest = MessageDigest.getInstance("SHA-256");
+    var output = new DigestOutputStream(OutputStream.nullOutputStream(), digest);
+    Safetensors.writeFloats(output, checkpoint.optimizerState());
+    output.write(TrainingCopy.encode(checkpoint).orElseThrow());
+
+    assertThat(HexFormat.of().formatHex(digest.digest()))
+        .isEqualTo("60adfe8cf6d771d160ef0ec62065f979f76af54977701f14fcc2afa61d85ce5a");
+  }
+
+  @Test
+  void copyHasTheIterateWhereTheAverageIsLargest() throws IOException {
+    int dimension = 1_000_000;
+    Checkpoint checkpoint = runSteps(dimension);
+    byte[] copy = TrainingCopy.encode(checkpoint).orElseThrow();
+
+    float[] weights = readCopy(copy, dimension).values();
+
+    float[] state = checkpoint.optimizerState().values();
+    float threshold = SparseCopy.findThreshold(state, 1, dimension, 100_000);
+    assertThat(copy.length).isLessThan(400_000);
+    assertThat(Arrays.copyOf(weights, 20))
+        .isEqualTo(Arrays.copyOfRange(state, dimension, dimension + 20));
+    assertThat(IntStream.range(0, dimension).filter(index -> Math.abs(state[index]) >= threshold))
+        .hasSizeGreaterThan(90_000)
+        .allMatch(index -> Math.abs(weights[index] - state[dimension + index]) < 1e-3);
+  }
+
+  @Test
+  void damagedCopyIsDecodedOrRefused() throws IOException {
+    byte[] copy = TrainingCopy.encode(runSteps(40)).orElseThrow();
+    int refusalCount = 0;
+    for (int length = 8; length < copy.length; length++) {
+      byte[] flipped = copy.clone();
+      flipped[length] ^= (byte) 0x80;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(copy, length))) {
+        try {
+          assertThat(readCopy(damaged, 40).values()).hasSize(40);
+        } catch (InvalidTensorFileException _) {
+          refusalCount++;
+        }
+      }
+    }
+    assertThat(refusalCount).isGreaterThan(copy.length);
+  }
+
+  private FloatTensors readCopy(byte[] copy, int dimension) throws IOException {
+    return TrainingCopy.read(Files.write(directory.resolve("copy"), copy), dimension);
+  }
+
+  /** Features 1 to 19 are frequent, and the gradients are noise. */
+  private static Checkpoint runSteps(int dimension) throws IOException {
+    var random = new Random(1);
+    RecordSchema schema = RecordSchema.create("y", null, null, List.of("a"), List.of("b"), null);
+    Checkpoint checkpoint = ServerOptimizer.createInitial(dimension);
+    for (int round = 0; round < 5; round++) {
+      Query query = round % 3 == 0 ? Query.PATIENT_STATISTICS : Query.PATIENT_GRADIENT;
+      int[] aggregate = new int[Release.getLength(dimension)];
+      Arrays.setAll(
+          aggregate,
+          index ->
+              random.nextInt(101)
+                  - 50
+                  + (query == Query.PATIENT_STATISTICS && index < 20 ? 9000 / (index + 1) : 0));
+      Calibration calibration =
+          Calibration.compute(query, dimension, SITE_COUNT, SITE_COUNT, 1L << 33);
+      checkpoint =
+          NesterovOptimizer.applyStep(
+              checkpoint.optimizerState(), aggregate, calibration, SITE_COUNT, schema);
+    }
+    return checkpoint;
+  }
+}

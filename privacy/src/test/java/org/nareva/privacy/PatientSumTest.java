@@ -1,0 +1,73 @@
+package org.nareva.privacy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PatientSumTest {
+  private static final int DIMENSION = 2000;
+  private static final long ALLOWANCE = new Budget(3, 1e-6, 20).getAllowance();
+
+  /** The sparse part cancels the center except at coordinate 2, which the site lacks. */
+  @Test
+  void cancellationDoesNotHideAnyOfTheNorm() {
+    Calibration calibration =
+        Calibration.compute(Query.PATIENT_GRADIENT, DIMENSION, 8, 8, ALLOWANCE);
+    for (double factor = 1e-300; factor < Double.POSITIVE_INFINITY; factor *= 7) {
+      double[] center = {3, 4, 1e-9};
+      var sum = new PatientSum(new int[] {1, 0}, new int[] {0, 1, 2}, center);
+      sum.addValue(0, factor * center[1]);
+      sum.addValue(1, factor * center[0]);
+      sum.subtractCenter(factor);
+      sum.commitPatient();
+
+      double[] squaredNorm = {0};
+      sum.computeTotal()
+          .roundValues(calibration, (_, value) -> squaredNorm[0] += Math.pow((double) value, 2));
+      assertThat(Math.sqrt(squaredNorm[0])).isLessThanOrEqualTo(calibration.getBound());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PATIENT_GRADIENT, 8, 1",
+    "PATIENT_GRADIENT, 1400, 1",
+    "PATIENT_GRADIENT, 3000, 2000",
+    "PATIENT_STATISTICS, 8, 1",
+    "PATIENT_STATISTICS, 1400, 2000"
+  })
+  void largestSumsFitTheModulusAndPassTheNormCheckThatUniformValuesFail(
+      Query query, int siteCount, int valueCount) {
+    Calibration calibration =
+        Calibration.compute(query, DIMENSION, siteCount, siteCount, ALLOWANCE);
+    float[] update = new float[DIMENSION];
+    Arrays.fill(update, 0, valueCount, -Float.MAX_VALUE);
+    SiteSum sum = SiteSum.fromTrustedUpdate(update, 1);
+    int[] remainders = new int[Release.getLength(DIMENSION)];
+    int[] quotients = sum.splitValues(calibration, remainders);
+    long step = calibration.quantizationStep();
+    int[] total = new int[remainders.length];
+    var random = new Random(1);
+    double deviation = calibration.getStandardDeviation(siteCount);
+
+    sum.roundValues(
+        calibration,
+        (index, value) -> {
+          assertThat(quotients[index] * step + remainders[index]).isEqualTo(value);
+          double signal = siteCount * ((double) value / (double) step);
+          assertThat(Math.abs(signal) + 11.7 * deviation).isLessThan(calibration.modulus() / 2.0);
+          total[index] = (int) random.nextGaussian(signal, deviation);
+        });
+
+    assertThat(quotients[0]).isNegative();
+    assertThat(calibration.getCost()).isBetween(1L, ALLOWANCE);
+    assertThat(calibration.isWithinNormBound(total, siteCount)).isTrue();
+    int[] uniform =
+        random.ints(total.length, -calibration.modulus() / 2, calibration.modulus() / 2).toArray();
+    assertThat(calibration.isWithinNormBound(uniform, siteCount)).isFalse();
+  }
+}
