@@ -1,5 +1,6 @@
 package org.nareva.aggregator.group;
 
+import org.nareva.replication.PayloadArchive;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Locale;
@@ -44,10 +45,11 @@ public final class AppliedState implements ReplicatedState {
   /** Raised only when the round, its phase, the rosters or the leadership changes. */
   public final Signal viewChanged = new Signal();
 
+  public final FileIndex files = new FileIndex();
+
   private final Tier tier;
   private final Consumer<AggregatorEvent> listener;
   private final BooleanSupplier isLeader;
-  private final Set<BlobId> versionArtifacts = ConcurrentHashMap.newKeySet();
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
   AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
@@ -63,7 +65,7 @@ public final class AppliedState implements ReplicatedState {
   /** Returns whether clients may download {@code id}. A child's payload is never served. */
   public boolean isPublished(BlobId id) {
     Round round = current.state().getRound();
-    return versionArtifacts.contains(id)
+    return files.isPublished(current.state(), id)
         || (round.hasModel() && Blobs.toId(round.getModel()).equals(id));
   }
 
@@ -115,8 +117,7 @@ public final class AppliedState implements ReplicatedState {
   public Set<BlobId> getPayloadsInUse() {
     GroupState state = current.state();
     Round round = state.getRound();
-    Set<BlobId> inUse = new HashSet<>(versionArtifacts);
-    Derivations.listPendingFiles(state).forEach(file -> inUse.remove(Blobs.toId(file)));
+    Set<BlobId> inUse = new HashSet<>();
     Derivations.listTemporaryFiles(state).forEach(file -> inUse.add(Blobs.toId(file)));
     if (tier == Tier.REGIONAL && round.hasModel()) {
       inUse.add(Blobs.toId(round.getModel()));
@@ -131,13 +132,17 @@ public final class AppliedState implements ReplicatedState {
   public Set<BlobId> getPayloadsReserved() {
     Round round = current.state().getRound();
     Set<BlobId> reserved = new HashSet<>();
-    Derivations.listPendingFiles(current.state()).forEach(file -> reserved.add(Blobs.toId(file)));
     if (!Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
       round.getChildrenList().stream()
           .filter(child -> child.hasOffer() && Rounds.isUndecided(child))
           .forEach(child -> reserved.add(getPayloadId(child)));
     }
     return reserved;
+  }
+
+  @Override
+  public PayloadArchive getArchive() {
+    return files.archive;
   }
 
   @Override
@@ -148,7 +153,7 @@ public final class AppliedState implements ReplicatedState {
 
   private void publishState(GroupState next) {
     TimedState previous = current;
-    updateVersionArtifacts(previous.state(), next);
+    files.update(previous.state(), next);
     int knownRosterCount = previous.state().getRostersCount();
     Round previousRound = previous.state().getRound();
     boolean newRound = next.getRound().getNumber() != previousRound.getNumber();
@@ -162,15 +167,6 @@ public final class AppliedState implements ReplicatedState {
     stateChanged.raise();
     if (newPhase || next.getRostersCount() != knownRosterCount) {
       viewChanged.raise();
-    }
-  }
-
-  private void updateVersionArtifacts(GroupState previous, GroupState next) {
-    if (StoredFiles.mayDiffer(previous, next)) {
-      Set<BlobId> files =
-          StoredFiles.listFiles(next).stream().map(Blobs::toId).collect(Collectors.toSet());
-      versionArtifacts.addAll(files);
-      versionArtifacts.retainAll(files);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.recovery;
 
+import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.versions.FileRepair;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -24,7 +26,6 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.aggregator.v1.WitnessedPrefix;
-import org.nareva.aggregator.versions.FileRecovery;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.Versions;
@@ -56,10 +57,12 @@ public final class NationalRecovery {
   private final RegionClients regions;
   private final Witnesses witnesses;
   private final KeyHolders keyHolders;
+  private final FileRepair files;
   private final Map<BlobRef, Roster> rostersByFile = new ConcurrentHashMap<>();
 
   public NationalRecovery(
-      LocalReplica replica, RegionClients regions, Witnesses witnesses, KeyHolders keyHolders) {
+      LocalReplica replica, RegionClients regions, Witnesses witnesses, KeyHolders keyHolders, FileRepair files) {
+    this.files = files;
     this.replica = replica;
     this.regions = regions;
     this.witnesses = witnesses;
@@ -76,7 +79,10 @@ public final class NationalRecovery {
     if (source.isPresent()) {
       restoreRecords(source.get().page());
     }
-    new FileRecovery(replica, regions, answers).restoreFiles();
+    for (Answer answer : answers) {
+      restoreSignatures(answer.page().getHead());
+    }
+    files.checkVersions();
     // A region that causes a recovery of a running group must prove that with a signed record.
     boolean mayBeRestored = source.isPresent() || replica.confirmation.getConfirmedTerm() < term;
     FinishRecovery finish =
@@ -89,6 +95,7 @@ public final class NationalRecovery {
     replica.commit(
         Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)),
         RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());
+    files.checkRound();
     replica.confirmation.confirmTerm(term);
     if (source.isPresent() || finish.getUsedRound() > 0) {
       LOGGER.warn(
@@ -186,6 +193,17 @@ public final class NationalRecovery {
         () -> Rosters.getLast(replica.getState()).getVersion() >= version,
         Witnesses.CALL_TIMEOUT)) {
       throw new IOException("roster " + version + " is not committed yet");
+    }
+  }
+
+  /** Adopts {@code head} if it signs a record that the group has, but has not seen witnessed. */
+  private void restoreSignatures(ChainHead head) throws IOException, InterruptedException {
+    GroupState state = replica.getState();
+    ByteString record = head.getVersion().getRecord();
+    if (RecordChains.containsRecord(state.getVersionsList(), record)
+        && StoredFiles.isDiscardable(state, Versions.parse(record).getNumber())
+        && head.getVersion().getRosterVersion() >= state.getRecovery().getWitnessed().getRosterVersion()) {
+      restoreRecords(ChainPage.newBuilder().setHead(head).addRecords(record).build());
     }
   }
 

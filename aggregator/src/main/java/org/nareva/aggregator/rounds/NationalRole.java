@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.versions.FileRepair;
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -74,6 +75,7 @@ public final class NationalRole implements TierRole {
   private final ModelPublisher publisher;
   private final VersionDeriver deriver;
   private final DerivationScheduler derivationScheduler;
+  private final FileRepair fileRepair;
   private final VersionSigner signer;
   private final SignatureCollector signatures;
   private final RegionClients regions;
@@ -94,6 +96,7 @@ public final class NationalRole implements TierRole {
     signer = new VersionSigner(replica, deriver);
     signatures = new SignatureCollector(replica, signer);
     regions = new RegionClients(replica.config);
+    fileRepair = new FileRepair(replica, deriver, regions);
     witnesses = new Witnesses(replica, regions, signatures);
     publisher = new ModelPublisher(replica, witnesses);
     continuity = new ContinuityProbe(replica);
@@ -250,7 +253,7 @@ public final class NationalRole implements TierRole {
     switch ((Action.National) action) {
       case Action.Initialize _ -> versionWriter.saveInitial();
       case Action.Recover recovery ->
-          new NationalRecovery(replica, regions, witnesses, keyHolders)
+          new NationalRecovery(replica, regions, witnesses, keyHolders, fileRepair)
               .recoverGroup(recovery.term());
       case Action.UpdateWitness update -> witnesses.updateWitness(update.regionId());
       case Action.CollectKeys collection -> keys.collectKeys(collection.round());
@@ -294,6 +297,7 @@ public final class NationalRole implements TierRole {
   @Override
   public void close() {
     derivationScheduler.close();
+    fileRepair.close();
     continuity.close();
     regions.close();
     signatures.close();

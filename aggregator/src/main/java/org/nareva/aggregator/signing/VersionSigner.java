@@ -1,5 +1,6 @@
 package org.nareva.aggregator.signing;
 
+import org.nareva.aggregator.versions.RollbackGuard;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -42,6 +43,7 @@ public final class VersionSigner {
   private final LocalReplica replica;
   private final RecordValidator validator;
   private final VersionDeriver deriver;
+  private final RollbackGuard rollbackGuard;
   private final Set<ByteString> refusedHashes = ConcurrentHashMap.newKeySet();
   private final Set<ByteString> validatedHashes = ConcurrentHashMap.newKeySet();
 
@@ -53,6 +55,7 @@ public final class VersionSigner {
   public VersionSigner(LocalReplica replica, VersionDeriver deriver) {
     this.deriver = deriver;
     this.replica = replica;
+    rollbackGuard = new RollbackGuard(replica.getPayloads());
     validator = RecordValidator.create(replica);
   }
 
@@ -90,6 +93,7 @@ public final class VersionSigner {
         if (version.hasManifest() && version.getFormatVersion() != 1) {
           deriver.verifyVersion(state, version);
         }
+        rollbackGuard.admitRecord(state, version);
         validatedHashes.add(hash);
       }
     } catch (RefusedException e) {

@@ -58,6 +58,11 @@ public final class Derivations {
         version.getAggregate());
   }
 
+  /** Returns the number of versions if none is pending. */
+  public static int getFirstPendingNumber(GroupState state) {
+    return state.getPendingVersionsCount() == 0 ? state.getVersionsCount() : (int) state.getPendingVersions(0).getNumber();
+  }
+
   /** Returns the pending versions, oldest first. */
   public static List<Version> listPendingVersions(GroupState state) {
     return state.getPendingVersionsList().stream()

@@ -25,6 +25,7 @@ public final class RecoveryTransitions {
       case SET_WITNESSED -> setWitnessed(state, command.getSetWitnessed());
       case RESTORE_RECORDS -> restoreRecords(state, command.getRestoreRecords());
       case RESTORE_FILES -> restoreFiles(state, command.getRestoreFiles());
+      case LOSE_FILES -> StoredFiles.loseFiles(state, command.getLoseFiles());
       case FINISH -> finishRecovery(state, command.getFinish());
       case KIND_NOT_SET -> throw new IllegalStateException("recovery command has an unknown kind");
     };
@@ -83,6 +84,12 @@ public final class RecoveryTransitions {
                 >= recovery.getWitnessed().getRosterVersion(),
         "the recovered head is signed under an outdated roster");
     if (records.isEmpty()) {
+      ByteString headRecord = restore.getHead().getVersion().getRecord();
+      long headNumber = Versions.parse(headRecord).getNumber();
+      if (RecordChains.containsRecord(chain, headRecord) && StoredFiles.isDiscardable(state, headNumber)) {
+        // A backup may lack the summaries, without which no replica would sign its last records.
+        return setRecovery(state, recovery.toBuilder().setRecoveredHead(restore.getHead()).setRecoveredCount(headNumber + 1));
+      }
       // An interrupted recovery may have stored a head whose record it did not add.
       return recovery.getInProgress()
           ? setRecovery(state, recovery.toBuilder().setRecoveredHead(restore.getHead()))

@@ -1,35 +1,66 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.RecoveryState;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.ChainHead;
-
-/** The files of versions and rosters that a group keeps and serves. */
+import org.nareva.protocol.v1.Reason;
+/** Which files a group stores, and the transitions for versions whose files it lacks. */
 public final class StoredFiles {
   private StoredFiles() {}
 
-  /** Returns false for most commands, in constant time. */
-  public static boolean mayDiffer(GroupState previous, GroupState next) {
-    return previous.getVersionsCount() != next.getVersionsCount()
-        || previous.getRostersCount() != next.getRostersCount()
-        || !previous.getWitness().equals(next.getWitness())
-        || !previous.getRecovery().equals(next.getRecovery());
+  /** Returns the files that the national group stores for version {@code number}. */
+  public static List<BlobRef> listVersionFiles(GroupState state, int number) {
+    return RecordChains.getFiles(state.getVersions(number));
   }
 
-  public static List<BlobRef> listFiles(GroupState state) {
+  /** Returns the rosters, and a region's copies of versions' files. */
+  public static List<BlobRef> listOtherFiles(GroupState state) {
     List<BlobRef> files = new ArrayList<>(state.getWitness().getFilesList());
-    for (int number = 0; number < state.getVersionsCount(); number++) {
-      if (RecoveryTransitions.hasFiles(state, number)) {
-        files.addAll(RecordChains.getFiles(state.getVersions(number)));
-      }
-    }
     state.getRostersList().forEach(roster -> files.add(roster.getFile()));
-    Stream.of(state.getWitness().getHead(), state.getRecovery().getRecoveredHead())
-        .filter(ChainHead::hasRoster)
-        .forEach(head -> files.add(head.getRoster()));
+    listHeadRosters(state).stream().filter(file -> !file.getHash().isEmpty()).forEach(files::add);
     return files;
+  }
+
+  /** Returns whether the files of {@code next} are those of {@code previous} and of new versions. */
+  public static boolean isExtension(GroupState previous, GroupState next) {
+    int count = previous.getVersionsCount();
+    return next.getVersionsCount() >= count
+        && (count == 0 || next.getVersions(count - 1).equals(previous.getVersions(count - 1)))
+        && previous.getRostersCount() == next.getRostersCount()
+        && listHeadRosters(previous).equals(listHeadRosters(next))
+        && previous.getWitness().getFilesList().equals(next.getWitness().getFilesList())
+        && previous.getRecovery().getMissingVersionsList().equals(next.getRecovery().getMissingVersionsList());
+  }
+
+  /** Returns whether no region is known to store version {@code number}. Format 1 had no witness. */
+  public static boolean isDiscardable(GroupState state, long number) {
+    RecoveryState recovery = state.getRecovery();
+    return number >= Longs.max(1, recovery.getWitnessed().getCount(), recovery.getRecoveredCount())
+        && number < state.getVersionsCount()
+        && Rounds.parseVersion(state.getVersions((int) number)).getFormatVersion() > 1;
+  }
+
+  /** Marks version {@code number} as missing or, if it was never served, discards it and all later ones. */
+  static GroupState loseFiles(GroupState state, long number) {
+    if (number < 0 || number >= state.getVersionsCount()) {
+      throw new RefusedException(Reason.ROUND_NOT_READY, "version " + number + " does not exist");
+    }
+    if (isDiscardable(state, number)) {
+      return Derivations.retainPending(state, 0, number).toBuilder()
+          .clearVersions()
+          .addAllVersions(state.getVersionsList().subList(0, (int) number))
+          .build();
+    }
+    Set<Long> missingNumbers = new TreeSet<>(state.getRecovery().getMissingVersionsList());
+    missingNumbers.add(number);
+    GroupState.Builder next = state.toBuilder();
+    next.getRecoveryBuilder().setInProgress(true).clearMissingVersions().addAllMissingVersions(missingNumbers);
+    return next.build();
   }
 }

@@ -21,17 +21,16 @@ import org.nareva.protocol.v1.Version;
 
 /**
  * On every national replica, runs each step of a derivation as soon as its input arrives, so that
- * the signer finds the results cached. Also derives again the files that no peer can supply.
+ * the signer finds the results cached.
  */
 public final class DerivationScheduler implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(5);
 
   private final LocalReplica replica;
   private final SummaryVerifier summaryVerifier;
   private final VersionDeriver deriver;
   private final WarmUp warmUp;
-  private final List<Thread> threads;
+  private final Thread thread;
 
   public DerivationScheduler(
       LocalReplica replica, SummaryVerifier summaryVerifier, VersionDeriver deriver) {
@@ -39,15 +38,12 @@ public final class DerivationScheduler implements AutoCloseable {
     this.summaryVerifier = summaryVerifier;
     this.deriver = deriver;
     warmUp = new WarmUp(replica);
-    threads =
-        List.of(
-            Thread.ofPlatform().daemon().name("derivation").start(this::runDerivationLoop),
-            Thread.ofPlatform().daemon().name("derivation-repair").start(this::runRepairLoop));
+    thread = Thread.ofPlatform().daemon().name("derivation").start(this::runDerivationLoop);
   }
 
   @Override
   public void close() {
-    threads.forEach(Thread::interrupt);
+    thread.interrupt();
   }
 
   private void runDerivationLoop() {
@@ -91,43 +87,4 @@ public final class DerivationScheduler implements AutoCloseable {
     }
   }
 
-  private void runRepairLoop() {
-    try {
-      while (true) {
-        Thread.sleep(REPAIR_INTERVAL);
-        GroupState state = replica.getState();
-        // Ascending, since each derivation reads the previous version's optimizer state.
-        for (int number = 0; number < state.getRecovery().getWitnessed().getCount(); number++) {
-          if (replica.group.isReady() && RecoveryTransitions.hasFiles(state, number)) {
-            repairVersion(state, Rounds.parseVersion(state.getVersions(number)));
-          }
-        }
-      }
-    } catch (InterruptedException _) {
-      // The node is closing.
-    }
-  }
-
-  private void repairVersion(GroupState state, Version version) {
-    try {
-      if (!Derivations.getDerivedFiles(version).stream().allMatch(this::tryFetchFile)
-          && !deriver.deriveVersion(state, version).equals(version)) {
-        throw new IOException(
-            "the derived files of version " + version.getNumber() + " differ from its record");
-      }
-    } catch (IOException | RuntimeException e) {
-      replica.listener.accept(new AggregatorEvent.StepFailed("DeriveVersion", e));
-    }
-  }
-
-  private boolean tryFetchFile(BlobRef file) {
-    try {
-      if (!replica.getPayloads().contains(Blobs.toId(file))) {
-        var _ = replica.getPayloads().getFile(Blobs.toId(file));
-      }
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
 }

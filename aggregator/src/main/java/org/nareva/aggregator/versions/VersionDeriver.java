@@ -1,5 +1,11 @@
 package org.nareva.aggregator.versions;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import org.nareva.aggregator.state.RecordChains;
+import org.nareva.aggregator.state.RecoveryTransitions;
+import org.nareva.model.FloatTensors;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -89,6 +95,24 @@ public final class VersionDeriver {
         derivation.totalFingerprint().toArray(), summaries, derivation.spec());
   }
 
+  /** Stores {@code file} if it follows from other files or from the configuration. */
+  void storeFile(BlobRef file) throws IOException, InterruptedException {
+    GroupState state = replica.getState();
+    Optional<Integer> number = replica.applied.files.findDerivingVersion(Blobs.toId(file));
+    ByteString roster = replica.getRoster().toBytes();
+    if (number.isPresent()) {
+      Version previous = Rounds.parseVersion(state.getVersions(number.get() - 1));
+      // The search for a lost state would recurse through every lost version.
+      if (RecoveryTransitions.hasFiles(state, previous.getNumber()) || isStored(previous.getOptimizerState())) {
+        var _ = deriveVersion(state, Rounds.parseVersion(state.getVersions(number.get())));
+      }
+    } else if (Hashes.compute(roster).equals(file.getHash())) {
+      var _ = replica.getPayloads().put(roster::writeTo);
+    } else if (state.getVersionsCount() > 0 && RecordChains.getFiles(state.getVersions(0)).contains(file)) {
+      var _ = new VersionWriter(replica).putInitial(Rounds.parseVersion(state.getVersions(0)).getFormatVersion());
+    }
+  }
+
   /** Waits for {@code file} if this replica is expected to derive it now. */
   void awaitFile(BlobRef file) throws InterruptedException {
     if (Derivations.listPendingFiles(replica.getState()).contains(file)) {
@@ -111,46 +135,43 @@ public final class VersionDeriver {
   private Derivation computeDerivation(GroupState state, Version inputs)
       throws IOException, InterruptedException {
     Version previous = Rounds.parseVersion(state.getVersions((int) inputs.getNumber() - 1));
-    Roster roster = readRoster(inputs.getRoster());
-    // The key holders verified the headers' signatures, and RecordValidator checks their approvals.
-    RoundManifest manifest =
-        RoundManifest.verify(readFile(inputs.getManifest()), roster, _ -> true);
+    FloatTensors previousState = readState(state, previous);
+    RoundInputs round = RoundInputs.readFiles(replica, inputs);
+    RoundManifest manifest = round.manifest();
     RoundSpec spec = manifest.getSpec();
-    int[] aggregate = PayloadFormat.readAggregate(getFile(inputs.getPackedAggregate()), spec);
     int[] keySum = Safetensors.readInts(getFile(inputs.getKeySum()), "key_sum");
     int[] totalFingerprint =
         summaryVerifier
             .createSecretFingerprint(spec)
-            .compute(Unmasking.verifyAggregate(aggregate, keySum, manifest));
+            .compute(Unmasking.verifyAggregate(round.aggregate(), keySum, manifest));
     try (var files = new VersionFiles(replica.getPayloads())) {
-      files.startWrite(
-          Version.Builder::setAggregate,
-          output -> Safetensors.writeInts(output, "aggregate", aggregate));
-      files.startModelWrites(
-          ServerStep.create(roster, spec, aggregate, manifest.getHeaders())
-              .apply(getFile(previous.getOptimizerState()))
-              .withDescription(ModelDescriptions.create(roster, Privacy.NOISED)));
+      files.startWrite(Version.Builder::setAggregate, round::writeAggregate);
+      files.startModelWrites(round.applyStep(previousState));
       Version version =
           files.awaitWrites(inputs.toBuilder()).setSiteCount(manifest.getHeaders().size()).build();
       filesWritten.raise();
       return new Derivation(
           version,
-          roster,
+          round.roster(),
           spec,
           manifest.getMessage().getRegionsList().stream().map(ManifestRegion::getRegionId).toList(),
           ImmutableIntArray.copyOf(totalFingerprint));
     }
   }
 
-  private Roster readRoster(BlobRef file) throws IOException {
-    Roster current = replica.getRoster();
-    return Hashes.compute(current.toBytes()).equals(file.getHash())
-        ? current
-        : replica.config.verifyRoster(readFile(file));
-  }
-
-  private ByteString readFile(BlobRef file) throws IOException {
-    return ByteString.copyFrom(Files.readAllBytes(getFile(file)));
+  /** Returns the optimizer state of {@code version}, replayed from the nearest one on this disk. */
+  private FloatTensors readState(GroupState state, Version version) throws IOException {
+    Deque<Version> steps = new ArrayDeque<>();
+    Version base = version;
+    while (!isStored(base.getOptimizerState()) && base.hasPackedAggregate() && RecoveryTransitions.hasFiles(state, base.getNumber() - 1)) {
+      steps.push(base);
+      base = Rounds.parseVersion(state.getVersions((int) base.getNumber() - 1));
+    }
+    FloatTensors optimizerState = Safetensors.readFloats(getFile(base.getOptimizerState()));
+    for (Version step : steps) {
+      optimizerState = RoundInputs.readFiles(replica, step).applyStep(optimizerState).optimizerState();
+    }
+    return optimizerState;
   }
 
   private Path getFile(BlobRef file) throws IOException {

@@ -17,16 +17,19 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /**
- * A paused and killed federation that commit 5d5af29 wrote, and what that release reported of it.
+ * A paused and killed federation that an old release wrote, and what that release reported of it.
  * {@code src/test/format1/generate.py} has its history.
  */
 record Format1Fixture(Path root) {
-  private static final Path ARCHIVE = Path.of("src/test/format1/federation.zip");
   private static final TomlMapper TOML = new TomlMapper();
 
-  /** Extracts the federation into the new directory {@code root}, and moves it to free ports. */
   static Format1Fixture extract(Path root) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE);
+    return extract(root, 1);
+  }
+
+  /** Extracts the federation into the new directory {@code root}, and moves it to free ports. */
+  static Format1Fixture extract(Path root, int format) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/stored/format-" + format + ".zip"));
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.toList()) {
         Files.copy(entry, Path.of(root.toString(), entry.toString()));

@@ -1,4 +1,7 @@
 package org.nareva.cli.federation;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -21,18 +24,21 @@ import org.nareva.protocol.config.Member;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The upgrade from format 1: what the first release stored keeps its meaning. */
+/** The upgrade from each released format: what that release stored keeps its meaning. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 @Timeout(600)
-class Format1Test {
+class StoredFormatsTest {
   private static final int LATEST_VERSION = 7;
   private static final int RELEASE_COUNT = 5;
 
+  @Parameter int format;
   @TempDir Path directory;
   private Format1Fixture fixture;
 
   @BeforeEach
   void extractFixture() throws IOException {
-    fixture = Format1Fixture.extract(directory.resolve("fixture"));
+    fixture = Format1Fixture.extract(directory.resolve("fixture"), format);
   }
 
   @Test
@@ -97,7 +103,7 @@ class Format1Test {
   }
 
   @Test
-  void republishedVersionIsMarkedUncalibrated() throws Exception {
+  void republishedVersionKeepsItsWarning() throws Exception {
     try (var federation = new InProcessFederation(fixture.getDirectory())) {
       federation.startNodes();
 
@@ -119,7 +125,7 @@ class Format1Test {
             "-o",
             directory.resolve("model"),
             "--timeout=120");
-    assertThat(download.err()).contains("risk_calibration is uncalibrated");
+    assertThat(download.err()).contains("risk_calibration is " + (format == 1 ? "uncalibrated" : "unreliable"));
   }
 
   private JsonNode readLedger(Member site) {
@@ -150,7 +156,7 @@ class Format1Test {
     }
   }
 
-  /** Continues the audit of the first release, and repeats it from version 0. */
+  /** Continues the audit of the old release, and repeats it from version 0. */
   private static void assertAuditsPass(InProcessFederation federation) {
     for (String stateName : List.of("audit-state.json", "new-audit-state.json")) {
       CommandResult audit =

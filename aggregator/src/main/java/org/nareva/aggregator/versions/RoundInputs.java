@@ -1,0 +1,50 @@
+package org.nareva.aggregator.versions;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.client.Blobs;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
+import org.nareva.protocol.ModelDescriptions;
+import org.nareva.protocol.PayloadFormat;
+import org.nareva.protocol.RoundManifest;
+import org.nareva.protocol.ServerStep;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
+import org.nareva.model.ModelDescription.Privacy;
+
+/** What determines a round's version, apart from the previous optimizer state. */
+@SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
+record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
+  static RoundInputs readFiles(LocalReplica replica, Version version) throws IOException {
+    Roster current = replica.getRoster();
+    ByteString rosterFile = readBytes(replica, version.getRoster());
+    Roster roster = rosterFile.equals(current.toBytes()) ? current : replica.config.verifyRoster(rosterFile);
+    // The key holders verified the headers' signatures, and RecordValidator checks their approvals.
+    RoundManifest manifest = RoundManifest.verify(readBytes(replica, version.getManifest()), roster, _ -> true);
+    Path aggregateFile = replica.getPayloads().getVerified(Blobs.toId(version.getPackedAggregate()));
+    return new RoundInputs(roster, manifest, PayloadFormat.readAggregate(aggregateFile, manifest.getSpec()));
+  }
+
+  /** Overwrites the values of {@code previousState}. */
+  Checkpoint applyStep(FloatTensors previousState) throws IOException {
+    return ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders())
+        .apply(previousState)
+        .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
+  }
+
+  void writeAggregate(OutputStream output) throws IOException {
+    Safetensors.writeInts(output, "aggregate", aggregate);
+  }
+
+  private static ByteString readBytes(LocalReplica replica, BlobRef file) throws IOException {
+    return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(replica.getPayloads().getVerified(Blobs.toId(file))));
+  }
+}

@@ -1,0 +1,158 @@
+package org.nareva.cli.federation;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.Derivations;
+import org.nareva.cli.CommandResult;
+import org.nareva.client.GroupClient;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.storage.DurableFiles;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.net.http.HttpClient;
+
+/** The national group restarts from the disk of a slow follower, whose log is ahead of its files. */
+@SuppressWarnings("NullAway.Init")
+class IncompleteBackupTest {
+  private static final String NATIONAL_ID = "national-0";
+  private static final String REGIONAL_ID = "region-0-replica-0";
+
+  @TempDir Path directory;
+  private InProcessFederation federation;
+
+  @BeforeEach
+  void startFederation() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    federation.startNodes();
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
+  @AfterEach
+  void stopFederation() {
+    federation.close();
+  }
+
+  @Test
+  void witnessedVersionIsFetchedFromRegion() throws Exception {
+    Version version = trainVersion();
+
+    restartWithoutFiles();
+
+    assertThat(federation.getLatestVersion()).isEqualTo(version);
+    assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
+  }
+
+  @Test
+  void versionThatBackupHasAsPendingIsServedWithoutItsSummaries() throws Exception {
+    federation.isMethodBlocked = "StoreChain"::equals;
+    federation.resumeTraining();
+    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
+    federation.stopNode(NATIONAL_ID);
+    InProcessFederation.copyDirectory(getDataDirectory(NATIONAL_ID), directory.resolve("backup"));
+    federation.isMethodBlocked = _ -> false;
+    federation.startNode(NATIONAL_ID);
+    Version version = awaitRegionalCopy();
+
+    federation.stopNode(NATIONAL_ID);
+    DurableFiles.deleteRecursively(getDataDirectory(NATIONAL_ID));
+    InProcessFederation.copyDirectory(directory.resolve("backup"), getDataDirectory(NATIONAL_ID));
+    startWithoutFiles();
+
+    assertThat(federation.getLatestVersion()).isEqualTo(version);
+    assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
+  }
+
+  @Test
+  void versionThatWasNeverServedIsDiscarded() throws Exception {
+    federation.isMethodBlocked = "StoreChain"::equals;
+    federation.resumeTraining();
+    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
+    federation.stopNode(NATIONAL_ID);
+    federation.isMethodBlocked = _ -> false;
+
+    startWithoutFiles();
+
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+    Consortium.runSuccessfully("model", "republish", federation.directory.path(), 0, "--timeout=120");
+    assertThat(runAudit()).contains("0 to 1 are verified");
+  }
+
+  @Test
+  void lostVersionIsRecordedAndReturnsWithItsFiles() throws Exception {
+    Version version = trainVersion();
+    Path regionalFiles = getDataDirectory(REGIONAL_ID).resolve("payloads");
+    Files.move(regionalFiles, directory.resolve("hidden"));
+
+    restartWithoutFiles();
+
+    assertThat(federation.getLatestVersion().getLostVersionsList()).containsExactly(1L);
+    assertThat(fetchWeights().statusCode()).isEqualTo(404);
+    federation.stopNode(REGIONAL_ID);
+    Files.move(directory.resolve("hidden"), regionalFiles);
+    federation.startNode(REGIONAL_ID);
+    waitUntil(() -> fetchWeights().statusCode() == 200);
+    assertThat(Hashes.compute(fetchWeights().body())).isEqualTo(version.getWeights().getHash());
+    assertThat(runAudit()).contains("0 to 2 are verified");
+  }
+
+  private Version trainVersion() throws Exception {
+    federation.resumeTraining();
+    return awaitRegionalCopy();
+  }
+
+  private Version awaitRegionalCopy() throws Exception {
+    waitUntil(() -> federation.getLatestVersion().getNumber() == 1);
+    Version version = federation.getLatestVersion();
+    try (var region = new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-0", List.of())) {
+      waitUntil(
+          () ->
+              region
+                  .callLeader(WitnessGrpc.getReadChainMethod(), ChainPageRequest.getDefaultInstance(), InProcessFederation.TIMEOUT)
+                  .getFilesList()
+                  .containsAll(Derivations.getInputFiles(version)));
+    }
+    return version;
+  }
+
+  private void restartWithoutFiles() throws Exception {
+    federation.stopNode(NATIONAL_ID);
+    startWithoutFiles();
+  }
+
+  private void startWithoutFiles() throws IOException {
+    for (String name : List.of("payloads", "cache")) {
+      DurableFiles.deleteRecursively(Files.createDirectories(getDataDirectory(NATIONAL_ID).resolve(name)));
+    }
+    federation.startNode(NATIONAL_ID);
+  }
+
+  private HttpResponse<byte[]> fetchWeights() throws Exception {
+    URI uri = federation.getHttpUri(NATIONAL_ID).resolve("/v1/models/1/weights");
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
+
+  private String runAudit() {
+    CommandResult audit = AuditRunner.runAudit(federation, federation.getHttpUri(NATIONAL_ID), "audit");
+    assertThat(audit.status()).as("%s", audit).isZero();
+    return audit.out();
+  }
+
+  private Path getDataDirectory(String id) {
+    return federation.directory.loadNode(id).getDataDirectory();
+  }
+}
