@@ -7,7 +7,7 @@ have joined rounds whose rules it does not know.
 
 ## The fixture
 
-`cli/src/test/format1/federation.zip` was written by that release's own commands. Building the old code in each test run would test the same, but needs the history and a minute.
+`cli/src/test/stored/format-1.zip` was written by that release's own commands. Building the old code in each test run would test the same, but needs the history and a minute.
 
 A snapshot needs 2,048 log entries. The first attempt ran rounds with no site up, expecting 9 refusals a second as in a finished federation. After 9 minutes there
 was no snapshot. A refused check-in is logged too, so `FillLogs` sends those. The roster's ports are signed, so the test overrides them in each `node.toml`.

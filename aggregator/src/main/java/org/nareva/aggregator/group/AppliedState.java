@@ -1,20 +1,16 @@
 package org.nareva.aggregator.group;
 
-import org.nareva.replication.PayloadArchive;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.BatchResult;
 import org.nareva.aggregator.v1.Child;
@@ -24,6 +20,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.ReplicatedState;
 import org.nareva.storage.BlobId;
 

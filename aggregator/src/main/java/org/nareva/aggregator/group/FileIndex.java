@@ -13,6 +13,7 @@ import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.storage.BlobId;
+
 /** The files of the applied state's versions and rosters, by hash. One thread updates it. */
 public final class FileIndex {
   final PayloadArchive archive = new PayloadArchive();
@@ -30,14 +31,17 @@ public final class FileIndex {
 
   boolean isPublished(GroupState state, BlobId id) {
     return archive.isRequired(id)
-        || findDerivingVersion(id).filter(number -> RecoveryTransitions.hasFiles(state, number)).isPresent();
+        || findDerivingVersion(id)
+            .filter(number -> RecoveryTransitions.hasFiles(state, number))
+            .isPresent();
   }
 
   /** Reads the whole chain only after a recovery or a change of the roster. */
   void update(GroupState previous, GroupState next) {
     if (!StoredFiles.isExtension(previous, next)) {
       var index = new FileIndex();
-      StoredFiles.listOtherFiles(next).forEach(file -> index.archive.addPayload(Blobs.toId(file), /* isRequired= */ true));
+      StoredFiles.listOtherFiles(next)
+          .forEach(file -> index.archive.addPayload(Blobs.toId(file), /* isRequired= */ true));
       index.addVersions(next, 0);
       numbersByDerivedFile = index.numbersByDerivedFile;
       archive.replaceContent(index.archive);
@@ -50,14 +54,17 @@ public final class FileIndex {
   private void addVersions(GroupState state, int firstNumber) {
     for (int number = firstNumber; number < state.getVersionsCount(); number++) {
       boolean hasFiles = RecoveryTransitions.hasFiles(state, number);
-      List<BlobRef> derivedFiles = Derivations.getDerivedFiles(Rounds.parseVersion(state.getVersions(number)));
+      List<BlobRef> derivedFiles =
+          Derivations.getDerivedFiles(Rounds.parseVersion(state.getVersions(number)));
       for (BlobRef file : derivedFiles) {
-        numbersByDerivedFile.merge(Blobs.toId(file), number, (earlier, later) -> hasFiles ? later : earlier);
+        numbersByDerivedFile.merge(
+            Blobs.toId(file), number, (earlier, later) -> hasFiles ? later : earlier);
       }
       // Each replica derives a pending version itself, and keeps what it has of a missing one.
       boolean isPending = number >= Derivations.getFirstPendingNumber(state);
       for (BlobRef file : StoredFiles.listVersionFiles(state, number)) {
-        archive.addPayload(Blobs.toId(file), hasFiles && !(isPending && derivedFiles.contains(file)));
+        archive.addPayload(
+            Blobs.toId(file), hasFiles && !(isPending && derivedFiles.contains(file)));
       }
     }
   }

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.recovery;
 
-import org.nareva.aggregator.state.StoredFiles;
-import org.nareva.aggregator.versions.FileRepair;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,12 +18,14 @@ import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.RecoveryPlanner.Answer;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.v1.FinishRecovery;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.aggregator.versions.FileRepair;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.Versions;
@@ -61,7 +61,11 @@ public final class NationalRecovery {
   private final Map<BlobRef, Roster> rostersByFile = new ConcurrentHashMap<>();
 
   public NationalRecovery(
-      LocalReplica replica, RegionClients regions, Witnesses witnesses, KeyHolders keyHolders, FileRepair files) {
+      LocalReplica replica,
+      RegionClients regions,
+      Witnesses witnesses,
+      KeyHolders keyHolders,
+      FileRepair files) {
     this.files = files;
     this.replica = replica;
     this.regions = regions;
@@ -202,7 +206,8 @@ public final class NationalRecovery {
     ByteString record = head.getVersion().getRecord();
     if (RecordChains.containsRecord(state.getVersionsList(), record)
         && StoredFiles.isDiscardable(state, Versions.parse(record).getNumber())
-        && head.getVersion().getRosterVersion() >= state.getRecovery().getWitnessed().getRosterVersion()) {
+        && head.getVersion().getRosterVersion()
+            >= state.getRecovery().getWitnessed().getRosterVersion()) {
       restoreRecords(ChainPage.newBuilder().setHead(head).addRecords(record).build());
     }
   }

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.versions.FileRepair;
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -41,6 +40,7 @@ import org.nareva.aggregator.unmasking.VersionPublisher;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.aggregator.versions.DerivationScheduler;
+import org.nareva.aggregator.versions.FileRepair;
 import org.nareva.aggregator.versions.ModelPublisher;
 import org.nareva.aggregator.versions.NationalFileSource;
 import org.nareva.aggregator.versions.VersionDeriver;

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.signing;
 
-import org.nareva.aggregator.versions.RollbackGuard;
 import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -17,6 +16,7 @@ import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryState;
+import org.nareva.aggregator.versions.RollbackGuard;
 import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;

@@ -60,7 +60,9 @@ public final class Derivations {
 
   /** Returns the number of versions if none is pending. */
   public static int getFirstPendingNumber(GroupState state) {
-    return state.getPendingVersionsCount() == 0 ? state.getVersionsCount() : (int) state.getPendingVersions(0).getNumber();
+    return state.getPendingVersionsCount() == 0
+        ? state.getVersionsCount()
+        : (int) state.getPendingVersions(0).getNumber();
   }
 
   /** Returns the pending versions, oldest first. */

@@ -86,9 +86,14 @@ public final class RecoveryTransitions {
     if (records.isEmpty()) {
       ByteString headRecord = restore.getHead().getVersion().getRecord();
       long headNumber = Versions.parse(headRecord).getNumber();
-      if (RecordChains.containsRecord(chain, headRecord) && StoredFiles.isDiscardable(state, headNumber)) {
+      if (RecordChains.containsRecord(chain, headRecord)
+          && StoredFiles.isDiscardable(state, headNumber)) {
         // A backup may lack the summaries, without which no replica would sign its last records.
-        return setRecovery(state, recovery.toBuilder().setRecoveredHead(restore.getHead()).setRecoveredCount(headNumber + 1));
+        return setRecovery(
+            state,
+            recovery.toBuilder()
+                .setRecoveredHead(restore.getHead())
+                .setRecoveredCount(headNumber + 1));
       }
       // An interrupted recovery may have stored a head whose record it did not add.
       return recovery.getInProgress()

@@ -10,6 +10,7 @@ import org.nareva.aggregator.v1.RecoveryState;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
+
 /** Which files a group stores, and the transitions for versions whose files it lacks. */
 public final class StoredFiles {
   private StoredFiles() {}
@@ -27,7 +28,15 @@ public final class StoredFiles {
     return files;
   }
 
-  /** Returns whether the files of {@code next} are those of {@code previous} and of new versions. */
+  private static List<BlobRef> listHeadRosters(GroupState state) {
+    return List.of(
+        state.getWitness().getHead().getRoster(),
+        state.getRecovery().getRecoveredHead().getRoster());
+  }
+
+  /**
+   * Returns whether the files of {@code next} are those of {@code previous} and of new versions.
+   */
   public static boolean isExtension(GroupState previous, GroupState next) {
     int count = previous.getVersionsCount();
     return next.getVersionsCount() >= count
@@ -35,10 +44,15 @@ public final class StoredFiles {
         && previous.getRostersCount() == next.getRostersCount()
         && listHeadRosters(previous).equals(listHeadRosters(next))
         && previous.getWitness().getFilesList().equals(next.getWitness().getFilesList())
-        && previous.getRecovery().getMissingVersionsList().equals(next.getRecovery().getMissingVersionsList());
+        && previous
+            .getRecovery()
+            .getMissingVersionsList()
+            .equals(next.getRecovery().getMissingVersionsList());
   }
 
-  /** Returns whether no region is known to store version {@code number}. Format 1 had no witness. */
+  /**
+   * Returns whether no region is known to store version {@code number}. Format 1 had no witness.
+   */
   public static boolean isDiscardable(GroupState state, long number) {
     RecoveryState recovery = state.getRecovery();
     return number >= Longs.max(1, recovery.getWitnessed().getCount(), recovery.getRecoveredCount())
@@ -46,7 +60,10 @@ public final class StoredFiles {
         && Rounds.parseVersion(state.getVersions((int) number)).getFormatVersion() > 1;
   }
 
-  /** Marks version {@code number} as missing or, if it was never served, discards it and all later ones. */
+  /**
+   * Marks version {@code number} as missing or, if it was never served, discards it and all later
+   * ones.
+   */
   static GroupState loseFiles(GroupState state, long number) {
     if (number < 0 || number >= state.getVersionsCount()) {
       throw new RefusedException(Reason.ROUND_NOT_READY, "version " + number + " does not exist");
@@ -60,7 +77,10 @@ public final class StoredFiles {
     Set<Long> missingNumbers = new TreeSet<>(state.getRecovery().getMissingVersionsList());
     missingNumbers.add(number);
     GroupState.Builder next = state.toBuilder();
-    next.getRecoveryBuilder().setInProgress(true).clearMissingVersions().addAllMissingVersions(missingNumbers);
+    next.getRecoveryBuilder()
+        .setInProgress(true)
+        .clearMissingVersions()
+        .addAllMissingVersions(missingNumbers);
     return next.build();
   }
 }

@@ -2,13 +2,10 @@ package org.nareva.aggregator.versions;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
-import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.signing.SummaryVerifier;
 import org.nareva.aggregator.state.Derivations;
-import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.unmasking.WarmUp;
 import org.nareva.aggregator.v1.GroupState;
@@ -16,7 +13,6 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.RoundSpec;
-import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 
 /**
@@ -86,5 +82,4 @@ public final class DerivationScheduler implements AutoCloseable {
       }
     }
   }
-
 }

@@ -26,6 +26,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.BlobId;
+
 /**
  * The end of a national replica's repair path. A file that no peer supplies is derived, or fetched
  * from a region. The leader records the versions for which all three fail. Thread-safe.
@@ -48,16 +49,20 @@ public final class FileRepair implements AutoCloseable {
   }
 
   /**
-   * Commits which versions have their files, as a step of a recovery. A backup may lack the files of
-   * any version that its log has.
+   * Commits which versions have their files, as a step of a recovery. A backup may lack the files
+   * of any version that its log has.
    */
   public void checkVersions() throws IOException, InterruptedException {
     regionalCopies.discardListings();
     Set<Long> lostNumbers = new HashSet<>();
-    replica.getState().getVersionsList().forEach(record -> lostNumbers.addAll(Rounds.parseVersion(record).getLostVersionsList()));
+    replica
+        .getState()
+        .getVersionsList()
+        .forEach(record -> lostNumbers.addAll(Rounds.parseVersion(record).getLostVersionsList()));
     // Ascending, since a derivation needs the previous version.
     for (int number = 0; number < replica.getState().getVersionsCount(); number++) {
-      if (!lostNumbers.contains((long) number) || RecoveryTransitions.hasFiles(replica.getState(), number)) {
+      if (!lostNumbers.contains((long) number)
+          || RecoveryTransitions.hasFiles(replica.getState(), number)) {
         replica.confirmation.setDetail("checking the files of version " + number);
         checkVersion(number);
       }
@@ -67,8 +72,11 @@ public final class FileRepair implements AutoCloseable {
   /** Refuses the round in progress if no replica has one of its accepted summaries. */
   public void checkRound() throws IOException, InterruptedException {
     Round round = replica.getRound();
-    if (Rounds.isInProgress(round) && !tryObtainFiles(listPayloads(Derivations.getAcceptedSummaries(round)))) {
-      replica.commit(Commands.createRefusal(round.getNumber(), Reason.ROUND_CLOSED, "a summary was lost in a restore"));
+    if (Rounds.isInProgress(round)
+        && !tryObtainFiles(listPayloads(Derivations.getAcceptedSummaries(round)))) {
+      replica.commit(
+          Commands.createRefusal(
+              round.getNumber(), Reason.ROUND_CLOSED, "a summary was lost in a restore"));
     }
   }
 
@@ -104,7 +112,9 @@ public final class FileRepair implements AutoCloseable {
     }
     boolean hasFiles = tryObtainFiles(files);
     if (hasFiles && !RecoveryTransitions.hasFiles(state, number)) {
-      replica.commit(Commands.createRecovery(RecoveryCommand.newBuilder().setRestoreFiles(number)), files.stream().map(Blobs::toId).toList());
+      replica.commit(
+          Commands.createRecovery(RecoveryCommand.newBuilder().setRestoreFiles(number)),
+          files.stream().map(Blobs::toId).toList());
     } else if (!hasFiles && RecoveryTransitions.hasFiles(state, number)) {
       replica.commit(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(number)));
     }
@@ -130,7 +140,9 @@ public final class FileRepair implements AutoCloseable {
   /** A region or a peer that has the files may have been down during the recovery. */
   private void retryLostVersions() {
     try {
-      for (Duration delay = MIN_RETRY_DELAY; ; delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY)) {
+      for (Duration delay = MIN_RETRY_DELAY;
+          ;
+          delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY)) {
         Thread.sleep(delay);
         GroupState state = replica.getState();
         // RollbackGuard would refuse to sign the record of a loss that has ended.

@@ -1,8 +1,11 @@
 package org.nareva.aggregator.versions;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -19,9 +22,6 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.WitnessGrpc;
-import com.google.common.cache.Cache;
-import java.nio.channels.Channels;
-import com.google.common.cache.CacheBuilder;
 
 /** Fetches the files that regions have copied, for a national replica. Thread-safe. */
 final class RegionalCopies {
@@ -51,8 +51,16 @@ final class RegionalCopies {
     List<String> regionIds = replica.getRoster().getRegionIds();
     for (String id : regionIds) {
       var _ =
-          listings.asMap().computeIfAbsent(id, _ -> CompletableFuture.supplyAsync(() -> listFiles(id), Thread::startVirtualThread))
-              .thenAccept(files -> holderIds.add(files.contains(file) ? Optional.of(id) : Optional.empty()));
+          listings
+              .asMap()
+              .computeIfAbsent(
+                  id,
+                  _ ->
+                      CompletableFuture.supplyAsync(
+                          () -> listFiles(id), Thread::startVirtualThread))
+              .thenAccept(
+                  files ->
+                      holderIds.add(files.contains(file) ? Optional.of(id) : Optional.empty()));
     }
     for (int index = 0; index < regionIds.size(); index++) {
       Optional<String> holderId = holderIds.take();
@@ -65,7 +73,11 @@ final class RegionalCopies {
   private Set<BlobRef> listFiles(String regionId) {
     ChainPageRequest request = ChainPageRequest.newBuilder().setFirstNumber(Long.MAX_VALUE).build();
     try {
-      return Set.copyOf(regions.getClient(regionId).callLeader(WitnessGrpc.getReadChainMethod(), request, LISTING_TIMEOUT).getFilesList());
+      return Set.copyOf(
+          regions
+              .getClient(regionId)
+              .callLeader(WitnessGrpc.getReadChainMethod(), request, LISTING_TIMEOUT)
+              .getFilesList());
     } catch (InterruptedException | RuntimeException _) {
       return Set.of();
     }
@@ -73,7 +85,8 @@ final class RegionalCopies {
 
   private boolean tryDownload(String regionId, BlobRef file) throws IOException {
     try {
-      return Blobs.toId(file).equals(replica.getPayloads().put(output -> downloadFile(regionId, file, output)));
+      return Blobs.toId(file)
+          .equals(replica.getPayloads().put(output -> downloadFile(regionId, file, output)));
     } catch (UnavailableException | RefusedException e) {
       replica.listener.accept(new AggregatorEvent.StepFailed("RecoverFile", e));
       listings.invalidate(regionId);
@@ -84,7 +97,9 @@ final class RegionalCopies {
   /** As a reader, this replica would make the region ask the national tier for the file. */
   private void downloadFile(String regionId, BlobRef file, OutputStream output) throws IOException {
     try {
-      regions.getClient(regionId).downloadForRound(file, Channels.newChannel(output)::write, STALL_TIMEOUT);
+      regions
+          .getClient(regionId)
+          .downloadForRound(file, Channels.newChannel(output)::write, STALL_TIMEOUT);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the download from region " + regionId + " was interrupted");

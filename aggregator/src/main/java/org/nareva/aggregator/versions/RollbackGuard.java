@@ -10,7 +10,11 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.replication.Payloads;
-/** Keeps a replica from signing the consequences of a leader's false claim that files are lost. Thread-safe. */
+
+/**
+ * Keeps a replica from signing the consequences of a leader's false claim that files are lost.
+ * Thread-safe.
+ */
 public final class RollbackGuard {
   private final Payloads payloads;
   private final Map<ByteString, Version> signedByPreviousHash = new ConcurrentHashMap<>();
@@ -24,11 +28,18 @@ public final class RollbackGuard {
     int firstSkipped = (int) version.getRepublishedVersion() + 1;
     if (version.getOrigin() == Version.Origin.RESTORED
         && firstSkipped < version.getNumber()
-        && StoredFiles.listVersionFiles(state, firstSkipped).stream().map(Blobs::toId).allMatch(payloads::contains)) {
-      throw new RefusedException(Reason.INTEGRITY_FAILURE, "this replica has the files of lost version " + firstSkipped);
+        && StoredFiles.listVersionFiles(state, firstSkipped).stream()
+            .map(Blobs::toId)
+            .allMatch(payloads::contains)) {
+      throw new RefusedException(
+          Reason.INTEGRITY_FAILURE, "this replica has the files of lost version " + firstSkipped);
     }
-    if (!signedByPreviousHash.computeIfAbsent(version.getPreviousHash(), _ -> version).equals(version)) {
-      throw new RefusedException(Reason.INTEGRITY_FAILURE, "this replica has signed another record of version " + version.getNumber());
+    if (!signedByPreviousHash
+        .computeIfAbsent(version.getPreviousHash(), _ -> version)
+        .equals(version)) {
+      throw new RefusedException(
+          Reason.INTEGRITY_FAILURE,
+          "this replica has signed another record of version " + version.getNumber());
     }
   }
 }

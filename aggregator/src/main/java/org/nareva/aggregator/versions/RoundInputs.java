@@ -10,6 +10,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.client.Blobs;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
+import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.Safetensors;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.PayloadFormat;
@@ -18,7 +19,6 @@ import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
-import org.nareva.model.ModelDescription.Privacy;
 
 /** What determines a round's version, apart from the previous optimizer state. */
 @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
@@ -26,11 +26,15 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
   static RoundInputs readFiles(LocalReplica replica, Version version) throws IOException {
     Roster current = replica.getRoster();
     ByteString rosterFile = readBytes(replica, version.getRoster());
-    Roster roster = rosterFile.equals(current.toBytes()) ? current : replica.config.verifyRoster(rosterFile);
+    Roster roster =
+        rosterFile.equals(current.toBytes()) ? current : replica.config.verifyRoster(rosterFile);
     // The key holders verified the headers' signatures, and RecordValidator checks their approvals.
-    RoundManifest manifest = RoundManifest.verify(readBytes(replica, version.getManifest()), roster, _ -> true);
-    Path aggregateFile = replica.getPayloads().getVerified(Blobs.toId(version.getPackedAggregate()));
-    return new RoundInputs(roster, manifest, PayloadFormat.readAggregate(aggregateFile, manifest.getSpec()));
+    RoundManifest manifest =
+        RoundManifest.verify(readBytes(replica, version.getManifest()), roster, _ -> true);
+    Path aggregateFile =
+        replica.getPayloads().getVerified(Blobs.toId(version.getPackedAggregate()));
+    return new RoundInputs(
+        roster, manifest, PayloadFormat.readAggregate(aggregateFile, manifest.getSpec()));
   }
 
   /** Overwrites the values of {@code previousState}. */
@@ -45,6 +49,7 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
   }
 
   private static ByteString readBytes(LocalReplica replica, BlobRef file) throws IOException {
-    return UnsafeByteOperations.unsafeWrap(Files.readAllBytes(replica.getPayloads().getVerified(Blobs.toId(file))));
+    return UnsafeByteOperations.unsafeWrap(
+        Files.readAllBytes(replica.getPayloads().getVerified(Blobs.toId(file))));
   }
 }

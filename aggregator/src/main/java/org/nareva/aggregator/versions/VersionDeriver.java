@@ -1,37 +1,32 @@
 package org.nareva.aggregator.versions;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Optional;
-import org.nareva.aggregator.state.RecordChains;
-import org.nareva.aggregator.state.RecoveryTransitions;
-import org.nareva.model.FloatTensors;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.signing.ResultCache;
 import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.signing.SummaryVerifier;
 import org.nareva.aggregator.state.Derivations;
+import org.nareva.aggregator.state.RecordChains;
+import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
-import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.protocol.Hashes;
-import org.nareva.protocol.ModelDescriptions;
-import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
-import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.Unmasking;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
@@ -103,13 +98,17 @@ public final class VersionDeriver {
     if (number.isPresent()) {
       Version previous = Rounds.parseVersion(state.getVersions(number.get() - 1));
       // The search for a lost state would recurse through every lost version.
-      if (RecoveryTransitions.hasFiles(state, previous.getNumber()) || isStored(previous.getOptimizerState())) {
+      if (RecoveryTransitions.hasFiles(state, previous.getNumber())
+          || isStored(previous.getOptimizerState())) {
         var _ = deriveVersion(state, Rounds.parseVersion(state.getVersions(number.get())));
       }
     } else if (Hashes.compute(roster).equals(file.getHash())) {
       var _ = replica.getPayloads().put(roster::writeTo);
-    } else if (state.getVersionsCount() > 0 && RecordChains.getFiles(state.getVersions(0)).contains(file)) {
-      var _ = new VersionWriter(replica).putInitial(Rounds.parseVersion(state.getVersions(0)).getFormatVersion());
+    } else if (state.getVersionsCount() > 0
+        && RecordChains.getFiles(state.getVersions(0)).contains(file)) {
+      var _ =
+          new VersionWriter(replica)
+              .putInitial(Rounds.parseVersion(state.getVersions(0)).getFormatVersion());
     }
   }
 
@@ -163,13 +162,16 @@ public final class VersionDeriver {
   private FloatTensors readState(GroupState state, Version version) throws IOException {
     Deque<Version> steps = new ArrayDeque<>();
     Version base = version;
-    while (!isStored(base.getOptimizerState()) && base.hasPackedAggregate() && RecoveryTransitions.hasFiles(state, base.getNumber() - 1)) {
+    while (!isStored(base.getOptimizerState())
+        && base.hasPackedAggregate()
+        && RecoveryTransitions.hasFiles(state, base.getNumber() - 1)) {
       steps.push(base);
       base = Rounds.parseVersion(state.getVersions((int) base.getNumber() - 1));
     }
     FloatTensors optimizerState = Safetensors.readFloats(getFile(base.getOptimizerState()));
     for (Version step : steps) {
-      optimizerState = RoundInputs.readFiles(replica, step).applyStep(optimizerState).optimizerState();
+      optimizerState =
+          RoundInputs.readFiles(replica, step).applyStep(optimizerState).optimizerState();
     }
     return optimizerState;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,10 +26,14 @@ import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
+import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.StoredFiles;
+import org.nareva.aggregator.v1.FinishRecovery;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.client.ModelReader;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.NodeConfig;
@@ -92,6 +97,41 @@ class DerivedVersionsTest {
     for (String id : NATIONAL_IDS) {
       waitUntil(() -> getRefusalMessage(id, forged).contains("valid signatures of 1 national"));
     }
+  }
+
+  @Test
+  void noReplicaSignsTheSuccessorOfAFalseLoss() throws Exception {
+    federation.isMethodBlocked = "StoreChain"::equals;
+    ScriptedLeader leader = findLeader();
+    Version signed = leader.republishInitial(getOperator());
+    NATIONAL_IDS.forEach(id -> requestSignature(id, signed));
+
+    leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(1)));
+    Version.Builder other = signed.toBuilder().setRequestId(ByteString.copyFrom(new byte[16]));
+    other.setOperatorApproval(OperatorApprovals.sign(getOperator(), other));
+    leader.commitCommand(
+        Commands.forRound(0).setPublishModel(other.build().toByteString()).build());
+
+    assertNoReplicaSigns(other.build(), "has signed another record");
+  }
+
+  @Test
+  void noReplicaSignsARollbackPastAVersionThatItStores() throws Exception {
+    federation.resumeTraining();
+    waitUntil(() -> federation.getLatestVersion().getNumber() == 1);
+    ScriptedLeader leader = findLeader();
+    List<BlobRef> files = StoredFiles.listVersionFiles(leader.getState(), 1);
+    waitUntil(
+        () ->
+            NATIONAL_IDS.stream()
+                .allMatch(id -> files.stream().allMatch(file -> Files.exists(getFile(id, file)))));
+
+    leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(1)));
+    FinishRecovery finish =
+        RecoveryPlanner.planFinish(leader.getState(), federation.roster, 100, List.of(), List.of());
+    leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)));
+
+    assertNoReplicaSigns(Version.parseFrom(finish.getRestoredVersion()), "files of lost version 1");
   }
 
   @Test
@@ -253,13 +293,15 @@ class DerivedVersionsTest {
 
   /** Fails if the replica signs {@code version}. */
   private String getRefusalMessage(String replicaId, Version version) {
+    return assertThatThrownBy(() -> requestSignature(replicaId, version)).actual().toString();
+  }
+
+  private void requestSignature(String replicaId, Version version) {
     NodeConfig replica = federation.getStartedConfig(replicaId);
     var request = SignatureRequest.newBuilder().setRecord(version.toByteString()).build();
     ManagedChannel channel = Channels.open(replica, replica.getSelf());
     try {
-      return assertThatThrownBy(() -> AggregatorGrpc.newBlockingStub(channel).signVersion(request))
-          .actual()
-          .toString();
+      var _ = AggregatorGrpc.newBlockingStub(channel).signVersion(request);
     } finally {
       channel.shutdownNow();
     }

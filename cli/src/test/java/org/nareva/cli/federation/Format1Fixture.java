@@ -18,7 +18,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /**
  * A paused and killed federation that an old release wrote, and what that release reported of it.
- * {@code src/test/format1/generate.py} has its history.
+ * {@code src/test/stored/generate.py} has its history.
  */
 record Format1Fixture(Path root) {
   private static final TomlMapper TOML = new TomlMapper();
@@ -29,7 +29,8 @@ record Format1Fixture(Path root) {
 
   /** Extracts the federation into the new directory {@code root}, and moves it to free ports. */
   static Format1Fixture extract(Path root, int format) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(Path.of("src/test/stored/format-" + format + ".zip"));
+    try (FileSystem archive =
+            FileSystems.newFileSystem(Path.of("src/test/stored/format-" + format + ".zip"));
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.toList()) {
         Files.copy(entry, Path.of(root.toString(), entry.toString()));

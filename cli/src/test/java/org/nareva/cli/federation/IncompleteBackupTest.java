@@ -1,12 +1,17 @@
 package org.nareva.cli.federation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,16 +24,13 @@ import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.storage.DurableFiles;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
-import java.net.http.HttpClient;
-
-/** The national group restarts from the disk of a slow follower, whose log is ahead of its files. */
+/**
+ * The national group restarts from the disk of a slow follower, whose log is ahead of its files.
+ */
 @SuppressWarnings("NullAway.Init")
 class IncompleteBackupTest {
   private static final String NATIONAL_ID = "national-0";
-  private static final String REGIONAL_ID = "region-0-replica-0";
 
   @TempDir Path directory;
   private InProcessFederation federation;
@@ -86,23 +88,23 @@ class IncompleteBackupTest {
     startWithoutFiles();
 
     assertThat(federation.getLatestVersion().getNumber()).isZero();
-    Consortium.runSuccessfully("model", "republish", federation.directory.path(), 0, "--timeout=120");
+    Consortium.runSuccessfully(
+        "model", "republish", federation.directory.path(), 0, "--timeout=120");
     assertThat(runAudit()).contains("0 to 1 are verified");
   }
 
   @Test
   void lostVersionIsRecordedAndReturnsWithItsFiles() throws Exception {
     Version version = trainVersion();
-    Path regionalFiles = getDataDirectory(REGIONAL_ID).resolve("payloads");
-    Files.move(regionalFiles, directory.resolve("hidden"));
+    // The region becomes unreachable for file listings after it has answered the recovery.
+    var hasAnswered = new AtomicBoolean();
+    federation.isMethodBlocked = name -> name.equals("ReadChain") && hasAnswered.getAndSet(true);
 
     restartWithoutFiles();
 
     assertThat(federation.getLatestVersion().getLostVersionsList()).containsExactly(1L);
     assertThat(fetchWeights().statusCode()).isEqualTo(404);
-    federation.stopNode(REGIONAL_ID);
-    Files.move(directory.resolve("hidden"), regionalFiles);
-    federation.startNode(REGIONAL_ID);
+    federation.isMethodBlocked = _ -> false;
     waitUntil(() -> fetchWeights().statusCode() == 200);
     assertThat(Hashes.compute(fetchWeights().body())).isEqualTo(version.getWeights().getHash());
     assertThat(runAudit()).contains("0 to 2 are verified");
@@ -116,11 +118,15 @@ class IncompleteBackupTest {
   private Version awaitRegionalCopy() throws Exception {
     waitUntil(() -> federation.getLatestVersion().getNumber() == 1);
     Version version = federation.getLatestVersion();
-    try (var region = new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-0", List.of())) {
+    try (var region =
+        new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-0", List.of())) {
       waitUntil(
           () ->
               region
-                  .callLeader(WitnessGrpc.getReadChainMethod(), ChainPageRequest.getDefaultInstance(), InProcessFederation.TIMEOUT)
+                  .callLeader(
+                      WitnessGrpc.getReadChainMethod(),
+                      ChainPageRequest.getDefaultInstance(),
+                      InProcessFederation.TIMEOUT)
                   .getFilesList()
                   .containsAll(Derivations.getInputFiles(version)));
     }
@@ -134,7 +140,8 @@ class IncompleteBackupTest {
 
   private void startWithoutFiles() throws IOException {
     for (String name : List.of("payloads", "cache")) {
-      DurableFiles.deleteRecursively(Files.createDirectories(getDataDirectory(NATIONAL_ID).resolve(name)));
+      DurableFiles.deleteRecursively(
+          Files.createDirectories(getDataDirectory(NATIONAL_ID).resolve(name)));
     }
     federation.startNode(NATIONAL_ID);
   }
@@ -142,12 +149,14 @@ class IncompleteBackupTest {
   private HttpResponse<byte[]> fetchWeights() throws Exception {
     URI uri = federation.getHttpUri(NATIONAL_ID).resolve("/v1/models/1/weights");
     try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
+      return client.send(
+          HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
     }
   }
 
   private String runAudit() {
-    CommandResult audit = AuditRunner.runAudit(federation, federation.getHttpUri(NATIONAL_ID), "audit");
+    CommandResult audit =
+        AuditRunner.runAudit(federation, federation.getHttpUri(NATIONAL_ID), "audit");
     assertThat(audit.status()).as("%s", audit).isZero();
     return audit.out();
   }

@@ -1,7 +1,4 @@
 package org.nareva.cli.federation;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.CommandResult.runCommand;
@@ -18,6 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Member;
@@ -125,7 +125,8 @@ class StoredFormatsTest {
             "-o",
             directory.resolve("model"),
             "--timeout=120");
-    assertThat(download.err()).contains("risk_calibration is " + (format == 1 ? "uncalibrated" : "unreliable"));
+    assertThat(download.err())
+        .contains("risk_calibration is " + (format == 1 ? "uncalibrated" : "unreliable"));
   }
 
   private JsonNode readLedger(Member site) {

@@ -3,7 +3,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.v1.CheckInRequest;
 
-/** Makes each group of commit 5d5af29 write a snapshot: it logs even a refused check-in. */
+/** Makes each group of an old release write a snapshot: it logs even a refused check-in. */
 void main(String[] arguments) throws Exception {
   var federation = new FederationDirectory(Path.of(arguments[0]));
   var callerIds =

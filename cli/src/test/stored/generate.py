@@ -1,11 +1,13 @@
-"""Write federation.zip: a stopped federation of format 1, and what that release reported of it.
+"""Write format-FORMAT.zip: a stopped federation of an old release, and what it reported.
 
-Usage: generate.py CHECKOUT, where CHECKOUT is this project at commit 5d5af29. It needs the ports
-from 9100 to 9140, NumPy and safetensors, and takes about 5 minutes.
+Usage: generate.py CHECKOUT FORMAT, where CHECKOUT is this project at commit 5d5af29 for format 1,
+or 2dc7599 for format 2. It needs the ports from 9100 to 9140 and the Python package's
+dependencies, and takes under 10 minutes.
 """
 
 import hashlib
 import json
+import os
 import random
 import shutil
 import subprocess
@@ -17,6 +19,7 @@ import urllib.request
 from pathlib import Path
 
 CHECKOUT = Path(sys.argv[1]).resolve()
+FORMAT = f"format-{sys.argv[2]}"
 ROOT = Path(tempfile.mkdtemp())
 FEDERATION = ROOT / "federation"
 EXPECTED = ROOT / "expected"
@@ -63,7 +66,7 @@ def write_records(name, count):
 
 
 def write_settings(period):
-    text = f"""name = "format-1"
+    text = f"""name = "{FORMAT}"
 base_port = 9100
 model.dimension = 256
 privacy = {{ epsilon = 8, planned_rounds = 8 }}
@@ -166,7 +169,8 @@ def write_reader_states():
     run_command("audit", *options)
     code = "import nareva, sys; nareva.ModelReader(sys.argv[1:2], sys.argv[2]).get_latest_version()"
     command = [sys.executable, "-c", code, get_url(), ROOT / "seen.db"]
-    subprocess.run(command, check=True, cwd=CHECKOUT / "clients/python/src")
+    environment = os.environ | {"NAREVA_ROOT_PUBLIC_KEY": read_national_config()["root_public_key"]}
+    subprocess.run(command, check=True, cwd=CHECKOUT / "clients/python/src", env=environment)
 
 
 def main():
@@ -186,7 +190,7 @@ def main():
     for node in list_nodes("*-site-*"):
         file = node / "node.toml"
         file.write_text(file.read_text().replace(str(ROOT), "../../.."))
-    shutil.make_archive(str(Path(__file__).with_name("federation")), "zip", ROOT)
+    shutil.make_archive(str(Path(__file__).with_name(FORMAT)), "zip", ROOT)
     shutil.rmtree(ROOT)
 
 
