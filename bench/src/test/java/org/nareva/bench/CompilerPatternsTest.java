@@ -19,7 +19,7 @@ import org.nareva.protocol.config.Role;
 
 /**
  * A class that is renamed here, in a library or in the JDK would lose its compiler options without
- * an error. Some patterns name classes of this module.
+ * an error.
  */
 class CompilerPatternsTest {
   private static final Pattern COMMAND = Pattern.compile("-XX:CompileCommand=\\w+,([^.]+)\\.");

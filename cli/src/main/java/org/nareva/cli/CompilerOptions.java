@@ -31,8 +31,6 @@ final class CompilerOptions {
           "org/nareva/masking/*",
           "org/nareva/privacy/*",
           "org/nareva/model/*",
-          "org/nareva/bench/node/RandomTrainer",
-          "org/nareva/bench/history/SecretFingerprint",
           "de/siegmar/fastcsv/*",
           "java/lang/FdLibm*",
           "java/lang/String*",

@@ -10,6 +10,7 @@ import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Settings;
+import org.nareva.site.SiteProcess;
 import org.nareva.transport.EventLoops;
 
 /**
@@ -203,7 +204,10 @@ public final class JvmCommand {
   private static long computeHeapSize(Role role, int dimension, int nodeCount) {
     long vectorSize = (long) Integer.BYTES * dimension;
     return switch (role) {
-      case SITE -> (160 + 2L * nodeCount) * MIB + countBusyNodes(nodeCount) * 13L * vectorSize;
+      case SITE ->
+          (160 + 2L * nodeCount) * MIB
+              + countBusyNodes(nodeCount) * 13L * vectorSize
+              + SiteProcess.computePrecomputationSize(nodeCount, dimension);
       case REGION -> nodeCount * (128 * MIB + 2 * vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;

@@ -7,6 +7,7 @@ import java.util.List;
 import org.nareva.client.RegionClient;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.SiteNode;
+import org.nareva.site.SiteProcess;
 import org.nareva.site.TrainerTrial;
 import org.nareva.site.TrainingPlan;
 import picocli.CommandLine.Command;
@@ -36,13 +37,16 @@ final class SiteCommand extends NodeCommand {
         configs.parallelStream()
             .map(config -> runTrial(config, sharedCores || configs.size() > 1))
             .toList();
+    var process =
+        new SiteProcess(configs.size(), configs.getFirst().getRoster().getSettings().dimension());
     for (int index = 0; index < configs.size(); index++) {
       NodeConfig config = configs.get(index);
       String id = config.getSelf().id();
       TrainingPlan plan = plans.get(index);
       RegionClient upstream = registerResource(new RegionClient(config));
       var listener = EventLogs.createSiteListener(id).andThen(monitor.createSiteListener(config));
-      monitor.addSite(config, registerResource(SiteNode.start(config, plan, upstream, listener)));
+      monitor.addSite(
+          config, registerResource(SiteNode.start(config, process, plan, upstream, listener)));
       EventLogs.getLogger(id)
           .info(
               "started in region {}, with a training duration of {} ms",

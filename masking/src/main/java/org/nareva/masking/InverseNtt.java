@@ -61,6 +61,33 @@ final class InverseNtt {
   }
 
   /**
+   * Returns the weight of each NTT entry in the sum of an element's coefficients: {@code 2 / (2048
+   * (1 - 1/z))} for the entry's point z.
+   */
+  int[] computeSumWeights() {
+    int inversePoint = modulus.computePower(findRoot(modulus), -1);
+    int ratio = modulus.multiply(inversePoint, inversePoint);
+    int[] denominators = new int[Ring.DEGREE];
+    for (int exponent = 0; exponent < Ring.DEGREE; exponent++) {
+      denominators[Integer.reverse(exponent) >>> (Integer.SIZE - LEVEL_COUNT)] = 1 - inversePoint;
+      inversePoint = modulus.multiply(inversePoint, ratio);
+    }
+    // Batch inversion: prefix products, one inverse, and a backward pass.
+    int[] weights = new int[Ring.DEGREE];
+    int product = 1;
+    for (int i = 0; i < Ring.DEGREE; i++) {
+      weights[i] = product;
+      product = modulus.multiply(product, denominators[i]);
+    }
+    int factor = modulus.computePower(modulus.multiply(product, Ring.DEGREE / 2), -1);
+    for (int i = Ring.DEGREE - 1; i >= 0; i--) {
+      weights[i] = modulus.multiply(weights[i], factor);
+      factor = modulus.multiply(factor, denominators[i]);
+    }
+    return weights;
+  }
+
+  /**
    * Multiplies entry {@code i} of each lane by {@code factors[i]}, and replaces the entries by
    * unreduced coefficients. Entries may be any 32-bit integers.
    */

@@ -3,8 +3,8 @@ package org.nareva.masking;
 import java.util.Objects;
 
 /**
- * Adds or subtracts {@code a * key}, where the public ring elements {@code a} are expanded from the
- * spec hash. The mask is linear in the key, so a sum of masked vectors is unmasked by the sum of
+ * Adds or subtracts {@code a * key}, where the public ring elements {@code a} are expanded from a
+ * public seed. The mask is linear in the key, so a sum of masked vectors is unmasked by the sum of
  * their keys. Keys are held in the NTT domain.
  *
  * <p>Only a vector that already holds discrete Gaussian noise is hidden, and a key must mask one
@@ -15,12 +15,12 @@ public final class Mask {
   public static final int GROUP_LENGTH = InverseNtt.GROUP_LENGTH;
 
   private final Modulus modulus;
-  private final byte[] specHash;
+  private final byte[] seed;
   private final InverseNtt ntt;
 
-  public Mask(Modulus modulus, byte[] specHash) {
+  public Mask(Modulus modulus, byte[] seed) {
     this.modulus = modulus;
-    this.specHash = specHash.clone();
+    this.seed = seed.clone();
     ntt = new InverseNtt(modulus);
   }
 
@@ -49,9 +49,47 @@ public final class Mask {
     return new Cursor(key, -1);
   }
 
+  /**
+   * Returns the sum mod q of the first {@code groupCount} groups of {@code a * key}. It expands
+   * {@code a} again but runs no NTT, so it checks a computed mask. docs/masking.md has the
+   * derivation.
+   */
+  int computeChecksum(int[] key, int groupCount) {
+    Keystream publicStream = createPublicStream();
+    int[] words = new int[GROUP_LENGTH];
+    long[] wordSums = new long[GROUP_LENGTH];
+    for (int group = 0; group < groupCount; group++) {
+      publicStream.fillUniformWords(modulus, words);
+      for (int first = 0; first < GROUP_LENGTH; first += Ring.DEGREE) {
+        accumulateBlock(words, wordSums, first);
+      }
+    }
+    int[] weights = ntt.computeSumWeights();
+    long checksum = 0;
+    for (int entry = 0; entry < Ring.DEGREE; entry++) {
+      long entrySum = 0;
+      for (int lane = 0; lane < InverseNtt.LANE_COUNT; lane++) {
+        entrySum += wordSums[entry * InverseNtt.LANE_COUNT + lane];
+      }
+      checksum +=
+          modulus.multiply(modulus.reduce(entrySum), modulus.multiply(key[entry], weights[entry]));
+    }
+    return modulus.reduce(checksum);
+  }
+
+  private Keystream createPublicStream() {
+    return Keystream.fromSeed(seed, "nareva/mask/v2");
+  }
+
+  private static void accumulateBlock(int[] words, long[] sums, int first) {
+    for (int i = first; i < first + Ring.DEGREE; i++) {
+      sums[i] += words[i];
+    }
+  }
+
   /** One pass over a vector. Holds about 200 KiB. Not thread-safe. */
   public final class Cursor {
-    private final Keystream publicStream = Keystream.fromSeed(specHash, "nareva/mask/v2");
+    private final Keystream publicStream = createPublicStream();
     private final int[] words = new int[GROUP_LENGTH];
     private final double[] group = new double[GROUP_LENGTH];
     private final double[] factors;

@@ -37,6 +37,15 @@ public final class Vectors {
     }
   }
 
+  /** Returns the sum of {@code count} values, in whole blocks, from {@code offset}. */
+  public static long computeSum(int[] values, int offset, int count) {
+    long sum = 0;
+    for (int block = 0; block < Ring.countBlocks(count); block++) {
+      sum += computeBlockSum(values, offset + block * Ring.DEGREE);
+    }
+    return sum;
+  }
+
   /** Returns the first index from {@code start} of a value above {@code limit}, or the length. */
   public static int findAbove(int[] values, int start, int limit) {
     int i = start;
@@ -58,6 +67,14 @@ public final class Vectors {
       }
     }
     return true;
+  }
+
+  private static long computeBlockSum(int[] values, int first) {
+    long sum = 0;
+    for (int i = first; i < first + Ring.DEGREE; i++) {
+      sum += values[i];
+    }
+    return sum;
   }
 
   /** {@code x - x} is zero for a finite x, and NaN otherwise. */

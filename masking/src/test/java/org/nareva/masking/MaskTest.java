@@ -1,11 +1,13 @@
 package org.nareva.masking;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.nareva.masking.Ring.DEGREE;
 
 import java.math.BigInteger;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -41,6 +43,32 @@ class MaskTest {
       assertThat(Arrays.copyOfRange(masked, start, start + count))
           .isEqualTo(Arrays.copyOf(expected, count));
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource(Fixtures.EDGE_MODULI)
+  void expandedMaskMatchesTheMaskAndItsChecksumAndAppliesOnce(Modulus modulus) {
+    int q = modulus.getValue();
+    Mask mask = new Mask(modulus, Fixtures.SPEC_HASH);
+    int[] key = mask.sampleKey(random);
+    int[] values = random.ints(11 * DEGREE, -q / 2, q / 2).toArray();
+    values[0] = 1 - q;
+    values[1] = q - 1;
+    int[] expected = values.clone();
+    mask.apply(expected, key);
+    byte[] storage = new byte[Integer.BYTES * values.length];
+    var expanded = new ExpandedMask(modulus, Fixtures.SPEC_HASH, key, values.length, storage);
+
+    for (int start = 0; start < values.length; start += DEGREE) {
+      int[] block = Arrays.copyOfRange(values, start, start + DEGREE);
+      expanded.applyNext(block, DEGREE);
+      assertThat(block).isEqualTo(Arrays.copyOfRange(expected, start, start + DEGREE));
+    }
+    long maskSum =
+        IntStream.of(expected).asLongStream().sum() - IntStream.of(values).asLongStream().sum();
+    assertThat(expanded.getChecksum()).isEqualTo(modulus.reduce(maskSum));
+    assertThatExceptionOfType(BufferUnderflowException.class)
+        .isThrownBy(() -> expanded.applyNext(values, DEGREE));
   }
 
   @Test

@@ -13,12 +13,12 @@ import java.util.PriorityQueue;
  * java.util.zip.Deflater} specifies only what its output decodes to: journal/training-copy.md.
  */
 final class HuffmanEncoder {
-  private static final int END_OF_BLOCK = 256;
-  private static final int SYMBOL_COUNT = END_OF_BLOCK + 1;
-  private static final int MAX_CODE_LENGTH = 15;
+  static final int END_OF_BLOCK = 256;
+  static final int SYMBOL_COUNT = END_OF_BLOCK + 1;
+  static final int MAX_CODE_LENGTH = 15;
 
   /** Every code length is written with a code of this many bits. */
-  private static final int LENGTH_CODE_BITS = 4;
+  static final int LENGTH_CODE_BITS = 4;
 
   /** Bounds the block header, the end-of-block code and the final 32-bit write. */
   private static final int MAX_OVERHEAD_SIZE = 160;
@@ -99,7 +99,7 @@ final class HuffmanEncoder {
   }
 
   /** Returns the codes of RFC 1951, section 3.2.2, bit-reversed for {@link #writeBits}. */
-  private static int[] assignCanonicalCodes(int[] lengths) {
+  static int[] assignCanonicalCodes(int[] lengths) {
     int[] codes = new int[SYMBOL_COUNT];
     int nextCode = 0;
     for (int length = 1; length <= MAX_CODE_LENGTH; length++) {
@@ -113,7 +113,7 @@ final class HuffmanEncoder {
     return codes;
   }
 
-  private static int reverseBits(int code, int bitCount) {
+  static int reverseBits(int code, int bitCount) {
     return Integer.reverse(code) >>> (Integer.SIZE - bitCount);
   }
 

@@ -2,7 +2,6 @@ package org.nareva.model;
 
 import static org.nareva.model.TrainingCopy.requireValid;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -12,18 +11,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.zip.Inflater;
-import java.util.zip.InflaterInputStream;
-import java.util.zip.ZipException;
 
 /**
  * Format 2 of the {@link TrainingCopy}.
  *
  * <p>Little-endian: 8 magic bytes; the dimension as I32; the quantization step as F32; the {@link
  * InterceptQuery}'s share and scale as F64, or two zeros; the number of exact values as I32; the
- * exact values as F32; and a raw DEFLATE stream with a 4-bit code for each weight, low bits first.
- * A code is a multiple of the step from -7 to 7 in two's complement, or -8 for the next exact
- * value.
+ * exact values as F32; and a {@link HuffmanEncoder} stream with a 4-bit code for each weight, low
+ * bits first. A code is a multiple of the step from -7 to 7 in two's complement, or -8 for the next
+ * exact value.
  */
 final class QuantizedCopy {
   static final String MAGIC = "NAREVAC2";
@@ -89,13 +85,11 @@ final class QuantizedCopy {
     long maxStreamSize = HuffmanEncoder.computeMaxSize(Math.ceilDiv(weights.length, 2));
     requireValid(streamSize > 0 && streamSize <= maxStreamSize, "size");
     ByteBuffer exactValues = TrainingCopy.readBytes(input, Float.BYTES * exactCount);
-    try (var inflater = new Inflater(/* nowrap= */ true)) {
-      var codes = new InflaterInputStream(input, inflater, CHUNK_SIZE);
-      readWeights(codes, step, exactValues, weights);
-      requireValid(codes.read() < 0 && inflater.getBytesRead() == streamSize, "size");
-    } catch (ZipException | EOFException _) {
-      throw new InvalidTensorFileException("the training copy has an invalid DEFLATE stream");
-    }
+    byte[] stream = new byte[Math.toIntExact(streamSize)];
+    requireValid(input.readNBytes(stream, 0, stream.length) == stream.length, "size");
+    var codes = new HuffmanDecoder(stream);
+    readWeights(codes, step, exactValues, weights);
+    codes.requireEnd();
     requireValid(!exactValues.hasRemaining(), "exact value count");
     return new FloatTensors(ModelFile.createLayout(weights.length), weights, metadata);
   }
@@ -114,7 +108,8 @@ final class QuantizedCopy {
   }
 
   private static void readWeights(
-      InputStream codes, float step, ByteBuffer exactValues, float[] weights) throws IOException {
+      HuffmanDecoder codes, float step, ByteBuffer exactValues, float[] weights)
+      throws IOException {
     float[] valuesByCode = new float[CODE_MASK + 1];
     for (int level = -MAX_LEVEL; level <= MAX_LEVEL; level++) {
       valuesByCode[level & CODE_MASK] = level * step;
@@ -122,8 +117,7 @@ final class QuantizedCopy {
     byte[] chunk = new byte[CHUNK_SIZE];
     for (int start = 0; start < weights.length; start += 2 * CHUNK_SIZE) {
       int count = Math.min(2 * CHUNK_SIZE, weights.length - start);
-      int byteCount = Math.ceilDiv(count, 2);
-      requireValid(codes.readNBytes(chunk, 0, byteCount) == byteCount, "code count");
+      codes.decodeBytes(chunk, Math.ceilDiv(count, 2));
       decodeChunk(chunk, valuesByCode, exactValues, weights, start, count);
     }
   }

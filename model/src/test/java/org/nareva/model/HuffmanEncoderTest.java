@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Random;
-import java.util.zip.DataFormatException;
 import java.util.zip.Inflater;
 import org.junit.jupiter.api.Test;
 
 class HuffmanEncoderTest {
   @Test
-  void zlibDecodesRandomDistributions() throws DataFormatException {
+  void zlibAndTheDecoderReadRandomDistributions() throws Exception {
     var random = new Random(1);
     for (int size = 0; size < 2000; size++) {
       byte[] input = new byte[size];
@@ -24,7 +23,7 @@ class HuffmanEncoderTest {
   }
 
   @Test
-  void limitsTheCodeLengthsOfExponentialFrequencies() throws DataFormatException {
+  void limitsTheCodeLengthsOfExponentialFrequencies() throws Exception {
     var input = new ByteArrayOutputStream();
     for (int symbol = 0; symbol < 20; symbol++) {
       byte[] repeated = new byte[1 << symbol];
@@ -34,10 +33,15 @@ class HuffmanEncoderTest {
     assertRoundTrip(input.toByteArray());
   }
 
-  private static void assertRoundTrip(byte[] input) throws DataFormatException {
+  private static void assertRoundTrip(byte[] input) throws Exception {
     byte[] encoded = HuffmanEncoder.encodeBytes(input);
     assertThat((long) encoded.length)
         .isLessThanOrEqualTo(HuffmanEncoder.computeMaxSize(input.length));
+    var decoder = new HuffmanDecoder(encoded);
+    byte[] literals = new byte[input.length];
+    decoder.decodeBytes(literals, literals.length);
+    decoder.requireEnd();
+    assertThat(literals).isEqualTo(input);
     try (var inflater = new Inflater(/* nowrap= */ true)) {
       inflater.setInput(encoded);
       byte[] decoded = new byte[input.length + 1];

@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,22 +156,19 @@ class TrainingCopyTest {
   @Test
   void streamMustInflateToExactlyOneCodeForEachWeight() throws IOException {
     int dimension = 100_000;
-    assertThat(readWeights(createZlibCopy(dimension, dimension / 2), dimension))
+    assertThat(readWeights(createZeroCopy(dimension, dimension / 2), dimension))
         .isEqualTo(new float[dimension]);
     for (int inflatedSize : new int[] {dimension / 2 - 1, dimension / 2 + 1, 20_000_000}) {
-      assertRejected(createZlibCopy(dimension, inflatedSize), dimension);
+      assertRejected(createZeroCopy(dimension, inflatedSize), dimension);
     }
   }
 
-  private static byte[] createZlibCopy(int dimension, int inflatedSize) throws IOException {
+  private static byte[] createZeroCopy(int dimension, int inflatedSize) throws IOException {
     var output = new ByteArrayOutputStream();
     byte[] valid = TrainingCopy.encode(ServerOptimizer.createInitial(dimension)).orElseThrow();
     output.write(valid, 0, EXACT_COUNT_OFFSET);
     output.write(new byte[Integer.BYTES]);
-    try (var deflater = new Deflater(Deflater.DEFAULT_COMPRESSION, /* nowrap= */ true);
-        var stream = new DeflaterOutputStream(output, deflater)) {
-      stream.write(new byte[inflatedSize]);
-    }
+    output.write(HuffmanEncoder.encodeBytes(new byte[inflatedSize]));
     return output.toByteArray();
   }
 

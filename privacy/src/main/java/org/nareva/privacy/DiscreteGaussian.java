@@ -63,8 +63,8 @@ final class DiscreteGaussian {
     return cachedSampler;
   }
 
-  /** Adds an independent sample to each of {@code values}, and quantizes it while it is cached. */
-  void addNoise(int[] values, Quantizer quantizer, Keystream random) {
+  /** Overwrites each of {@code values} with an independent sample. */
+  void fillSamples(int[] values, Keystream random) {
     int[] bucketWords = new int[CHUNK_LENGTH];
     int[] offsetWords = new int[CHUNK_LENGTH];
     int[] samples = new int[CHUNK_LENGTH];
@@ -73,19 +73,8 @@ final class DiscreteGaussian {
       random.fillInts(offsetWords, 0, CHUNK_LENGTH);
       screenProposals(bucketWords, offsetWords, samples);
       completeSamples(bucketWords, offsetWords, samples, random);
-      int count = Math.min(CHUNK_LENGTH, values.length - start);
-      addChunk(values, start, count, samples, bucketWords);
-      quantizer.quantizeRange(values, start, start + count);
+      System.arraycopy(samples, 0, values, start, Math.min(CHUNK_LENGTH, values.length - start));
     }
-  }
-
-  /** Adds through {@code scratch}: C2 does not vectorize over int arrays at different offsets. */
-  private static void addChunk(int[] values, int start, int count, int[] samples, int[] scratch) {
-    System.arraycopy(values, start, scratch, 0, count);
-    for (int i = 0; i < count; i++) {
-      scratch[i] += samples[i];
-    }
-    System.arraycopy(scratch, 0, values, start, count);
   }
 
   /**

@@ -61,8 +61,8 @@ public final class Release {
    * No branch or address depends on its values.
    */
   public static void addNoise(int[] rounded, Calibration calibration, Keystream random) {
-    DiscreteGaussian.of(calibration.sigma())
-        .addNoise(rounded, new Quantizer(calibration.quantizationStep()), random);
+    new NoiseVector(calibration.sigma(), new int[rounded.length], random)
+        .addTo(rounded, calibration);
   }
 
   /**

@@ -130,7 +130,7 @@ class DiscreteGaussianTest {
 
   private int[] sampleValues(int sigma, int count) {
     int[] values = new int[count];
-    DiscreteGaussian.of(sigma).addNoise(values, new Quantizer(1), random);
+    DiscreteGaussian.of(sigma).fillSamples(values, random);
     return values;
   }
 

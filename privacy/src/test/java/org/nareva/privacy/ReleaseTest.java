@@ -109,7 +109,9 @@ class ReleaseTest {
     Keystream sameRandom = Keystream.fromSeed(new byte[0], "test");
     int[] expected = new int[Ring.getPaddedLength(update.length)];
     Release.roundUpdate(expected, update, 1, 1, sameRandom);
-    DiscreteGaussian.of(calibration.sigma()).addNoise(expected, new Quantizer(1), sameRandom);
+    int[] noise = new int[expected.length];
+    DiscreteGaussian.of(calibration.sigma()).fillSamples(noise, sameRandom);
+    Arrays.setAll(expected, index -> expected[index] + noise[index]);
     Arrays.setAll(
         expected, i -> QuantizerTest.divideToNearest(expected[i], calibration.quantizationStep()));
 

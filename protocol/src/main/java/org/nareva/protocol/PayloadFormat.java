@@ -11,6 +11,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.Fingerprint;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Modulus;
@@ -52,32 +53,44 @@ public final class PayloadFormat {
   }
 
   /**
-   * As {@link #write}, for the vector that is {@code release} masked with {@code key}. Returns the
-   * lifted vector's fingerprint. Adds the rounding errors of modulus switching to {@code release},
-   * which then holds the site's contribution.
+   * As {@link #write}, for the vector that is {@code release} plus {@code mask}. Returns the lifted
+   * vector's fingerprint. Adds the rounding errors of modulus switching to {@code release}, which
+   * then holds the site's contribution.
+   *
+   * <p>A region detects a payload that differs from its fingerprint, but a wrong mask would make
+   * the whole round fail. So this refuses a vector that is not the contribution plus a mask with
+   * the right checksum.
    */
   public static int[] writeMasked(
-      OutputStream output, RoundSpec spec, int[] release, int[] key, ShareBundle shares)
+      OutputStream output, RoundSpec spec, int[] release, ExpandedMask mask, ShareBundle shares)
       throws IOException {
-    Mask.Cursor mask = spec.createMask().startApplying(key);
+    checkLength(release, spec);
     Packing packing = spec.createPacking(PayloadKind.SITE);
     Fingerprint fingerprint = spec.createFingerprint();
     int[] sum = new int[Fingerprint.LENGTH];
-    writeVector(
-        output,
-        spec,
-        PayloadKind.SITE,
-        release,
-        (values, offset, count) -> {
-          mask.transformNext(values, 0, count);
-          try {
-            packing.roundResidues(values, count, release, offset);
-          } catch (IllegalStateException e) {
-            throw new RefusedException(
-                Reason.INTEGRITY_FAILURE, "modulus switching failed: " + e.getMessage());
-          }
-          fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE);
-        });
+    byte[] bytes = allocateChunk(spec, packing);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int[] values = new int[Mask.GROUP_LENGTH];
+    long maskSum = 0;
+    for (int offset = 0; offset < release.length; offset += values.length) {
+      int count = Math.min(values.length, release.length - offset);
+      System.arraycopy(release, offset, values, 0, count);
+      mask.applyNext(values, count);
+      try {
+        packing.roundResidues(values, count, release, offset);
+      } catch (IllegalStateException e) {
+        throw new RefusedException(
+            Reason.INTEGRITY_FAILURE, "modulus switching failed: " + e.getMessage());
+      }
+      fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE);
+      maskSum += Vectors.computeSum(values, 0, count) - Vectors.computeSum(release, offset, count);
+      packing.pack(values, 0, count, buffer.clear());
+      output.write(bytes, 0, buffer.position());
+    }
+    require(
+        spec.getModulus().reduce(maskSum) == mask.getChecksum(),
+        Reason.INTEGRITY_FAILURE,
+        "the applied mask does not have its checksum");
     output.write(shares.toByteArray());
     return sum;
   }
@@ -88,27 +101,24 @@ public final class PayloadFormat {
    */
   public static ShareBundle verify(Path file, RoundSpec spec, List<Header> headers)
       throws IOException {
-    return verifyAndRead(file, spec, headers, (_, _, _) -> {});
-  }
-
-  /**
-   * As {@link #verify}; also requires that {@code key} unmasks the vector to {@code contribution}.
-   */
-  public static void verifyMasked(
-      Path file, RoundSpec spec, Header header, int[] contribution, int[] key) throws IOException {
-    checkLength(contribution, spec);
-    Mask.Cursor mask = spec.createMask().startRemoving(key);
-    verifyAndRead(
-        file,
-        spec,
-        List.of(header),
-        (values, offset, count) -> {
-          mask.transformNext(values, 0, count);
-          require(
-              Arrays.equals(values, 0, count, contribution, offset, offset + count),
-              Reason.INTEGRITY_FAILURE,
-              "the masked values do not open to the contribution");
-        });
+    try (FileChannel channel = FileChannel.open(file)) {
+      ShareBundle bundle = readTrailer(channel, spec, headers.size());
+      verifyShares(bundle, spec, headers);
+      Fingerprint fingerprint = spec.createFingerprint();
+      int[] actual = new int[Fingerprint.LENGTH];
+      readVector(
+          channel,
+          spec,
+          PayloadKind.fromSiteCount(headers.size()),
+          (values, offset, count) ->
+              fingerprint.accumulate(actual, values, count, offset / Ring.DEGREE));
+      require(
+          Arrays.equals(actual, SiteHeader.sumFingerprints(headers, spec)),
+          Reason.FINGERPRINT_MISMATCH,
+          "the vector's fingerprint differs from the sum of the fingerprints in its %d headers",
+          headers.size());
+      return bundle;
+    }
   }
 
   /** Adds the payload's vector to {@code sum}. After an exception, {@code sum} is undefined. */
@@ -180,30 +190,6 @@ public final class PayloadFormat {
       throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       return readTrailer(channel, spec, siteCount);
-    }
-  }
-
-  private static ShareBundle verifyAndRead(
-      Path file, RoundSpec spec, List<Header> headers, ChunkConsumer consumer) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      ShareBundle bundle = readTrailer(channel, spec, headers.size());
-      verifyShares(bundle, spec, headers);
-      Fingerprint fingerprint = spec.createFingerprint();
-      int[] actual = new int[Fingerprint.LENGTH];
-      readVector(
-          channel,
-          spec,
-          PayloadKind.fromSiteCount(headers.size()),
-          (values, offset, count) -> {
-            fingerprint.accumulate(actual, values, count, offset / Ring.DEGREE);
-            consumer.accept(values, offset, count);
-          });
-      require(
-          Arrays.equals(actual, SiteHeader.sumFingerprints(headers, spec)),
-          Reason.FINGERPRINT_MISMATCH,
-          "the vector's fingerprint differs from the sum of the fingerprints in its %d headers",
-          headers.size());
-      return bundle;
     }
   }
 

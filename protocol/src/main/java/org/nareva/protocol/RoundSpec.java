@@ -110,19 +110,12 @@ public final class RoundSpec {
    * Returns a spec of round 0, whose bytes {@link #verify} refuses. The private keys of its holder
    * keys are discarded.
    *
-   * @throws IllegalArgumentException if the roster has no calibration for {@code dimension}
+   * @throws RefusedException if the roster has no calibration for {@code dimension}
    */
   public static RoundSpec createForWarmUp(Roster roster, int dimension) {
-    Settings settings = roster.getSettings();
-    int siteCount = roster.getSites().size();
-    int floor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), siteCount);
+    Query query = roster.getSettings().unit().listQueries().getLast();
     Calibration calibration =
-        Calibration.compute(
-            settings.unit().listQueries().getLast(),
-            dimension,
-            siteCount,
-            floor,
-            settings.budget().getAllowance());
+        computeCalibration(roster, query, dimension, roster.getSites().size());
     List<HolderKey> keys = new ArrayList<>();
     for (Member holder : roster.getKeyHolders()) {
       ByteString publicKey = ShareSealing.generateKeyPair(Keystream.createSecret()).getPublicKey();
@@ -201,7 +194,8 @@ public final class RoundSpec {
         "model_hash has %d bytes; expected %d",
         modelHash.size(),
         Hashes.LENGTH);
-    Calibration calibration = calibrate(roster, query, checkedIn);
+    Calibration calibration =
+        computeCalibration(roster, query, roster.getSettings().dimension(), checkedIn);
     if (mechanism == FORMAT_1_MECHANISM) {
       calibration = calibration.withoutModulusSwitch();
     }
@@ -247,7 +241,9 @@ public final class RoundSpec {
     return new Terms(message, calibration, List.copyOf(keys.values()));
   }
 
-  private static Calibration calibrate(Roster roster, Query query, int checkedIn) {
+  /** Returns the calibration of a round that {@code checkedIn} sites join. */
+  public static Calibration computeCalibration(
+      Roster roster, Query query, int dimension, int checkedIn) {
     int rosterSize = roster.getSites().size();
     require(
         checkedIn >= 0 && checkedIn <= rosterSize,
@@ -266,7 +262,7 @@ public final class RoundSpec {
       int floor =
           Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
       return Calibration.compute(
-          query, settings.dimension(), rosterSize, floor, settings.budget().getAllowance());
+          query, dimension, rosterSize, floor, settings.budget().getAllowance());
     } catch (IllegalArgumentException e) {
       throw new RefusedException(
           Reason.INVALID_SPEC,
@@ -309,7 +305,17 @@ public final class RoundSpec {
   }
 
   public Mask createMask() {
-    return new Mask(modulus, hash.toByteArray());
+    boolean isSeededBySpec = message.getMechanism() <= FORMAT_2_MECHANISM;
+    return new Mask(modulus, isSeededBySpec ? hash.toByteArray() : getMaskTerms().createSeed());
+  }
+
+  public MaskTerms getMaskTerms() {
+    return new MaskTerms(
+        message.getRosterHash(),
+        getRound(),
+        modulus,
+        getPaddedLength(),
+        holderKeys.stream().map(HolderKey::point).toList());
   }
 
   public Fingerprint createFingerprint() {

@@ -1,5 +1,6 @@
 package org.nareva.protocol;
 
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +15,7 @@ import org.bouncycastle.crypto.hpke.HPKE;
 import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
 import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.nareva.masking.Keystream;
+import org.nareva.masking.Modulus;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Shamir;
 import org.nareva.protocol.config.Roster;
@@ -66,44 +68,73 @@ public final class ShareSealing {
   @SuppressWarnings("ArrayRecordComponent") // The key is used as an array, and never compared.
   public record SharedKey(int[] key, List<ByteString> sealedShares) {}
 
-  /**
-   * Draws a mask key. The first 5 holders get seeds, whose shares determine the key and the others.
-   *
-   * @throws IllegalStateException if the shares do not interpolate to the key
-   */
+  /** A new mask key, and the seeds of the first 5 holders' shares, which determine it. */
+  public static final class MaskKey {
+    private final byte[][] seeds = new byte[Roster.KEY_THRESHOLD][SHARE_SEED_SIZE];
+    private final int[] entries;
+
+    /** {@code random} is secret. */
+    public MaskKey(MaskTerms terms, Keystream random) {
+      int[][] shares = new int[seeds.length][];
+      for (int index = 0; index < seeds.length; index++) {
+        random.nextBytes(seeds[index]);
+        shares[index] = expandSeed(terms.modulus(), seeds[index]);
+      }
+      int[] points = Ints.toArray(terms.holderPoints().subList(0, seeds.length));
+      entries = new Shamir(terms.modulus(), seeds.length).interpolate(points, shares);
+      Arrays.stream(shares).forEach(share -> Arrays.fill(share, 0));
+    }
+
+    public int[] getEntries() {
+      return entries;
+    }
+  }
+
+  /** Draws a mask key, and seals it with {@link #sealKey}. */
   public static SharedKey createSharedKey(RoundSpec spec, String siteId, Keystream random) {
+    var key = new MaskKey(spec.getMaskTerms(), random);
+    return new SharedKey(key.entries, sealKey(spec, siteId, key, random));
+  }
+
+  /**
+   * Returns the sealed shares in the order of the spec's round keys, and erases the key's seeds.
+   *
+   * @throws IllegalStateException if the shares do not interpolate to the key, as when it was drawn
+   *     for other holders or sealed before
+   */
+  public static List<ByteString> sealKey(
+      RoundSpec spec, String siteId, MaskKey key, Keystream random) {
     int threshold = Roster.KEY_THRESHOLD;
     List<HolderKey> holderKeys = spec.getHolderKeys();
     int[] points = holderKeys.stream().mapToInt(HolderKey::point).toArray();
     int[][] shares = new int[points.length][];
-    List<ByteString> sealedShares = new ArrayList<>();
-    for (int index = 0; index < threshold; index++) {
-      byte[] seed = new byte[SHARE_SEED_SIZE];
-      random.nextBytes(seed);
-      shares[index] = expandSeed(spec, seed);
-      sealedShares.add(sealBytes(spec, siteId, holderKeys.get(index).publicKey(), seed, random));
-    }
     Shamir shamir = new Shamir(spec.getModulus(), threshold);
-    int[] seededPoints = Arrays.copyOf(points, threshold);
-    int[][] seededShares = Arrays.copyOf(shares, threshold);
-    int[] key = shamir.interpolate(seededPoints, seededShares);
-    for (int index = threshold; index < points.length; index++) {
-      shares[index] = shamir.evaluateAt(points[index], seededPoints, seededShares);
-      // Adjacent windows share the key and 4 points, so all shares lie on one polynomial.
-      int start = index + 1 - threshold;
+    List<ByteString> sealedShares = new ArrayList<>();
+    for (int index = 0; index < points.length; index++) {
+      ByteString publicKey = holderKeys.get(index).publicKey();
+      if (index < threshold) {
+        shares[index] = expandSeed(spec.getModulus(), key.seeds[index]);
+        sealedShares.add(sealBytes(spec, siteId, publicKey, key.seeds[index], random));
+      } else {
+        shares[index] =
+            shamir.evaluateAt(
+                points[index], Arrays.copyOf(points, threshold), Arrays.copyOf(shares, threshold));
+        sealedShares.add(seal(spec, siteId, publicKey, shares[index], random));
+      }
+    }
+    // Adjacent windows share the key and 4 points, so all shares lie on one polynomial.
+    for (int end = threshold; end <= points.length; end++) {
       int[] interpolated =
           shamir.interpolate(
-              Arrays.copyOfRange(points, start, index + 1),
-              Arrays.copyOfRange(shares, start, index + 1));
-      if (!Arrays.equals(interpolated, key)) {
+              Arrays.copyOfRange(points, end - threshold, end),
+              Arrays.copyOfRange(shares, end - threshold, end));
+      if (!Arrays.equals(interpolated, key.entries)) {
         throw new IllegalStateException(
             "the shares of " + siteId + " do not interpolate to its key");
       }
-      sealedShares.add(
-          seal(spec, siteId, holderKeys.get(index).publicKey(), shares[index], random));
     }
     Arrays.stream(shares).forEach(share -> Arrays.fill(share, 0));
-    return new SharedKey(key, List.copyOf(sealedShares));
+    return List.copyOf(sealedShares);
   }
 
   /** Seals 2048 residues. {@code random} must be cryptographically secure. */
@@ -152,7 +183,7 @@ public final class ShareSealing {
                   createAssociatedData(spec, siteId),
                   sealedShare.substring(ENCAPSULATION_SIZE).toByteArray());
       if (plaintext.length == SHARE_SEED_SIZE) {
-        return Optional.of(expandSeed(spec, plaintext));
+        return Optional.of(expandSeed(spec.getModulus(), plaintext));
       }
       int[] share = new int[Ring.DEGREE];
       spec.createPacking().unpack(ByteBuffer.wrap(plaintext), share, 0, Ring.DEGREE);
@@ -201,9 +232,8 @@ public final class ShareSealing {
     return hpke.setupBaseS(hpke.deserializePublicKey(publicKey.toByteArray()), INFO, seed);
   }
 
-  private static int[] expandSeed(RoundSpec spec, byte[] seed) {
-    return Keystream.fromSeed(seed, "nareva/share/v1")
-        .sampleResidues(spec.getModulus(), Ring.DEGREE);
+  private static int[] expandSeed(Modulus modulus, byte[] seed) {
+    return Keystream.fromSeed(seed, "nareva/share/v1").sampleResidues(modulus, Ring.DEGREE);
   }
 
   private static int getPackedShareSize(RoundSpec spec) {

@@ -8,6 +8,7 @@ import static org.nareva.protocol.testing.TestFederation.createPayload;
 import static org.nareva.protocol.testing.TestFederation.getHeaders;
 import static org.nareva.protocol.testing.TestFederation.sumMasked;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.ModulusSwitch;
 import org.nareva.protocol.testing.TestFederation;
 import org.nareva.protocol.testing.TestFederation.Contribution;
@@ -33,6 +35,8 @@ class PayloadFormatTest {
   private static List<Contribution> contributions;
   private static List<SiteShares> shares;
   private static Contribution first;
+
+  private byte[] maskStorage;
 
   @TempDir Path directory;
 
@@ -65,28 +69,34 @@ class PayloadFormatTest {
   }
 
   @Test
-  void maskedPayloadOpensOnlyToItsReleaseWithItsKey() throws IOException {
+  void expandedMaskGivesThePayloadOfTheStreamedMask() throws IOException {
     int[] key = spec.createMask().sampleKey(TestFederation.createRandom("key"));
     int[] release = first.masked().clone();
     spec.createMask().remove(release, key);
     var output = new ByteArrayOutputStream();
     ShareBundle bundle = ShareBundle.newBuilder().addSites(first.shares()).build();
 
-    int[] fingerprint = PayloadFormat.writeMasked(output, spec, release, key, bundle);
+    int[] fingerprint = PayloadFormat.writeMasked(output, spec, release, expandMask(key), bundle);
 
     assertThat(output.toByteArray()).isEqualTo(first.payload());
     assertThat(Ints.asList(fingerprint)).isEqualTo(first.getHeader().getFingerprintList());
-    Path file = writeFile(first.payload());
-    PayloadFormat.verifyMasked(file, spec, first.getHeader(), release, key);
-    int[] wrongKey = key.clone();
-    wrongKey[9] = spec.getModulus().reduce(key[9] + 1L);
+  }
+
+  @Test
+  void refusesAMaskThatWasCorruptedInMemory() {
+    ExpandedMask mask = expandMask(first.key());
+    // Clearing one bit keeps every value a residue.
+    int index = Bytes.indexOf(maskStorage, (byte) 1);
+    maskStorage[index] = 0;
     assertRefused(
         Reason.INTEGRITY_FAILURE,
-        () -> PayloadFormat.verifyMasked(file, spec, first.getHeader(), release, wrongKey));
-    release[release.length - 1]++;
-    assertRefused(
-        Reason.INTEGRITY_FAILURE,
-        () -> PayloadFormat.verifyMasked(file, spec, first.getHeader(), release, key));
+        () ->
+            PayloadFormat.writeMasked(
+                new ByteArrayOutputStream(),
+                spec,
+                new int[spec.getPaddedLength()],
+                mask,
+                ShareBundle.getDefaultInstance()));
   }
 
   @Test
@@ -96,7 +106,8 @@ class PayloadFormatTest {
     var output = new ByteArrayOutputStream();
     ShareBundle bundle = ShareBundle.newBuilder().addSites(first.shares()).build();
 
-    int[] fingerprint = PayloadFormat.writeMasked(output, spec, contribution, first.key(), bundle);
+    int[] fingerprint =
+        PayloadFormat.writeMasked(output, spec, contribution, expandMask(first.key()), bundle);
 
     int uploadBits = spec.getMessage().getUploadBits();
     assertThat(output.size())
@@ -109,10 +120,21 @@ class PayloadFormatTest {
             .addAllFingerprint(Ints.asList(fingerprint))
             .build();
     Path file = writeFile(output.toByteArray());
-    PayloadFormat.verifyMasked(file, spec, header, contribution, first.key());
-    assertRefused(
-        Reason.INTEGRITY_FAILURE,
-        () -> PayloadFormat.verifyMasked(file, spec, header, release, first.key()));
+    PayloadFormat.verify(file, spec, List.of(header));
+    int[] opened = new int[release.length];
+    PayloadFormat.addTo(opened, file, spec, PayloadKind.SITE);
+    spec.createMask().remove(opened, first.key());
+    assertThat(opened).isEqualTo(contribution);
+  }
+
+  private ExpandedMask expandMask(int[] key) {
+    maskStorage = new byte[Integer.BYTES * spec.getPaddedLength()];
+    return new ExpandedMask(
+        spec.getModulus(),
+        spec.getMaskTerms().createSeed(),
+        key,
+        spec.getPaddedLength(),
+        maskStorage);
   }
 
   @Test

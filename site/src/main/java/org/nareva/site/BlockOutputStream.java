@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -11,8 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 
 /**
- * Writes a file in large, aligned blocks, which Linux caches in large folios. That makes writing,
- * reading and deleting it cheaper. A BufferedOutputStream flushes at unaligned offsets.
+ * Overwrites a file in large, aligned blocks, which Linux caches in large folios. That makes
+ * writing, reading and deleting it cheaper. A BufferedOutputStream flushes at unaligned offsets.
  */
 final class BlockOutputStream extends OutputStream {
   static final int BLOCK_SIZE = 256 * 1024;
@@ -21,7 +20,7 @@ final class BlockOutputStream extends OutputStream {
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_SIZE);
 
   BlockOutputStream(Path file) throws IOException {
-    channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, WRITE);
+    channel = FileChannel.open(file, CREATE, WRITE);
   }
 
   @Override
@@ -45,6 +44,7 @@ final class BlockOutputStream extends OutputStream {
   public void close() throws IOException {
     try (channel) {
       writeBlock();
+      channel.truncate(channel.position());
     }
   }
 

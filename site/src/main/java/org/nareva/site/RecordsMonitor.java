@@ -32,9 +32,7 @@ final class RecordsMonitor implements Runnable {
   /** An outcome with this many records does not disappear from the next export by chance. */
   private static final int MIN_PERSISTENT_CLASS_COUNT = 20;
 
-  /** The heap of a process has room for one reload of the built-in trainer. */
-  private static final Semaphore RELOAD_PERMIT = new Semaphore(1, /* fair= */ true);
-
+  private final Semaphore reloadPermit;
   private final NodeConfig config;
   private final String siteId;
   private final Path file;
@@ -45,10 +43,16 @@ final class RecordsMonitor implements Runnable {
   private volatile RecordsState state = RecordsState.CURRENT;
 
   private RecordsMonitor(
-      NodeConfig config, Path file, Training training, FileStamp stamp, LineStatistics lines) {
+      NodeConfig config,
+      Path file,
+      Training training,
+      Semaphore reloadPermit,
+      FileStamp stamp,
+      LineStatistics lines) {
     this.config = config;
     this.file = file;
     this.training = training;
+    this.reloadPermit = reloadPermit;
     siteId = config.getSelf().id();
     policy = new ReloadPolicy(stamp);
     acceptedStamp = stamp;
@@ -56,21 +60,25 @@ final class RecordsMonitor implements Runnable {
   }
 
   /** Returns nothing for synthetic records, or an own trainer without a regular records file. */
-  static Optional<RecordsMonitor> create(NodeConfig config, Training training) throws IOException {
+  static Optional<RecordsMonitor> create(
+      NodeConfig config, Training training, Semaphore reloadPermit) throws IOException {
     if (!(config.getRecords() instanceof RecordsConfig.Csv(Path file))) {
       return Optional.empty();
     }
     if (training.getTrainer() instanceof CsvTrainer trainer) {
       logSummary(config.getSelf().id(), trainer.getSummary());
       return Optional.of(
-          new RecordsMonitor(config, file, training, trainer.getStamp(), trainer.getLines()));
+          new RecordsMonitor(
+              config, file, training, reloadPermit, trainer.getStamp(), trainer.getLines()));
     }
     FileStamp stamp =
         training.getTrainer() instanceof CommandTrainer command
             ? command.getInitialRecordsStamp().orElseThrow()
             : FileStamp.read(file);
     return Files.isRegularFile(file)
-        ? Optional.of(new RecordsMonitor(config, file, training, stamp, LineStatistics.read(file)))
+        ? Optional.of(
+            new RecordsMonitor(
+                config, file, training, reloadPermit, stamp, LineStatistics.read(file)))
         : Optional.empty();
   }
 
@@ -144,7 +152,7 @@ final class RecordsMonitor implements Runnable {
 
   private void replaceSnapshot(CsvTrainer previous, FileStamp stamp, LineStatistics lines)
       throws IOException, InterruptedException {
-    RELOAD_PERMIT.acquire();
+    reloadPermit.acquire();
     try {
       CsvTrainer next = CsvTrainer.loadFile(config, file, stamp, lines);
       try {
@@ -158,7 +166,7 @@ final class RecordsMonitor implements Runnable {
       previous.close();
       logSummary(siteId, next.getSummary());
     } finally {
-      RELOAD_PERMIT.release();
+      reloadPermit.release();
     }
   }
 

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.nareva.masking.Keystream;
-import org.nareva.privacy.Release;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RoundSpec;
@@ -19,7 +18,7 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
 
-/** Turns a rounded update into a release, and a release into a payload and its signed header. */
+/** Turns a release into a payload and its signed header. */
 final class ReleaseBuilder {
   private final NodeConfig config;
   private final Outbox outbox;
@@ -29,24 +28,15 @@ final class ReleaseBuilder {
     this.outbox = outbox;
   }
 
-  /** Turns {@code rounded} into a release, in place. */
-  void addNoise(int[] rounded, RoundSpec spec) {
-    Release.addNoise(rounded, spec.getCalibration(), Keystream.createSecret());
-  }
-
   /**
-   * Masks {@code release} with a new key, writes the payload to the outbox, and returns its header.
-   * Adds the rounding errors of modulus switching to {@code release}.
-   *
-   * <p>One bad payload makes the whole round fail, so the site checks its own first: the shares
-   * interpolate to the key, each rounding error is within its bound, and the file has the header's
-   * fingerprint and opens to exactly the release plus those errors.
+   * Masks {@code release}, which holds its noise, writes the payload to the outbox, and returns its
+   * header. Adds the rounding errors of modulus switching to {@code release}.
    */
-  Signed writePayload(int[] release, RoundSpec spec, long totalSpent) throws IOException {
+  Signed writePayload(int[] release, ReleaseSecrets secrets, RoundSpec spec, long totalSpent)
+      throws IOException {
     String siteId = config.getSelf().id();
-    var sharedKey = ShareSealing.createSharedKey(spec, siteId, Keystream.createSecret());
-    int[] key = sharedKey.key();
-    List<ByteString> shares = sharedKey.sealedShares();
+    List<ByteString> shares =
+        ShareSealing.sealKey(spec, siteId, secrets.key(), Keystream.createSecret());
     ShareBundle bundle =
         ShareBundle.newBuilder()
             .addSites(SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(shares))
@@ -58,7 +48,8 @@ final class ReleaseBuilder {
             spec.getRound(),
             output ->
                 fingerprint.addAll(
-                    Ints.asList(PayloadFormat.writeMasked(output, spec, release, key, bundle))));
+                    Ints.asList(
+                        PayloadFormat.writeMasked(output, spec, release, secrets.mask(), bundle))));
     Header header =
         Header.newBuilder()
             .setFederation(config.getRoster().getFederation())
@@ -72,7 +63,6 @@ final class ReleaseBuilder {
             .setTotalSpent(totalSpent)
             .addAllFingerprint(fingerprint)
             .build();
-    PayloadFormat.verifyMasked(outbox.getPath(spec.getRound()), spec, header, release, key);
     return SiteHeader.sign(config.getIdentity(), header);
   }
 }

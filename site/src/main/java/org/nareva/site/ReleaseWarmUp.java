@@ -3,7 +3,6 @@ package org.nareva.site;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.masking.Vectors;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.ServerOptimizer;
@@ -11,6 +10,7 @@ import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.Signed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,41 +27,44 @@ final class ReleaseWarmUp {
   private static final int MAX_DIMENSION = 250_000;
   private static final int MAX_RELEASE_COUNT = 16;
 
-  /** Only this many sites of a process run the warm-up. */
-  private static final int MAX_SITE_COUNT = 8;
-
-  private static final AtomicInteger STARTED_SITE_COUNT = new AtomicInteger();
+  /** A verification under the wrong domain runs the same code as one that succeeds. */
+  private static final String SIGNATURE_DOMAIN = "nareva.warm-up";
 
   private ReleaseWarmUp() {}
 
-  /** Processes about as many values as one release has, and at most 4 million. */
-  static void runAtStartUp(NodeConfig config, Outbox outbox) {
-    if (STARTED_SITE_COUNT.getAndIncrement() >= MAX_SITE_COUNT) {
-      return;
-    }
+  /**
+   * The {@code siteCount} sites of a process together process about one release, or 4 million
+   * values.
+   */
+  static void runAtStartUp(NodeConfig config, Outbox outbox, int siteCount) {
     try {
-      buildReleases(config, outbox);
+      buildReleases(config, outbox, siteCount);
     } catch (IOException | RuntimeException failure) {
       // The warm-up only saves time, so a full or corrupting disk must not stop the site.
       LOGGER.warn("{} skipped its warm-up: {}", config.getSelf().id(), failure.toString());
     }
   }
 
-  static void buildReleases(NodeConfig config, Outbox outbox) throws IOException {
+  static void buildReleases(NodeConfig config, Outbox outbox, int siteCount) throws IOException {
     int dimension = config.getRoster().getSettings().dimension();
-    int releaseCount = Math.min(MAX_RELEASE_COUNT, Math.ceilDiv(dimension, MAX_DIMENSION));
+    int releaseCount =
+        Math.ceilDiv(
+            Math.min(MAX_RELEASE_COUNT, Math.ceilDiv(dimension, MAX_DIMENSION)), siteCount);
     RoundSpec spec =
         RoundSpec.createForWarmUp(config.getRoster(), Math.min(dimension, MAX_DIMENSION));
     var builder = new ReleaseBuilder(config, outbox);
+    var generator = new ReleaseSecrets.Generator();
     Path file = outbox.getPath(spec.getRound());
     try {
       for (int index = 0; index < releaseCount; index++) {
         int[] release = new int[spec.getPaddedLength()];
-        builder.addNoise(release, spec);
+        ReleaseSecrets secrets = generator.takeSecrets(spec);
+        secrets.noise().addTo(release, spec.getCalibration());
         if (index == 0) {
           decodeTrainingCopies(file, release, spec.getCalibration(), releaseCount);
         }
-        var _ = builder.writePayload(release, spec, /* totalSpent= */ 0);
+        Signed header = builder.writePayload(release, secrets, spec, /* totalSpent= */ 0);
+        var _ = config.getSelf().verifyWithAnyKey(SIGNATURE_DOMAIN, header);
       }
     } finally {
       Files.deleteIfExists(file);

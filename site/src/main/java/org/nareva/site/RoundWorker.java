@@ -68,6 +68,7 @@ final class RoundWorker implements Runnable {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
     recordNote();
+    site.precomputation().startDrawing(round + 1);
     RoundView view = site.heartbeat().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
@@ -122,7 +123,7 @@ final class RoundWorker implements Runnable {
   private void downloadModel(BlobRef model) throws IOException, InterruptedException {
     site.models().fetchModel(model, site.upstream());
     if (progress.checksModelFirst()) {
-      try (var workspace = Workspace.acquire(settings.dimension())) {
+      try (var workspace = site.workspaces().acquire(settings.dimension())) {
         site.readModel(model, workspace);
       }
     }

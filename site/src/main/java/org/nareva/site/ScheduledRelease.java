@@ -44,15 +44,21 @@ final class ScheduledRelease {
 
   /** Writes the payload to the outbox, without syncing it, and returns its header. */
   Signed buildPayload() throws IOException, InterruptedException {
-    try (var workspace = Workspace.acquire(draw.spec().getCalibration().dimension())) {
+    site.precomputation().stopDrawing();
+    long readyNanos = System.nanoTime();
+    try (var workspace = site.workspaces().acquire(draw.spec().getCalibration().dimension())) {
+      long coreWaitNanos = site.training().sharesCores() ? System.nanoTime() - readyNanos : 0;
       FloatTensors model = site.readModel(draw.model(), workspace);
+      // Drawn beside the trainer, the secrets would be ready at a time that shows its load.
+      ReleaseSecrets secrets =
+          PlatformTask.call(() -> site.precomputation().takeSecrets(draw.spec(), workspace));
       requireTimeForRelease();
       site.unpaidTrainingLimit().recordTraining();
       started = true;
-      startNanos = System.nanoTime();
+      startNanos = System.nanoTime() - coreWaitNanos;
       try {
         site.listener().accept(trainModel(model, workspace));
-        workspace.holdIdle(getTimeUntil(schedule.buildStart()));
+        site.workspaces().awaitContention(getTimeUntil(schedule.buildStart()));
       } catch (InterruptedException | RefusedException failure) {
         // Also if the trainer has ended: the next round's check-in must not show whether it had.
         PlatformTask.run(workspace::replaceArrays);
@@ -61,12 +67,15 @@ final class ScheduledRelease {
 
       var builder = new ReleaseBuilder(site.config(), site.outbox());
       int[] release = workspace.getReleaseBuffer();
-      PlatformTask.run(() -> builder.addNoise(release, draw.spec()));
-      if (quotients != null) {
-        SiteSum.addQuotients(release, quotients);
-      }
       Signed header =
-          PlatformTask.call(() -> builder.writePayload(release, draw.spec(), draw.totalSpent()));
+          PlatformTask.call(
+              () -> {
+                secrets.noise().addTo(release, draw.spec().getCalibration());
+                if (quotients != null) {
+                  SiteSum.addQuotients(release, quotients);
+                }
+                return builder.writePayload(release, secrets, draw.spec(), draw.totalSpent());
+              });
       site.listener().accept(new SiteEvent.ReleaseDrawn(round, release));
       return header;
     }

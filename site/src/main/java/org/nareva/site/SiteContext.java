@@ -15,6 +15,8 @@ record SiteContext(
     Outbox outbox,
     ModelCache models,
     Training training,
+    WorkspacePool workspaces,
+    Precomputation precomputation,
     Optional<RecordsMonitor> recordsMonitor,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,

@@ -64,17 +64,22 @@ public final class SiteNode implements AutoCloseable {
    * @throws IOException if the data directory is in use, or its ledger is unreadable
    */
   public static SiteNode start(
-      NodeConfig config, TrainingPlan plan, Upstream upstream, Consumer<SiteEvent> listener)
+      NodeConfig config,
+      SiteProcess process,
+      TrainingPlan plan,
+      Upstream upstream,
+      Consumer<SiteEvent> listener)
       throws IOException {
     String siteId = config.getSelf().id();
     Path directory = config.getDataDirectory();
     DirectoryLock lock = DirectoryLock.acquire(directory);
     try {
       var outbox = new Outbox(directory);
-      ReleaseWarmUp.runAtStartUp(config, outbox);
+      ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
       var models = new ModelCache(directory);
       var training = new Training(config, plan);
-      Optional<RecordsMonitor> recordsMonitor = RecordsMonitor.create(config, training);
+      Optional<RecordsMonitor> recordsMonitor =
+          RecordsMonitor.create(config, training, process.getReloadPermit());
       var site =
           new SiteContext(
               config,
@@ -82,6 +87,8 @@ public final class SiteNode implements AutoCloseable {
               outbox,
               models,
               training,
+              process.getWorkspaces(),
+              new Precomputation(config, process),
               recordsMonitor,
               new UnpaidTrainingLimit(
                   config.getRoster().getSettings().schedule().period(), System.nanoTime()),
@@ -171,6 +178,7 @@ public final class SiteNode implements AutoCloseable {
   public void close() {
     stopThread(supervisorThread);
     stopThread(heartbeatThread);
+    site.precomputation().stopDrawing();
     monitorThread.ifPresent(SiteNode::stopThread);
     site.training().close();
     try (lock) {
@@ -184,6 +192,7 @@ public final class SiteNode implements AutoCloseable {
     long closedRound = 0;
     try {
       while (true) {
+        site.precomputation().startDrawing(closedRound + 1);
         reconcileBetweenRounds(closedRound);
         long previousRound = closedRound;
         RoundView view = site.heartbeat().awaitView(next -> next.getRound() > previousRound);

@@ -79,6 +79,10 @@ final class Training implements AutoCloseable {
     return Comparators.max(plan.duration(), minDuration);
   }
 
+  boolean sharesCores() {
+    return plan.sharesCores();
+  }
+
   Trainer getTrainer() {
     return plan.trainer();
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -141,12 +142,12 @@ class CommandTrainerTest {
     Path records = Files.writeString(directory.resolve("records.csv"), "label\n");
     NodeConfig site = createSite("none", COPY_TRAINED);
     var training = new Training(site, runTrial(site));
-    assertThat(RecordsMonitor.create(site, training).orElseThrow().getState())
+    assertThat(RecordsMonitor.create(site, training, new Semaphore(1)).orElseThrow().getState())
         .isEqualTo(RecordsState.CURRENT);
 
     Files.writeString(records, "renamed\n");
 
-    assertThat(RecordsMonitor.create(site, training).orElseThrow().getState())
+    assertThat(RecordsMonitor.create(site, training, new Semaphore(1)).orElseThrow().getState())
         .isEqualTo(RecordsState.UNAVAILABLE);
   }
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -212,7 +213,7 @@ class RecordsMonitorTest {
 
   private void startMonitor(Trainer trainer) throws IOException {
     training = new Training(config, TrainerTrial.run(config, trainer, /* sharesCores= */ true));
-    monitor = RecordsMonitor.create(config, training).orElseThrow();
+    monitor = RecordsMonitor.create(config, training, new Semaphore(1)).orElseThrow();
   }
 
   private void writeAndPoll(String text) throws Exception {

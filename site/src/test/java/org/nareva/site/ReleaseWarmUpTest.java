@@ -24,7 +24,7 @@ class ReleaseWarmUpTest {
       var outbox = new Outbox(directory);
       Files.write(outbox.getPath(0), new byte[1 << 20]);
 
-      ReleaseWarmUp.buildReleases(site.federation.site, outbox);
+      ReleaseWarmUp.buildReleases(site.federation.site, outbox, /* siteCount= */ 1);
 
       assertThat(directory.resolve("outbox")).isEmptyDirectory();
     }

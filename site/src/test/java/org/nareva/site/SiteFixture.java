@@ -46,6 +46,7 @@ final class SiteFixture implements AutoCloseable {
     node =
         SiteNode.start(
             federation.site,
+            new SiteProcess(1, federation.site.getRoster().getSettings().dimension()),
             new TrainingPlan(
                 (model, round) -> trainer.computeUpdate(model, round),
                 TensorLayout.ofVector("weights", federation.dimension),

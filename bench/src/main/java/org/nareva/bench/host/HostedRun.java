@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.control.Measurements;
 import org.nareva.bench.control.NodeEvent;
@@ -22,8 +23,10 @@ import org.nareva.bench.control.WorkDirectory;
 import org.nareva.bench.history.History;
 import org.nareva.bench.history.LocalDisks;
 import org.nareva.bench.history.Marker;
+import org.nareva.bench.history.SecretFingerprint;
 import org.nareva.bench.node.FsyncAgent;
 import org.nareva.bench.node.NodeMain;
+import org.nareva.bench.node.RandomTrainer;
 import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Target;
 import org.nareva.bench.workload.Workload;
@@ -33,6 +36,12 @@ import org.nareva.protocol.config.Role;
 
 /** One installation of a run on this host: its processes, links and files. Thread-safe. */
 final class HostedRun implements AutoCloseable {
+  /** A site compiles only listed classes with C2, and these two also loop over whole vectors. */
+  private static final List<String> SITE_COMPILER_OPTIONS =
+      Stream.of(RandomTrainer.class, SecretFingerprint.class)
+          .map(type -> "-XX:CompileCommand=MaxNodeLimit," + type.getName() + "::*,80000")
+          .toList();
+
   private final HostRequest.Install plan;
   private final WorkDirectory directory;
   private final int dimension;
@@ -210,6 +219,9 @@ final class HostedRun implements AutoCloseable {
         new ArrayList<>(
             JvmCommand.create(
                 process.role(), dimension, process.nodeIds().size(), NodeMain.class, arguments));
+    if (process.role() == Role.SITE) {
+      command.addAll(command.indexOf("-cp"), SITE_COMPILER_OPTIONS);
+    }
     if (slowDiskTargets.stream()
         .anyMatch(target -> target.mayInclude(process.role(), process.groupId(), process.name()))) {
       command.add(1, "-javaagent:" + directory.getAgentJar());

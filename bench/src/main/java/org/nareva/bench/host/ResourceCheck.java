@@ -13,6 +13,8 @@ import org.nareva.bench.control.ProcessUsage;
 import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.Workload;
+import org.nareva.protocol.config.Role;
+import org.nareva.site.SiteProcess;
 
 /** Refuses the part of a workload that this machine cannot hold, before any process starts. */
 final class ResourceCheck {
@@ -47,12 +49,16 @@ final class ResourceCheck {
         Math.min(plan.nodeIds().size(), Runtime.getRuntime().availableProcessors());
     long vectorCount =
         switch (plan.role()) {
-          case SITE -> 5L * computingCount;
+          case SITE -> 4L * computingCount;
           case REGION -> 3;
           case NATIONAL -> 10;
           case KEY_HOLDER, OPERATOR -> 0;
         };
-    return vectorCount * Integer.BYTES * dimension;
+    long precomputationSize =
+        plan.role() == Role.SITE
+            ? SiteProcess.computePrecomputationSize(plan.nodeIds().size(), dimension)
+            : 0;
+    return vectorCount * Integer.BYTES * dimension + precomputationSize;
   }
 
   private static double estimateDiskBytesPerValue(ProcessPlan plan, Workload workload) {

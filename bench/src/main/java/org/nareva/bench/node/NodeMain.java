@@ -81,7 +81,7 @@ public final class NodeMain {
     NodeConfig config = directory.getFederation().loadNode(nodeIds.getFirst());
     String nodeId = config.getSelf().id();
     if (config.getSelf().role() == Role.SITE) {
-      var host = new SiteHost(runner, recorder, workload);
+      var host = new SiteHost(runner, recorder, workload, nodeIds.size());
       Set<String> hostedIds = Set.copyOf(nodeIds);
       for (SiteIndex site : workload.listSites()) {
         if (hostedIds.contains(site.formatId())) {

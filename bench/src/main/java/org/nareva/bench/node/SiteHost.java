@@ -16,6 +16,7 @@ import org.nareva.model.Trainer;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
+import org.nareva.site.SiteProcess;
 import org.nareva.site.TrainerTrial;
 import org.nareva.site.TrainingPlan;
 
@@ -25,8 +26,10 @@ final class SiteHost {
   private final Recorder recorder;
   private final Workload workload;
   private final SitePlan plan;
+  private final SiteProcess process;
 
-  SiteHost(RunnerConnection runner, Recorder recorder, Workload workload) {
+  SiteHost(RunnerConnection runner, Recorder recorder, Workload workload, int siteCount) {
+    process = new SiteProcess(siteCount, workload.dimension());
     this.runner = runner;
     this.recorder = recorder;
     this.workload = workload;
@@ -55,7 +58,7 @@ final class SiteHost {
     // Sites share a host's cores even if each has its own process.
     TrainingPlan training = TrainerTrial.run(config, trainer, /* sharesCores= */ true);
     return SiteNode.start(
-        config, training.withTrainer(observer.plantMarker(trainer)), upstream, listener);
+        config, process, training.withTrainer(observer.plantMarker(trainer)), upstream, listener);
   }
 
   private void handleEvent(SiteIndex site, SiteEvent event) {

@@ -36,6 +36,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.site.SiteNode;
+import org.nareva.site.SiteProcess;
 import org.nareva.site.TrainerTrial;
 import org.nareva.site.TrainingPlan;
 
@@ -130,7 +131,11 @@ class MarkedRecordsTest {
         TrainerTrial.run(config, SiteNode.createTrainer(config), /* sharesCores= */ true);
     resources.push(
         SiteNode.start(
-            config, plan.withTrainer(observer.plantMarker(plan.trainer())), upstream, observer));
+            config,
+            new SiteProcess(1, config.getRoster().getSettings().dimension()),
+            plan.withTrainer(observer.plantMarker(plan.trainer())),
+            upstream,
+            observer));
   }
 
   private Path writeRecords(Marker marker) throws IOException {

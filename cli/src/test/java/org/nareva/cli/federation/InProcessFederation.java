@@ -51,6 +51,7 @@ import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.Version;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
+import org.nareva.site.SiteProcess;
 import org.nareva.site.TrainerTrial;
 import org.nareva.site.TrainingPlan;
 import org.nareva.transport.Callers;
@@ -270,6 +271,7 @@ final class InProcessFederation implements AutoCloseable {
     SiteNode site =
         SiteNode.start(
             config,
+            new SiteProcess(1, config.getRoster().getSettings().dimension()),
             new TrainingPlan(trainer, layout, duration, /* sharesCores= */ true),
             upstream,
             event -> {
