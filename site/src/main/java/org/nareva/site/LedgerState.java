@@ -30,7 +30,14 @@ public record LedgerState(
 
   /** Returns the round up to which the total or a doubt accounts for every release, or 0. */
   long getReconciledRound() {
-    return Math.max(getCoveredRound(), lastDoubt == null ? 0 : lastDoubt.lastRound());
+    // A later release supersedes a doubt, whose last round a dishonest region may have chosen.
+    return lastDoubt == null
+            || (lastEntry != null
+                && lastEntry.origin() == LedgerEntry.Origin.DRAWN
+                && lastDoubt.resolution() != null
+                && getLastRound() >= lastDoubt.firstRound())
+        ? getCoveredRound()
+        : Math.max(getCoveredRound(), lastDoubt.lastRound());
   }
 
   /** Returns the doubt that prevents new releases until the operator resolves it. */

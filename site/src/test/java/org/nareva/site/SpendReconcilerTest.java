@@ -74,6 +74,18 @@ class SpendReconcilerTest {
   }
 
   @Test
+  void confirmedDoubtWithAFalseRoundHidesNoLaterLoss() {
+    ledger =
+        ledger
+            .withDoubt(createDoubt(1, 1L << 62, CAP).withResolution(Resolution.CONFIRMED, ""))
+            .withEntry(
+                new LedgerEntry(LedgerEntry.Origin.DRAWN, createHeader(SITE_ID, 4, 10), "", null));
+    addUnrecorded(5, 5, 10);
+
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(5, 5, 20));
+  }
+
+  @Test
   void doubtsAtMostTheCapWithoutOverflow() {
     addUnrecorded(1, 2, -5);
     addUnrecorded(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
