@@ -28,6 +28,7 @@
     <module>aggregator</module>
     <module>site</module>
     <module>audit</module>
+    <module>monitoring</module>
     <module>cli</module>
     <module>bench</module>
     <module>simulation</module>

@@ -1,6 +1,7 @@
 """A read API on loopback, with real signatures."""
 
 import hashlib
+import itertools
 import urllib.parse
 from collections.abc import Callable, Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -26,6 +27,16 @@ def encode_message(message_name: str, **fields: object) -> bytes:
     return bytes(MESSAGE_CLASSES[message_name](**fields).SerializeToString())
 
 
+def sign_rotation(previous_name: str, next_name: str) -> dict[str, bytes]:
+    body = encode_message(
+        "RootKeyRotation",
+        previous_public_key=get_public_key(previous_name),
+        next_public_key=get_public_key(next_name),
+    )
+    signature = create_key(previous_name).sign(b"nareva.root-key-rotation.v1\0" + body)
+    return {"body": body, "signature": signature}
+
+
 def create_blob_ref(content: bytes) -> dict[str, object]:
     return {"hash": hashlib.sha256(content).digest(), "size": len(content)}
 
@@ -41,13 +52,26 @@ class FakeReplica(ThreadingHTTPServer):
         self.before_response: Callable[[], None] = lambda: None
         self.publish_roster(1, ["a1", "b1", "c1"])
 
-    def publish_roster(self, version: int, key_names: Sequence[str], root: str = "root") -> None:
+    def publish_roster(
+        self,
+        version: int,
+        key_names: Sequence[str],
+        root: str = "root",
+        former_roots: Sequence[str] = (),
+    ) -> None:
+        rotations = [sign_rotation(*pair) for pair in itertools.pairwise([*former_roots, root])]
         members = [
             {"id": name[0], "role": "NATIONAL", "signing_key": get_public_key(name)}
             for name in key_names
         ]
         members.append({"id": "r", "role": "REGION", "signing_key": get_public_key("r1")})
-        body = encode_message("RosterDocument", federation="test", version=version, members=members)
+        body = encode_message(
+            "RosterDocument",
+            federation="test",
+            version=version,
+            members=members,
+            root_key_rotations=rotations,
+        )
         signature = create_key(root).sign(b"nareva.roster.v1\0" + body)
         self.files["roster"] = encode_message("Signed", body=body, signature=signature)
         self.roster_version = version

@@ -220,6 +220,23 @@ def test_revoked_keys_sign_nothing_after_a_restart(
             reader.get_latest_version()
 
 
+def test_follows_a_root_key_rotation(replica: FakeReplica, state_file: Path) -> None:
+    reader = nareva.ModelReader(replica.url, state_file)
+    key_names = ["a1", "b1", "c1"]
+    replica.publish_roster(2, key_names, root="next", former_roots=["other"])
+    replica.publish_versions(2)
+    with pytest.raises(nareva.ReadError, match="not signed by root_public_key"):
+        reader.get_latest_version()
+
+    replica.publish_roster(2, key_names, root="next", former_roots=["root"])
+    assert reader.get_latest_version().number == 2
+
+    replica.publish_roster(3, key_names)
+    replica.publish_versions(3)
+    with pytest.raises(nareva.ReadError, match="root key that was replaced"):
+        reader.get_latest_version()
+
+
 def test_refuses_a_roster_of_another_root(replica: FakeReplica, state_file: Path) -> None:
     replica.publish_roster(1, ["a1", "b1", "c1"], root="other")
     with pytest.raises(nareva.ReadError, match="not signed by root_public_key"):

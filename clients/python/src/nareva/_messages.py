@@ -15,7 +15,9 @@ FIELDS_BY_MESSAGE = {
         "string federation = 2",
         "int64 version = 3",
         "repeated RosterMember members = 5",
+        "repeated Signed root_key_rotations = 150",
     ],
+    "RootKeyRotation": ["bytes previous_public_key = 1", "bytes next_public_key = 2"],
     "ReplicaSignature": ["string replica_id = 1", "bytes signature = 2"],
     "SignedVersion": [
         "bytes record = 1",

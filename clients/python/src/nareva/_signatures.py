@@ -1,6 +1,6 @@
 """Verification of the root's signature on a roster, and a national majority's on a record."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,6 +10,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from nareva._messages import InvalidAnswerError, parse_message
 
 _ROSTER_DOMAIN = b"nareva.roster.v1"
+_ROTATION_DOMAIN = b"nareva.root-key-rotation.v1"
 _VERSION_DOMAIN = b"nareva.version.v2"
 _MAX_FORMAT_VERSION = 2
 
@@ -21,15 +22,30 @@ class Roster:
     federation: str
     version: int
     national_keys: Mapping[str, bytes]
+    root_keys: list[bytes]
 
 
 def verify_roster(content: bytes, root_public_key: bytes) -> Roster:
     signed = parse_message("Signed", content)
-    if not _is_signed(root_public_key, _ROSTER_DOMAIN, signed.body, signed.signature):
-        raise InvalidAnswerError("the roster is not signed by root_public_key")
     document = parse_message("RosterDocument", signed.body)
+    root_keys = _verify_rotations(document.root_key_rotations) or [root_public_key]
+    is_signed = _is_signed(root_keys[-1], _ROSTER_DOMAIN, signed.body, signed.signature)
+    if not is_signed or root_public_key not in root_keys:
+        raise InvalidAnswerError("the roster is not signed by root_public_key")
     keys = {each.id: each.signing_key for each in document.members if each.role == "NATIONAL"}
-    return Roster(document.federation, document.version, keys)
+    return Roster(document.federation, document.version, keys, root_keys)
+
+
+def _verify_rotations(documents: Iterable[Any]) -> list[bytes]:
+    """Return the root keys, oldest first, each of which signed its successor."""
+    keys: list[bytes] = []
+    for document in documents:
+        rotation = parse_message("RootKeyRotation", document.body)
+        keys = keys or [rotation.previous_public_key]
+        if not _is_signed(keys[-1], _ROTATION_DOMAIN, document.body, document.signature):
+            raise InvalidAnswerError("a root key rotation is not signed by the previous key")
+        keys.append(rotation.next_public_key)
+    return keys
 
 
 def verify_record(signed_version: Any, roster: Roster) -> Any:

@@ -213,8 +213,12 @@ class ModelReader:
         served = verify_roster(content, self._root_public_key)
         if stored is not None and served.federation != stored.federation:
             raise InvalidAnswerError(f"the roster is not that of federation {stored.federation}")
+        if stored is not None and served.version <= stored.version:
+            return stored
+        if stored is not None and served.root_keys[: len(stored.root_keys)] != stored.root_keys:
+            raise InvalidAnswerError("the roster is signed with a root key that was replaced")
         self._seen.record_roster(served.version, content)
-        return served if stored is None or served.version > stored.version else stored
+        return served
 
     def _try_record_version(self, endpoint: str, version: Version, *, is_latest: bool) -> bool:
         """Link version to state_file's chain. Return False if another reader changed it first."""

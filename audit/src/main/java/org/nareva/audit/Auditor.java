@@ -65,7 +65,7 @@ public final class Auditor {
     history =
         new PublishedHistory(
             reader, options.temporaryDirectory(), roster.getSettings().dimension());
-    rosters = new TrustedRosters(options.rootPublicKey(), roster, history);
+    rosters = new TrustedRosters(roster, history);
     spendCap = new SpendCap(roster, rosters);
     stateFile =
         new StateFile(

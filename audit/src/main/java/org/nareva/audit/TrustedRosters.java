@@ -11,13 +11,11 @@ import org.nareva.protocol.v1.Version;
 
 /** Finds the roster that a spec names, and accepts only those that the root signed. Thread-safe. */
 final class TrustedRosters {
-  private final ByteString rootPublicKey;
   private final Roster suppliedRoster;
   private final PublishedHistory history;
   private volatile Roster lastFetchedRoster;
 
-  TrustedRosters(ByteString rootPublicKey, Roster suppliedRoster, PublishedHistory history) {
-    this.rootPublicKey = rootPublicKey;
+  TrustedRosters(Roster suppliedRoster, PublishedHistory history) {
     this.suppliedRoster = suppliedRoster;
     this.history = history;
     lastFetchedRoster = suppliedRoster;
@@ -71,7 +69,7 @@ final class TrustedRosters {
 
   private Roster verifyFile(long number, ByteString content) {
     try {
-      return Roster.verify(content, rootPublicKey);
+      return suppliedRoster.verifyOtherVersion(content);
     } catch (ConfigException e) {
       throw new ViolationException(number, Rule.ROSTER, String.valueOf(e.getMessage()));
     }

@@ -27,6 +27,7 @@ class ArchitectureTest {
       List.of(
           List.of("bench"),
           List.of("cli"),
+          List.of("monitoring"),
           List.of("site", "aggregator", "keyholder", "audit"),
           List.of("replication"),
           List.of("client"),

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.monitoring.EventLogs;
+import org.nareva.monitoring.Monitor;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;

@@ -4,6 +4,7 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import org.nareva.monitoring.NodeCertificates;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import picocli.CommandLine.Command;

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.monitoring.EventLogs;
+import org.nareva.monitoring.Monitor;
 import org.nareva.protocol.config.NodeConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;

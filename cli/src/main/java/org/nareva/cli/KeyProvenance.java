@@ -70,7 +70,7 @@ record KeyProvenance(NodeConfig config) {
     return Diagnosis.warn(
         subject,
         isFromInit
-            ? "made by whoever ran 'nareva init', who can replace any member with a copy of it; only a new federation replaces it"
+            ? "made by whoever ran 'nareva init', who can replace any member with a copy of it; 'nareva roster sign --new-root-key' replaces it"
             : "unknown; ask the consortium whether 'nareva roster keygen' or 'nareva init' made it");
   }
 

@@ -18,6 +18,7 @@ import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Header;
+import org.nareva.site.BudgetStatus;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
 import org.nareva.site.LedgerEntry;
@@ -241,7 +242,7 @@ final class LedgerCommand implements Callable<Integer> {
         List.of(
             List.of("Site", export.site() + " in " + export.federation()),
             List.of("Releases", (isComplete ? "" : "at least ") + signedCount),
-            List.of("Spent", budget.describeSpend()),
+            List.of("Spent", Output.formatSpend(budget)),
             List.of(
                 "Remaining",
                 String.format(

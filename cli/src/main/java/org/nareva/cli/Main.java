@@ -4,15 +4,17 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import org.nareva.model.InvalidRecordsException;
 import org.nareva.model.InvalidTensorFileException;
+import org.nareva.monitoring.JsonLogs;
+import org.nareva.monitoring.LibraryLogHandler;
+import org.nareva.protocol.SoftwareVersion;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
 /**
@@ -36,6 +38,8 @@ import picocli.CommandLine.ParameterException;
       ModelCommand.class,
       PrivacyCommand.class,
       LedgerCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       AuditCommand.class,
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
@@ -48,18 +52,22 @@ import picocli.CommandLine.ParameterException;
 public final class Main {
   @Mixin HelpOption help = new HelpOption();
 
+  @Option(names = "--version", versionHelp = true, description = "Show the release's version.")
+  boolean versionRequested;
+
   private Main() {}
 
   public static void main(String[] arguments) {
     JsonLogs.enableIfRequested(System.getenv());
-    // gRPC reports routine start-up steps through java.util.logging.
-    Logger.getLogger("").setLevel(Level.WARNING);
+    LibraryLogHandler.install();
     String[] effectiveArguments = arguments.length == 0 ? new String[] {"--help"} : arguments;
     System.exit(createCommandLine().execute(effectiveArguments));
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    var commandLine = new CommandLine(new Main());
+    commandLine.getCommandSpec().version("nareva " + SoftwareVersion.CURRENT);
+    return commandLine
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command));

@@ -1,12 +1,12 @@
 package org.nareva.cli;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import org.nareva.protocol.v1.Refusal;
+import org.nareva.monitoring.EventLogs;
+import org.nareva.site.BudgetStatus;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -47,16 +47,19 @@ final class Output {
         BigDecimal.valueOf(epsilon).setScale(3, RoundingMode.CEILING).doubleValue());
   }
 
+  static String formatSpend(BudgetStatus budget) {
+    return "epsilon %s of %s at delta %s"
+        .formatted(
+            formatEpsilon(budget.epsilonSpent()),
+            formatNumber(budget.epsilonCap()),
+            formatNumber(budget.delta()));
+  }
+
   static String formatNumber(double value) {
     return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
   }
 
-  /** Replaces control characters, with which a peer could forge log lines or drive a terminal. */
   static String toSingleLine(String text) {
-    return CharMatcher.javaIsoControl().replaceFrom(text, ' ');
-  }
-
-  static String formatRefusal(Refusal refusal) {
-    return toSingleLine(refusal.getReason() + " (" + refusal.getDetail() + ")");
+    return EventLogs.toSingleLine(text);
   }
 }

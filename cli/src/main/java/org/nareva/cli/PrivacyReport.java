@@ -23,6 +23,7 @@ import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.SitePolicy;
+import org.nareva.site.BudgetStatus;
 
 /**
  * The page that {@code privacy report} prints. Each epsilon is that of the site's whole budget, at
@@ -111,7 +112,7 @@ final class PrivacyReport {
                 minFloor,
                 describeTiming(),
                 ledger.isPresent()
-                    ? "Spent: " + status.describeSpend() + "."
+                    ? "Spent: " + Output.formatSpend(status) + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
                 status.describeForecast())
         + ledger.stream()

@@ -43,7 +43,7 @@ import picocli.CommandLine.Spec;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {
       RosterCommand.Keygen.class,
-      RosterCommand.Inspect.class,
+      InspectCommand.class,
       RosterCommand.Sign.class,
       RosterCommand.Publish.class
     })
@@ -67,19 +67,6 @@ final class RosterCommand {
     }
   }
 
-  @Command(name = "inspect", description = "Verify signing requests, and show what they ask for.")
-  static final class Inspect implements Runnable {
-    @Spec CommandSpec spec;
-
-    @Parameters(paramLabel = "REQUEST", arity = "1..*", description = "Signing requests.")
-    List<Path> files;
-
-    @Override
-    public void run() {
-      printRequests(spec.commandLine().getOut(), readRequests(files));
-    }
-  }
-
   @Command(name = "sign", description = "Sign the first roster, or the next version of one.")
   static final class Sign implements Callable<Integer> {
     @Spec CommandSpec spec;
@@ -90,6 +77,12 @@ final class RosterCommand {
         paramLabel = "FILE",
         description = "The root key.")
     Path rootKeyFile;
+
+    @Option(
+        names = "--new-root-key",
+        paramLabel = "FILE",
+        description = "A key from 'roster keygen' that replaces --root-key from this roster on.")
+    @Nullable Path newRootKeyFile;
 
     @Option(names = "--from", paramLabel = "ROSTER", description = "The last published roster.")
     @Nullable Path previousFile;
@@ -161,6 +154,9 @@ final class RosterCommand {
       if (settingsFile != null) {
         draft.setSettingsFile(settingsFile);
       }
+      if (newRootKeyFile != null) {
+        draft.rotateRootKey(RootKey.load(newRootKeyFile));
+      }
       Roster roster = draft.signRoster(output);
       PrintWriter out = spec.commandLine().getOut();
       if (!added.isEmpty() || !replaced.isEmpty()) {
@@ -230,7 +226,7 @@ final class RosterCommand {
     return files.stream().map(EnrolmentRequest::read).toList();
   }
 
-  private static void printRequests(PrintWriter out, List<EnrolmentRequest> requests) {
+  static void printRequests(PrintWriter out, List<EnrolmentRequest> requests) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("ID", "ROLE", "GROUP", "WEIGHT", "ADDRESS", "EXPIRES", "FINGERPRINT"));
     for (EnrolmentRequest request : requests) {

@@ -5,6 +5,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.nareva.client.RegionClient;
+import org.nareva.monitoring.EventLogs;
+import org.nareva.monitoring.Monitor;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.SiteNode;
 import org.nareva.site.SiteProcess;

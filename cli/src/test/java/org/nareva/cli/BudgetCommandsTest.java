@@ -20,6 +20,7 @@ import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.SitePolicy;
+import org.nareva.site.BudgetStatus;
 import tools.jackson.databind.JsonNode;
 
 /** The commands of a privacy officer that need no running node. */

@@ -55,6 +55,23 @@ class LauncherTest {
             "OK    training duration: \\d+ ms; the trial took .* a margin of [0-9.]+ times");
   }
 
+  @Test
+  void printsItsVersion() throws IOException {
+    assertThat(runLauncher("--version")).containsPattern("nareva \\d+\\.\\d+\\.\\d+");
+  }
+
+  /** The shell builds the name, because this JVM may have an ASCII locale too. */
+  @Test
+  void opensANonAsciiPathInTheCLocale() throws Exception {
+    var _ = runLauncher("--version");
+    String script =
+        "name=$(printf 'cl\\303\\251'); LC_ALL=C bin/nareva roster keygen $name && test -s $name";
+    var builder = new ProcessBuilder("sh", "-c", script).directory(directory.toFile());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+
+    assertThat(builder.start().waitFor()).isZero();
+  }
+
   /** Lays out a release whose only jar refers to this test's class path, and returns its output. */
   private String runLauncher(String... arguments) throws IOException {
     Path scriptDirectory = Files.createDirectory(directory.resolve("bin"));

@@ -3,8 +3,6 @@ package org.nareva.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.micrometer.prometheusmetrics.PrometheusConfig;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,15 +15,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeoutException;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.monitoring.CertificateWarnings;
+import org.nareva.monitoring.PrometheusMonitor;
 import org.nareva.privacy.Budget;
-import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.EnrolmentRequest;
@@ -40,9 +37,6 @@ import org.nareva.protocol.config.RootKey;
 import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
-import org.nareva.protocol.v1.Reason;
-import org.nareva.site.LedgerState;
-import org.nareva.site.SiteEvent;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -171,48 +165,6 @@ class MonitoringTest {
     Path file = directory.resolve("roster-" + expiry.getEpochSecond());
     draft.signRoster(file);
     assertThat(CommandResult.runCommand("enrol", "install", node, file).status()).isZero();
-  }
-
-  @Test
-  void siteMetricsShowAFailedTrainingAndNothingOfASuccessfulOne() {
-    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    var metrics = new SiteMetrics(new NodeMeters(registry, federation.loadNode("region-0-site-0")));
-    metrics.addGauges(() -> LedgerState.EMPTY);
-    String before = registry.scrape();
-
-    metrics.accept(new SiteEvent.Trained(1));
-    metrics.accept(new SiteEvent.ReleaseDrawn(1, new int[] {5}));
-    assertThat(registry.scrape()).isEqualTo(before);
-
-    metrics.accept(new SiteEvent.TrainingFailed(2, new IOException("row 7")));
-    metrics.accept(new SiteEvent.TrainingFailed(3, new TimeoutException()));
-    assertThat(registry.scrape())
-        .containsPattern("nareva_site_training_failures_total\\{.*} 2.0")
-        .containsPattern("nareva_site_training_overruns_total\\{.*} 1.0")
-        .containsPattern("nareva_site_training_consecutive_failures\\{.*} 2.0")
-        .doesNotContain("row 7");
-
-    metrics.accept(new SiteEvent.Trained(4));
-    assertThat(registry.scrape())
-        .containsPattern("nareva_site_training_consecutive_failures\\{.*} 0.0");
-  }
-
-  @Test
-  void jsonLineEscapesTextAndOmitsRelease() {
-    List<String> lines = new ArrayList<>();
-    Runnable logLine = () -> lines.add(JsonLogger.formatLine("WARN", "name", "a\n\"b\"", null));
-    var refusal = RefusedException.createRefusal(Reason.BELOW_FLOOR, "");
-
-    JsonLogger.runWithEvent(new AggregatorEvent.ChildRefused(4, "north", refusal), logLine);
-    JsonLogger.runWithEvent(new SiteEvent.ReleaseDrawn(3, new int[] {5}), logLine);
-
-    assertThat(lines.getFirst())
-        .hasLineCount(1)
-        .contains("\"round\":4,\"child_id\":\"north\",\"reason\":\"BELOW_FLOOR\"");
-    JsonNode drawn = JsonMapper.shared().readTree(lines.getLast());
-    assertThat(drawn.propertyNames())
-        .containsExactly("time", "level", "logger", "event", "round", "message");
-    assertThat(drawn.get("message").asString()).isEqualTo("a\n\"b\"");
   }
 
   @Test

@@ -57,7 +57,10 @@ public final class ModelReader implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public synchronized Roster adoptRoster(ByteString content) {
-    Roster roster = Roster.verify(content, rootPublicKey);
+    Roster roster =
+        newestRoster == null
+            ? Roster.verify(content, rootPublicKey)
+            : newestRoster.verifyOtherVersion(content);
     Roster known = Objects.requireNonNullElse(newestRoster, roster);
     if (!roster.getFederation().equals(known.getFederation())) {
       throw new ConfigException("the roster is not that of federation " + known.getFederation());

@@ -89,6 +89,19 @@ public final class Ledger implements AutoCloseable {
         : contents;
   }
 
+  /**
+   * Writes a verified copy of the database into {@code targetDirectory}. The site may be running.
+   */
+  public static void copyDatabase(Path dataDirectory, Path targetDirectory) throws IOException {
+    var _ = readContents(dataDirectory);
+    Path file = dataDirectory.resolve(FILE_NAME);
+    try (var database = new SqlConnection(file, SqlConnection.Mode.READ_ONLY)) {
+      database.executeUpdate(
+          "VACUUM INTO ?", targetDirectory.resolve(FILE_NAME).toAbsolutePath().toString());
+    }
+    var _ = readContents(targetDirectory);
+  }
+
   /** Returns the entries of {@link #readContents}. */
   public static List<LedgerEntry> readEntries(Path dataDirectory) throws IOException {
     return readContents(dataDirectory).entries();

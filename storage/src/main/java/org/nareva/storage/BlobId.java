@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -17,6 +19,7 @@ import java.util.regex.Pattern;
  */
 public record BlobId(String hash, long size) {
   private static final Pattern HASH_PATTERN = Pattern.compile("[0-9a-f]{64}");
+  private static final Pattern FILE_NAME_PATTERN = Pattern.compile("([0-9a-f]{64})-(\\d{1,18})");
   private static final int BUFFER_SIZE = 64 * 1024;
 
   public BlobId {
@@ -61,6 +64,18 @@ public record BlobId(String hash, long size) {
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every Java platform provides SHA-256", e);
     }
+  }
+
+  /** Returns empty unless {@code name} has the form of {@link #toFileName}. */
+  public static Optional<BlobId> parseFileName(String name) {
+    Matcher matcher = FILE_NAME_PATTERN.matcher(name);
+    return matcher.matches()
+        ? Optional.of(new BlobId(matcher.group(1), Long.parseLong(matcher.group(2))))
+        : Optional.empty();
+  }
+
+  public String toFileName() {
+    return hash + "-" + size;
   }
 
   public byte[] getHashBytes() {

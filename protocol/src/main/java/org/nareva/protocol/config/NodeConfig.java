@@ -176,9 +176,9 @@ public final class NodeConfig {
     return RosterFiles.load(rosterFile, directory.getRootPublicKey());
   }
 
-  /** Parses a roster file, which this node's pinned root must have signed. */
+  /** Parses a roster file, which the root key of its version must have signed. */
   public Roster verifyRoster(ByteString content) {
-    return RosterFiles.verifyOnce(content, directory.getRootPublicKey());
+    return getRoster().verifyOtherVersion(content);
   }
 
   public Member getSelf() {

@@ -7,10 +7,13 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.nareva.protocol.v1.RootKeyRotation;
+import org.nareva.protocol.v1.Signed;
 
-/** The consortium's offline key, which signs rosters and nothing else. */
+/** The consortium's offline key, which signs only rosters and its successor. */
 public final class RootKey {
   private final Ed25519PrivateKeyParameters key;
   private final KeyOrigin origin;
@@ -61,9 +64,22 @@ public final class RootKey {
     return "Origin: " + origin.toField();
   }
 
+  /** {@code signer} is this key, or the one that replaces it. */
   Roster signNextRoster(
-      Roster previous, String federation, Settings settings, List<Member> members) {
-    return previous.signNext(key, federation, settings, members);
+      Roster previous, RootKey signer, String federation, Settings settings, List<Member> members) {
+    if (signer.equals(this)) {
+      return previous.signNext(
+          key, previous.getRootKeyOrigin(), Optional.empty(), federation, settings, members);
+    }
+    RootKeyRotation rotation =
+        RootKeyRotation.newBuilder()
+            .setPreviousPublicKey(getPublicKey())
+            .setNextPublicKey(signer.getPublicKey())
+            .setFirstRosterVersion(previous.getVersion() + 1)
+            .build();
+    Signed document = Signatures.sign(key, RootKeyChain.DOMAIN, rotation.toByteString());
+    return previous.signNext(
+        signer.key, signer.origin, Optional.of(document), federation, settings, members);
   }
 
   Roster signRoster(String federation, long version, Settings settings, List<Member> members) {

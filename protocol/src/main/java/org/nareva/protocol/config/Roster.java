@@ -50,6 +50,7 @@ public final class Roster {
   private final long highestEarlierCap;
   private final Set<String> removedSiteIds;
   private final KeyOrigin rootKeyOrigin;
+  private final RootKeyChain rootKeys;
   private final List<Member> members;
   private final Map<String, Member> membersById = new HashMap<>();
   private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
@@ -64,8 +65,9 @@ public final class Roster {
   private final List<Member> keyHolders;
   private final double totalWeight;
 
-  private Roster(Signed signed, RosterDocument document) {
+  private Roster(Signed signed, RosterDocument document, RootKeyChain rootKeys) {
     this.signed = signed;
+    this.rootKeys = rootKeys;
     hash = Hashes.compute(signed.getBody());
     federation = document.getFederation();
     version = document.getVersion();
@@ -135,9 +137,11 @@ public final class Roster {
         members);
   }
 
-  /** Signs the roster that follows this one. */
+  /** Signs the roster that follows this one. A new {@code rootKey} needs a {@code rotation}. */
   Roster signNext(
       Ed25519PrivateKeyParameters rootKey,
+      KeyOrigin origin,
+      Optional<Signed> rotation,
       String name,
       Settings nextSettings,
       List<Member> nextMembers) {
@@ -148,9 +152,11 @@ public final class Roster {
         RosterDocument.newBuilder()
             .setFederation(name)
             .setVersion(version + 1)
-            .setRootKeyOrigin(rootKeyOrigin.toField())
+            .setRootKeyOrigin(origin.toField())
             .addAllRemovedSiteIds(removedIds)
-            .setHighestEarlierCap(getHighestCap());
+            .setHighestEarlierCap(getHighestCap())
+            .addAllRootKeyRotations(rootKeys.documents())
+            .addAllRootKeyRotations(rotation.stream().toList());
     return sign(rootKey, document, nextSettings, nextMembers);
   }
 
@@ -165,26 +171,42 @@ public final class Roster {
             .setSettingsJson(Mappers.JSON.writeValueAsString(settings))
             .addAllMembers(members.stream().map(Member::toMessage).toList())
             .build();
-    return new Roster(Signatures.sign(rootKey, DOMAIN, document.toByteString()), document);
+    Signed signed = Signatures.sign(rootKey, DOMAIN, document.toByteString());
+    return verify(signed.toByteString(), Signatures.getPublicKey(rootKey));
   }
 
-  /** Parses a roster file, which the holder of {@code rootPublicKey} must have signed. */
+  /** Parses a roster file, which {@code rootPublicKey} or a successor of it must have signed. */
   public static Roster verify(ByteString content, ByteString rootPublicKey) {
     try {
       Signed signed = Signed.parseFrom(content);
-      ConfigException.require(
-          Signatures.verify(rootPublicKey, DOMAIN, signed),
-          "roster is damaged or is not signed by root_public_key; get a new copy");
+      var rootKeys = RootKeyChain.verify(signed, rootPublicKey);
+      RootKeyChain.requireSigned(Signatures.verify(rootKeys.keys().getLast(), DOMAIN, signed));
       RosterDocument document = RosterDocument.parseFrom(signed.getBody());
       ConfigException.require(
           document.getFormatVersion() >= 1 && document.getFormatVersion() <= FORMAT_VERSION,
           "roster has format version %d, and this release reads 1 to %d; upgrade Nareva",
           document.getFormatVersion(),
           FORMAT_VERSION);
-      return new Roster(signed, document);
+      return new Roster(signed, document, rootKeys);
     } catch (InvalidProtocolBufferException | JacksonException e) {
       throw new ConfigException("not a valid roster file; get a new copy", e);
     }
+  }
+
+  /** Parses an earlier or a later roster file, which must use the root key of its version. */
+  public Roster verifyOtherVersion(ByteString content) {
+    Roster other = RosterFiles.verifyOnce(content, rootKeys.keys().getFirst());
+    requireRootKeyOf(other);
+    return other;
+  }
+
+  void requireRootKeyOf(Roster other) {
+    rootKeys.requireRotationsIn(other.rootKeys, other.version);
+  }
+
+  /** Returns the root's public keys, oldest first. The last one signed this roster. */
+  public List<ByteString> getRootPublicKeys() {
+    return List.copyOf(rootKeys.keys());
   }
 
   /** Returns the content of the roster file. */

@@ -22,14 +22,28 @@ public final class RosterDraft {
   private final Map<String, Member> members = new LinkedHashMap<>();
 
   private @Nullable Path settingsFile;
+  private RootKey signer;
 
   /** Starts from {@code previousFile}, or from no member if it is null. */
   public RosterDraft(RootKey root, @Nullable Path previousFile) {
     this.root = root;
+    signer = root;
     previous = previousFile == null ? null : RosterFiles.load(previousFile, root.getPublicKey());
     if (previous != null) {
+      ConfigException.require(
+          previous.getRootPublicKeys().getLast().equals(root.getPublicKey()),
+          "%s has replaced this root key; sign with the new one",
+          String.valueOf(previousFile));
       previous.getMembers().forEach(member -> members.put(member.id(), member));
     }
+  }
+
+  /** Has {@code successor} sign this roster, and every later one. */
+  public void rotateRootKey(RootKey successor) {
+    ConfigException.require(
+        previous != null && !previous.getRootPublicKeys().contains(successor.getPublicKey()),
+        "--new-root-key needs --from, and a key that the federation has never used");
+    signer = successor;
   }
 
   public void addMember(EnrolmentRequest request) {
@@ -91,7 +105,7 @@ public final class RosterDraft {
     Roster roster =
         previous == null
             ? root.signRoster(terms.name(), 1, terms.settings(), listed)
-            : root.signNextRoster(previous, terms.name(), terms.settings(), listed);
+            : root.signNextRoster(previous, signer, terms.name(), terms.settings(), listed);
     RosterRules.requirePublishable(roster);
     if (previous != null) {
       RosterRules.requireSuccessor(previous, roster);
@@ -119,7 +133,8 @@ public final class RosterDraft {
 
   private Member acceptRequest(EnrolmentRequest request) {
     ConfigException.require(
-        request.rootPublicKey().equals(root.getPublicKey()),
+        request.rootPublicKey().equals(signer.getPublicKey())
+            || (previous != null && previous.getRootPublicKeys().contains(request.rootPublicKey())),
         "the request of %s names another root public key",
         request.member().id());
     ConfigException.require(

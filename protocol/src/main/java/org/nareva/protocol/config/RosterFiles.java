@@ -1,9 +1,13 @@
 package org.nareva.protocol.config;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.v1.RosterDocument;
+import org.nareva.protocol.v1.Signed;
 
 /** Loads roster files. Consecutive loads of equal content share one parsed {@link Roster}. */
 public final class RosterFiles {
@@ -19,6 +23,17 @@ public final class RosterFiles {
       return verifyOnce(content, rootPublicKey);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the content for display only, or empty if {@code file} is not a roster. */
+  public static Optional<RosterDocument> readUnverified(Path file) {
+    try {
+      return Optional.of(
+              RosterDocument.parseFrom(Signed.parseFrom(ConfigFiles.read(file)).getBody()))
+          .filter(document -> document.getFormatVersion() > 0);
+    } catch (InvalidProtocolBufferException _) {
+      return Optional.empty();
     }
   }
 

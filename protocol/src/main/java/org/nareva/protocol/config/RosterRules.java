@@ -22,6 +22,7 @@ public final class RosterRules {
         "roster version %d is not above version %d; sign it from the current roster",
         next.getVersion(),
         previous.getVersion());
+    previous.requireRootKeyOf(next);
     Settings before = previous.getSettings();
     Settings after = next.getSettings();
     // The saved model has this shape, and each site built and tried its trainer with these values.

@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import io.micrometer.core.instrument.Counter;
 import java.time.Instant;
@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.site.BudgetStatus;
 import org.nareva.site.LedgerState;
 import org.nareva.site.RecordsState;
 import org.nareva.site.SiteEvent;

@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import com.google.common.base.CaseFormat;
 import com.google.common.base.Throwables;

@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import java.time.Instant;
 import java.util.List;
@@ -12,15 +12,15 @@ import org.nareva.protocol.config.Role;
 /**
  * The certificates that one node warns about: its own, and those of the members that it talks to.
  */
-record NodeCertificates(NodeConfig config) {
-  List<CertificateExpiry> listOwn() {
+public record NodeCertificates(NodeConfig config) {
+  public List<CertificateExpiry> listOwn() {
     return Stream.concat(
             Stream.of(config.getCertificateExpiry()), config.findHttpsExpiry().stream())
         .toList();
   }
 
   /** Omits a member that was listed in format 1 until it has presented its certificate. */
-  List<CertificateExpiry> listPeers() {
+  public List<CertificateExpiry> listPeers() {
     Member self = config.getSelf();
     return config.getRoster().getMembers().stream()
         .filter(member -> !member.id().equals(self.id()) && isPeer(self, member))
@@ -28,11 +28,11 @@ record NodeCertificates(NodeConfig config) {
         .toList();
   }
 
-  List<CertificateExpiry> listAll() {
+  public List<CertificateExpiry> listAll() {
     return Stream.concat(listOwn().stream(), listPeers().stream()).toList();
   }
 
-  Optional<CertificateExpiry> findOwnExpired(Instant now) {
+  public Optional<CertificateExpiry> findOwnExpired(Instant now) {
     return listOwn().stream().filter(expiry -> expiry.isExpired(now)).findFirst();
   }
 

@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.site;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -17,7 +17,7 @@ import org.nareva.protocol.config.SitePolicy;
  *     if none remains or rounds have no fixed period
  * @param policyConflict why the site's policy declines some or all rounds of this roster
  */
-record BudgetStatus(
+public record BudgetStatus(
     double epsilonCap,
     double delta,
     double epsilonSpent,
@@ -30,7 +30,8 @@ record BudgetStatus(
   private static final Duration MAX_FORECAST = Duration.ofDays(1000 * 365);
 
   /** {@code totalSpent} is in units of 1e-12 rho. */
-  static BudgetStatus create(SitePolicy policy, Settings settings, long totalSpent, Instant now) {
+  public static BudgetStatus create(
+      SitePolicy policy, Settings settings, long totalSpent, Instant now) {
     Budget budget = policy.budget();
     long cap = budget.getCap();
     long remaining = Math.max(0, cap - totalSpent);
@@ -53,15 +54,7 @@ record BudgetStatus(
         policy.findConflict(settings).orElse(null));
   }
 
-  String describeSpend() {
-    return "epsilon %s of %s at delta %s"
-        .formatted(
-            Output.formatEpsilon(epsilonSpent),
-            Output.formatNumber(epsilonCap),
-            Output.formatNumber(delta));
-  }
-
-  String describeForecast() {
+  public String describeForecast() {
     if (remainingReleases == 0) {
       return "the budget is exhausted, and the site declines every round";
     }

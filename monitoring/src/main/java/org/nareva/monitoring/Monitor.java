@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import java.util.function.Consumer;
 import org.nareva.aggregator.AggregatorEvent;
@@ -9,7 +9,7 @@ import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 
 /** Observes the nodes of this process. A node's listener is created before the node is added. */
-interface Monitor {
+public interface Monitor {
   /** Loads no metrics library and opens no port. */
   Monitor DISABLED = new Monitor() {};
 

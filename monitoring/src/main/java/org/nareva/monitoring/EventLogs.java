@@ -1,9 +1,11 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
+import com.google.common.base.CharMatcher;
 import java.util.function.Consumer;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.site.SiteEvent;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +34,7 @@ public final class EventLogs {
     return event -> JsonLogger.runWithEvent(event, () -> logEvent(log, event));
   }
 
-  static Logger getLogger(String nodeId) {
+  public static Logger getLogger(String nodeId) {
     return LoggerFactory.getLogger(NODE_LOGGER_PREFIX + nodeId);
   }
 
@@ -61,11 +63,7 @@ public final class EventLogs {
       case AggregatorEvent.ChildAccepted e ->
           log.info("round {}: accepted {} ({} so far)", e.round(), e.childId(), e.acceptedCount());
       case AggregatorEvent.ChildRefused e ->
-          log.warn(
-              "round {}: left out {}: {}",
-              e.round(),
-              e.childId(),
-              Output.formatRefusal(e.refusal()));
+          log.warn("round {}: left out {}: {}", e.round(), e.childId(), formatRefusal(e.refusal()));
       case AggregatorEvent.Sealed e ->
           log.info("round {}: sealed with {} sites", e.round(), e.siteCount());
       case AggregatorEvent.Unmasking e -> log.info("round {}: unmasking", e.round());
@@ -80,7 +78,7 @@ public final class EventLogs {
               e.version().getOrigin(),
               e.version().getOperatorId());
       case AggregatorEvent.RoundRefused e ->
-          log.warn("round {}: refused: {}", e.round(), Output.formatRefusal(e.refusal()));
+          log.warn("round {}: refused: {}", e.round(), formatRefusal(e.refusal()));
       case AggregatorEvent.SiteBarred e ->
           log.warn("round {}: barred {} until it is readmitted", e.round(), e.siteId());
       case AggregatorEvent.SiteSuspended e ->
@@ -90,8 +88,7 @@ public final class EventLogs {
               "round {}: {} reports unopenable shares of {}", e.round(), e.holderId(), e.siteIds());
       case AggregatorEvent.OpeningsDelayed e ->
           log.error("the next round is delayed: {}", e.cause());
-      case AggregatorEvent.Paused e ->
-          log.warn("training paused: {}", Output.toSingleLine(e.cause()));
+      case AggregatorEvent.Paused e -> log.warn("training paused: {}", toSingleLine(e.cause()));
       case AggregatorEvent.StepFailed e -> {
         log.warn("{} failed and will be retried: {}", e.step(), formatCause(e.cause()));
         log.debug("stack trace", e.cause());
@@ -105,7 +102,7 @@ public final class EventLogs {
     switch (event) {
       case SiteEvent.CheckedIn _ -> log.info("round {}: checked in", round);
       case SiteEvent.Declined e ->
-          log.warn("round {}: declined: {}", round, Output.formatRefusal(e.refusal()));
+          log.warn("round {}: declined: {}", round, formatRefusal(e.refusal()));
       case SiteEvent.SpendInDoubt e ->
           log.error(
               "the spend in {} is in doubt, so the site declines every round; run 'nareva ledger'",
@@ -121,7 +118,7 @@ public final class EventLogs {
       case SiteEvent.Recorded _ -> log.info("round {}: spend recorded", round);
       case SiteEvent.Delivered _ -> log.info("round {}: release delivered", round);
       case SiteEvent.Refused e ->
-          log.warn("round {}: refused: {}", round, Output.formatRefusal(e.refusal()));
+          log.warn("round {}: refused: {}", round, formatRefusal(e.refusal()));
       // Only the type is logged, because the fields of such an event may be secret.
       default -> log.debug("round {}: {}", round, event.getClass().getSimpleName());
     }
@@ -138,11 +135,20 @@ public final class EventLogs {
       case KeyHolderEvent.ShareSumReleased e ->
           log.info("released the share sum for manifest {}", Hashes.toHex(e.manifestHash()));
       case KeyHolderEvent.Refused e ->
-          log.warn("refused {}: {}", e.method(), Output.formatRefusal(e.refusal()));
+          log.warn("refused {}: {}", e.method(), formatRefusal(e.refusal()));
     }
   }
 
+  /** Replaces control characters, with which a peer could forge log lines or drive a terminal. */
+  public static String toSingleLine(String text) {
+    return CharMatcher.javaIsoControl().replaceFrom(text, ' ');
+  }
+
+  public static String formatRefusal(Refusal refusal) {
+    return toSingleLine(refusal.getReason() + " (" + refusal.getDetail() + ")");
+  }
+
   private static String formatCause(Throwable cause) {
-    return Output.toSingleLine(cause.toString());
+    return toSingleLine(cause.toString());
   }
 }

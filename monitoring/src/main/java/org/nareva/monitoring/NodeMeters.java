@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -25,8 +25,8 @@ record NodeMeters(MeterRegistry registry, NodeConfig config) {
     return registry.timer(PREFIX + name, createTags());
   }
 
-  void addGauge(String name, Supplier<Number> value) {
-    Gauge.builder(PREFIX + name, value).tags(createTags()).register(registry);
+  void addGauge(String name, Supplier<Number> value, String... labels) {
+    Gauge.builder(PREFIX + name, value).tags(createTags().and(labels)).register(registry);
   }
 
   MultiGauge createMultiGauge(String name) {

@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;

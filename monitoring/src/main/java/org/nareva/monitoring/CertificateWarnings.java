@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -14,19 +14,19 @@ import org.nareva.protocol.config.NodeConfig.Membership;
 import org.slf4j.event.Level;
 
 /** Selects a node's log lines about certificates: each when it first applies, and then daily. */
-final class CertificateWarnings {
+public final class CertificateWarnings {
   private static final Duration REPEAT_INTERVAL = Duration.ofDays(1);
 
-  record Warning(Level level, String message) {}
+  public record Warning(Level level, String message) {}
 
   private final NodeConfig config;
   private final Map<Warning, Instant> lastLoggedAt = new HashMap<>();
 
-  CertificateWarnings(NodeConfig config) {
+  public CertificateWarnings(NodeConfig config) {
     this.config = config;
   }
 
-  List<Warning> pollWarnings(Instant now) {
+  public List<Warning> pollWarnings(Instant now) {
     List<Warning> current = listWarnings(now);
     lastLoggedAt.keySet().retainAll(Set.copyOf(current));
     lastLoggedAt.values().removeIf(time -> !now.isBefore(time.plus(REPEAT_INTERVAL)));

@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

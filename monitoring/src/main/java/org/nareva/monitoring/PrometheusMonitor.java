@@ -1,4 +1,4 @@
-package org.nareva.cli;
+package org.nareva.monitoring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.keyholder.KeyHolderEvent;
+import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
@@ -27,7 +28,7 @@ import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 
 /** Serves the metrics, health and readiness of this process's nodes over plain HTTP. */
-final class PrometheusMonitor implements Monitor, AutoCloseable {
+public final class PrometheusMonitor implements Monitor, AutoCloseable {
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<String, MonitoredNode> nodes = new ConcurrentSkipListMap<>();
@@ -36,7 +37,7 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
   private volatile boolean started;
 
   /** Listens at {@code text}, which is {@code host:port} or a loopback port. */
-  PrometheusMonitor(String text) throws IOException {
+  public PrometheusMonitor(String text) throws IOException {
     Address address = Address.parse(text.contains(":") ? text : Address.LOOPBACK_HOST + ":" + text);
     // The JDK's server reads its limits from system properties only. The time is in seconds.
     System.setProperty("jdk.httpserver.maxConnections", "64");
@@ -123,6 +124,7 @@ final class PrometheusMonitor implements Monitor, AutoCloseable {
     var node = new MonitoredNode(meters, isReady);
     nodes.put(config.getSelf().id(), node);
     meters.addGauge("ready", () -> node.describeIfNotReady().isEmpty() ? 1 : 0);
+    meters.addGauge("software.version", () -> 1, "version", SoftwareVersion.CURRENT);
     meters.addGauge("roster.version", () -> config.getRoster().getVersion());
     return meters;
   }

@@ -1,0 +1,90 @@
+package org.nareva.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.site.Ledger;
+import org.nareva.storage.BackupRepository;
+import org.nareva.storage.DirectoryLock;
+import org.nareva.storage.DurableFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "restore",
+    description = "Verify a snapshot, and give it to a stopped node that has lost its data.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class RestoreCommand implements Callable<Integer> {
+  private static final String STAGING_NAME = "restoring";
+
+  @Spec CommandSpec spec;
+  @Mixin BackupOptions options;
+
+  @Option(
+      names = "--snapshot",
+      paramLabel = "NAME",
+      description = "A file's name in DIRECTORY/snapshots. Default: the newest.")
+  @Nullable String snapshotName;
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config = options.loadConfig();
+    var repository = BackupRepository.open(options.directory, BackupOptions.getOwner(config));
+    List<String> names = repository.listSnapshots();
+    if (names.isEmpty() || (snapshotName != null && !names.contains(snapshotName))) {
+      throw new IllegalArgumentException(
+          "no such snapshot; " + options.directory + " has " + names);
+    }
+    String name = snapshotName == null ? names.getLast() : snapshotName;
+    Path data = config.getDataDirectory();
+    try (var _ = DirectoryLock.acquire(data)) {
+      DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
+      requireNoData(config);
+      restoreFiles(repository, name, data);
+    }
+    spec.commandLine().getOut().printf("Restored snapshot %s to %s. Start the node.%n", name, data);
+    return ExitCode.OK;
+  }
+
+  /** A site keeps its other files, above all its high-water mark. */
+  private static void requireNoData(NodeConfig config) throws IOException {
+    boolean isSite = config.getSelf().role() == Role.SITE;
+    List<String> names =
+        BackupRepository.listNames(config.getDataDirectory()).stream()
+            .filter(
+                name ->
+                    isSite
+                        ? name.startsWith(Ledger.FILE_NAME)
+                        : !name.equals(DirectoryLock.FILE_NAME))
+            .toList();
+    if (!names.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a restore overwrites nothing; first move %s out of %s"
+              .formatted(String.join(", ", names), config.getDataDirectory()));
+    }
+  }
+
+  private static void restoreFiles(BackupRepository repository, String name, Path data)
+      throws IOException {
+    Path staging = data.resolve(STAGING_NAME);
+    try {
+      repository.extractSnapshot(name, staging);
+      // Until it has its log, a replica counts as one with an empty disk.
+      Comparator<String> logLast = Comparator.comparing("raft"::equals);
+      for (String entry : BackupRepository.listNames(staging).stream().sorted(logLast).toList()) {
+        DurableFiles.move(staging.resolve(entry), data.resolve(entry));
+      }
+    } finally {
+      DurableFiles.deleteRecursively(staging);
+    }
+  }
+}

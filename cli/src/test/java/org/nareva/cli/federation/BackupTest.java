@@ -1,0 +1,73 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.site.Ledger;
+import org.nareva.site.LedgerContents;
+import org.nareva.storage.DurableFiles;
+
+class BackupTest {
+  private static final String SITE_ID = "region-0-site-0";
+  private static final List<String> NODE_IDS = List.of("national-0", "region-0-replica-0", SITE_ID);
+
+  @TempDir Path directory;
+
+  /** Both tiers lose their disks, so only the backups have the versions. */
+  @Test
+  void backupsOfRunningNodesRestoreTheHistoryAndTheLedger() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 3)) {
+      federation.startNodes();
+      federation.resumeTraining();
+      for (int round : List.of(1, 3)) {
+        federation.awaitRoundEnd(round);
+        waitUntil(() -> federation.getLatestVersion().getNumber() >= round);
+        NODE_IDS.forEach(id -> runSuccessfully("backup", getNode(id), getBackups(id), "--verify"));
+      }
+      waitUntil(() -> Ledger.readEntries(getData(SITE_ID)).size() == 3);
+      LedgerContents expected = Ledger.readContents(getData(SITE_ID));
+      assertThat(getRestoreError(SITE_ID, SITE_ID)).contains("in use");
+
+      for (String id : NODE_IDS) {
+        federation.stopNode(id);
+        assertThat(getRestoreError(id, id)).contains("overwrites nothing");
+        DurableFiles.deleteRecursively(getData(id));
+        runSuccessfully("restore", getNode(id), getBackups(id));
+      }
+
+      assertThat(getRestoreError(SITE_ID, "national-0")).contains("is expected");
+      assertThat(Ledger.readEntries(getData(SITE_ID)))
+          .map(entry -> entry.signedHeader())
+          .isEqualTo(expected.entries().stream().map(entry -> entry.signedHeader()).toList());
+      for (String id : NODE_IDS) {
+        federation.startNode(id);
+      }
+      assertThat(federation.getLatestVersion().getNumber()).isEqualTo(3);
+      var audit =
+          AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");
+      assertThat(audit.status()).as("%s", audit).isZero();
+    }
+  }
+
+  private String getRestoreError(String nodeId, String backupOwnerId) {
+    return runCommand("restore", getNode(nodeId), getBackups(backupOwnerId)).err();
+  }
+
+  private Path getNode(String id) {
+    return directory.resolve("federation/nodes").resolve(id);
+  }
+
+  private Path getData(String id) {
+    return getNode(id).resolve("data");
+  }
+
+  private Path getBackups(String id) {
+    return directory.resolve("backups").resolve(id);
+  }
+}

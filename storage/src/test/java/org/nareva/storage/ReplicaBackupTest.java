@@ -1,0 +1,128 @@
+package org.nareva.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicaBackupTest {
+  @TempDir Path data;
+  @TempDir Path backups;
+  @TempDir Path restored;
+  private BackupRepository repository;
+
+  @BeforeEach
+  void createReplica() throws IOException {
+    Files.writeString(data.resolve("format"), "");
+    Files.createDirectory(data.resolve("raft"));
+    Files.createDirectory(data.resolve("payloads"));
+    commitEntry(0);
+    repository = BackupRepository.openOrCreate(backups, "node");
+  }
+
+  @Test
+  void everySnapshotOfAChangingReplicaIsAStateThatItHad() throws Exception {
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<?> writer =
+          executor.submit(
+              () -> {
+                for (int index = 1; index < 200; index++) {
+                  commitEntry(index);
+                  Thread.sleep(index % 10 == 0 ? 50 : 0);
+                }
+                return true;
+              });
+      for (int count = 0; !writer.isDone(); count++) {
+        Path copy = restored.resolve("copy-" + count);
+        saveSnapshot("1");
+        repository.extractSnapshot("1", copy);
+        int index = Integer.parseInt(Files.readString(copy.resolve("raft/log")));
+        assertThat(Integer.parseInt(Files.readString(copy.resolve("raft/term")).strip()))
+            .isBetween(index, index + 1);
+        assertThat(copy.resolve("payloads").resolve(getPayloadName(index))).exists();
+      }
+      writer.get();
+    }
+  }
+
+  @Test
+  void snapshotsShareObjectsAndPruningKeepsThoseInUse() throws Exception {
+    saveSnapshot("1");
+    var modifiedAt = Files.getLastModifiedTime(getObject(0));
+    saveSnapshot("2");
+    assertThat(Files.getLastModifiedTime(getObject(0))).isEqualTo(modifiedAt);
+    commitEntry(1);
+    saveSnapshot("3");
+
+    repository.pruneSnapshots(2);
+    assertThat(getObject(0)).exists();
+    repository.pruneSnapshots(1);
+
+    assertThat(repository.listSnapshots()).containsExactly("3");
+    assertThat(getObject(0)).doesNotExist();
+    repository.extractSnapshot("3", restored);
+  }
+
+  @Test
+  void damagedObjectFailsARestoreUntilABackupReplacesIt() throws Exception {
+    saveSnapshot("1");
+    Files.writeString(getObject(0), "payload X");
+    assertThatThrownBy(() -> repository.extractSnapshot("1", restored))
+        .hasMessageContaining("is damaged");
+
+    assertThat(repository.deleteDamagedObjects()).isOne();
+    saveSnapshot("2");
+
+    repository.extractSnapshot("1", restored);
+  }
+
+  @Test
+  void refusesDamagedInput() throws Exception {
+    Files.writeString(data.resolve("payloads").resolve(getPayloadName(7)), "payload X");
+    assertThatThrownBy(() -> saveSnapshot("1")).hasMessageContaining("is damaged");
+
+    repository.writeSnapshot("1", Map.of("../file", BlobId.compute(new byte[0])));
+    assertThatThrownBy(() -> repository.extractSnapshot("1", restored))
+        .hasMessageContaining("outside");
+
+    Path file = backups.resolve("snapshots/1");
+    Files.writeString(file, Files.readString(file).replace("../", ""));
+    assertThatThrownBy(() -> repository.extractSnapshot("1", restored))
+        .hasMessageContaining("is damaged");
+    assertThatThrownBy(() -> BackupRepository.openOrCreate(data, "node"))
+        .hasMessageContaining("not a directory of backups");
+  }
+
+  /** Writes in a replica's order: a payload and the term precede the entry. */
+  private void commitEntry(int index) throws IOException {
+    Path payloads = data.resolve("payloads");
+    DurableFiles.write(
+        payloads.resolve(getPayloadName(index)), ("payload " + index).getBytes(UTF_8));
+    DurableFiles.write(data.resolve("raft/term"), (index + "\n").getBytes(UTF_8));
+    DurableFiles.write(data.resolve("raft/log"), Integer.toString(index).getBytes(UTF_8));
+    Files.deleteIfExists(payloads.resolve(getPayloadName(index - 1)));
+  }
+
+  private void saveSnapshot(String name) throws Exception {
+    repository.writeSnapshot(
+        name, new ReplicaBackup(data, repository).copyFiles(Duration.ofMinutes(1)));
+  }
+
+  private Path getObject(int index) {
+    return backups.resolve("objects").resolve(getPayloadName(index));
+  }
+
+  private static String getPayloadName(int index) {
+    return BlobId.compute(("payload " + index).getBytes(UTF_8)).toFileName();
+  }
+}
