@@ -22,7 +22,7 @@ import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.LeaderLoop;
 import org.nareva.aggregator.rounds.NationalRole;
 import org.nareva.aggregator.rounds.RegionalRole;
-import org.nareva.aggregator.rounds.RoundHandlers;
+import org.nareva.aggregator.rounds.Subscriptions;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
@@ -98,12 +98,12 @@ public final class AggregatorNode implements AutoCloseable {
   }
 
   private void startServices(AggregatorOptions options) throws IOException {
-    ChildMonitor children = new ChildMonitor(replica.tier);
+    ChildMonitor children = new ChildMonitor(replica);
     RunningSum sum = new RunningSum(replica);
     TierRole role =
         replica.tier == Tier.NATIONAL
-            ? new NationalRole(replica, children, sum)
-            : new RegionalRole(replica, children, sum);
+            ? new NationalRole(replica, sum)
+            : new RegionalRole(replica, sum);
     closers.push(role::close);
     UploadValidator validator = new UploadValidator(replica, role);
     Uploads uploads = new Uploads(replica, validator, children);
@@ -121,7 +121,8 @@ public final class AggregatorNode implements AutoCloseable {
     var authorizer = new Authorizer(replica, role, children);
     var binder = new MethodBinder();
     role.bindMethods(binder, authorizer);
-    new RoundHandlers(replica, authorizer, role).bindMethods(binder);
+    var subscriptions = new Subscriptions(replica, role, children);
+subscriptions.bindMethods(binder, authorizer);
     new VersionHandlers(authorizer, versions).bindMethods(binder);
     new OperatorHandlers(replica, authorizer, rosters).bindMethods(binder);
     var statusHandlers = new StatusHandlers(replica, authorizer, role, children, handover);
@@ -143,6 +144,6 @@ public final class AggregatorNode implements AutoCloseable {
             ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
             : null;
     closers.push(ReadApi.start(replica.config, role.getVersionSource(), files, dashboard)::close);
-    closers.push(new LeaderLoop(replica, role, sum, uploads, handover)::close);
+    closers.push(new LeaderLoop(replica, role, sum, uploads, children, subscriptions)::close);
   }
 }

@@ -28,24 +28,18 @@ import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.AggregatorGrpc;
-import org.nareva.protocol.v1.BaseVersionRequest;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
-import org.nareva.protocol.v1.CheckInReply;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
-import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;
@@ -68,8 +62,8 @@ import org.nareva.transport.Refusals;
 public final class GroupClient implements Upstream {
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
 
-  /** Polls ask every replica this often, so that one leader cannot withhold a new roster. */
-  private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(1);
+  /** A child that returns from an outage is heard within this time. */
+private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final NodeConfig config;
   private final RosterFetcher rosters;
@@ -78,7 +72,7 @@ public final class GroupClient implements Upstream {
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final LeaderTracker tracker;
 
-  private volatile long lastProbeNanos = System.nanoTime();
+  
 
   private volatile boolean closed;
 
@@ -107,32 +101,16 @@ public final class GroupClient implements Upstream {
     tracker = new LeaderTracker(replicas, usesRelays, rosters::observeStatus);
   }
 
-  /** Returns a view only once the node has the roster that it names, or a higher one. */
   @Override
-  public RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException {
-    if (System.nanoTime() - lastProbeNanos > ROSTER_PROBE_INTERVAL.toNanos()) {
-      lastProbeNanos = System.nanoTime();
-      tracker.probeAll();
+  public void subscribe(Subscriber subscriber) throws InterruptedException {
+    while (true) {
+      Operation operation = createOperation("Subscribe", Operation.NO_TIMEOUT);
+      operation.callLeader(
+          target -> {
+            new SubscriptionCall(target, subscriber, rosters, operation::recordProgress).run();
+            return target;
+          });
     }
-    Duration pollWait = getPollWait();
-    PollRequest request =
-        PollRequest.newBuilder()
-            .setKnownRound(knownRound)
-            .setKnownPhase(knownPhase)
-            .setWaitMillis((int) pollWait.toMillis())
-            .build();
-    RoundView view =
-        callLeader(AggregatorGrpc.getPollMethod(), request, pollWait, Operation.NO_TIMEOUT);
-    LeaderTracker.Leader leader = tracker.getLeader();
-    if (view.getRosterVersion() > rosters.getVersion() && leader != null) {
-      rosters.fetchRoster(leader.replica(), UNARY_TIMEOUT);
-    }
-    if (view.getRosterVersion() > rosters.getVersion()) {
-      tracker.probeAll();
-      throw new UnavailableException(
-          "group %s has not sent roster %d".formatted(groupId, view.getRosterVersion()), null);
-    }
-    return view;
   }
 
   /** Asks all replicas at once, and adopts the highest roster received within {@code timeout}. */
@@ -146,11 +124,7 @@ public final class GroupClient implements Upstream {
     }
   }
 
-  @Override
-  public CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
-    return callLeader(
-        AggregatorGrpc.getCheckInMethod(), request, Duration.ZERO, Operation.NO_TIMEOUT);
-  }
+  
 
   @Override
   public SpendRecord getSpend() throws InterruptedException {
@@ -263,19 +237,7 @@ public final class GroupClient implements Upstream {
                 version -> number.isEmpty() || version.getNumber() == number.getAsLong()));
   }
 
-  /** Returns the verified version whose training model is {@code model} of {@code round}. */
-  public SignedVersion getBaseVersion(long round, BlobRef model) throws InterruptedException {
-    BaseVersionRequest request = BaseVersionRequest.newBuilder().setRound(round).build();
-    Operation operation = createOperation("GetBaseVersion", Operation.NO_TIMEOUT);
-    return operation.callLeader(
-        target ->
-            fetchSignedVersion(
-                operation,
-                target,
-                AggregatorGrpc.getGetBaseVersionMethod(),
-                request,
-                version -> Versions.getTrainingModel(version).equals(model)));
-  }
+  
 
   /** Returns unverified records. */
   public VersionChain getVersionChain(ChainRequest request, Duration timeout)
@@ -442,11 +404,8 @@ public final class GroupClient implements Upstream {
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;
-    return new Operation(name, tracker, () -> closed, getPollWait(), timeout);
+    return new Operation(name, tracker, () -> closed, MAX_RETRY_DELAY, timeout);
   }
 
-  /** Also the longest delay between attempts, so that an outage never looks like silence. */
-  private Duration getPollWait() {
-    return config.getRoster().getSettings().schedule().getHeartbeatInterval();
-  }
+  
 }

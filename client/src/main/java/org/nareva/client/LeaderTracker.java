@@ -120,12 +120,15 @@ final class LeaderTracker {
     }
   }
 
-  /** Probes the peers of a slow {@code replica}, at most once in each {@link #PROBE_INTERVAL}. */
-  void probeForSuccessor(Replica replica) {
+  /**
+   * Probes for a successor of a slow leader, at most once in each {@link #PROBE_INTERVAL}. The probe
+   * of the leader itself lets the transport detect a stalled connection.
+   */
+  void probeForSuccessor() {
     long now = System.nanoTime();
     long last = lastActivityNanos.get();
     if (now - last >= PROBE_INTERVAL.toNanos() && lastActivityNanos.compareAndSet(last, now)) {
-      replicas.stream().filter(peer -> !peer.equals(replica)).forEach(this::startProbe);
+      probeAll();
     }
   }
 

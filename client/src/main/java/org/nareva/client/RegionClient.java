@@ -6,12 +6,8 @@ import java.time.Duration;
 import java.util.List;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInReply;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
-import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.SpendRecord;
 
 /**
@@ -36,8 +32,8 @@ public final class RegionClient implements Upstream {
   }
 
   @Override
-  public RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException {
-    return getClient().poll(knownRound, knownPhase);
+  public void subscribe(Subscriber subscriber) throws InterruptedException {
+getClient().subscribe(subscriber);
   }
 
   @Override
@@ -45,10 +41,7 @@ public final class RegionClient implements Upstream {
     return getClient().getSpend();
   }
 
-  @Override
-  public CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
-    return getClient().checkIn(request);
-  }
+  
 
   @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {

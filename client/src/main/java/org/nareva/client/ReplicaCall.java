@@ -38,9 +38,9 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
       Duration stallTimeout) {}
 
   /** A busy leader often takes longer than a probe interval; a silent one is replaced after 1 s. */
-  private static final Duration MIN_PROBE_DELAY = Duration.ofMillis(700);
+  static final Duration MIN_PROBE_DELAY = Duration.ofMillis(700);
 
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(110);
+  static final Duration CHECK_INTERVAL = Duration.ofMillis(110);
   private static final int BUFFERED_RESPONSE_COUNT = 2;
 
   private final Target target;
@@ -88,13 +88,23 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     return true;
   }
 
+  /** Sends a small {@code request} without waiting for flow control. */
+  void enqueueRequest(Q request) {
+    call.sendMessage(request);
+  }
+
+  /** Returns whether {@link #receiveResponse} would not block. */
+  boolean canReceive() {
+    return completion != null || !responses.isEmpty();
+  }
+
   void finishRequests() {
     call.halfClose();
   }
 
   /** Returns the next response of a stream, or null at its successful end. */
   @Nullable R receiveResponse() throws StatusException, InterruptedException {
-    waitUntil(() -> completion != null || !responses.isEmpty(), Duration.ZERO);
+    waitUntil(this::canReceive, Duration.ZERO);
     R response = responses.poll();
     if (response == null) {
       checkCompletion();
@@ -152,7 +162,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
             .withDescription("no progress for " + target.stallTimeout().toMillis() + " ms")
             .asException();
       }
-      tracker.probeForSuccessor(target.replica());
+      tracker.probeForSuccessor();
       timeout = CHECK_INTERVAL;
     }
   }

@@ -4,10 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInReply;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.SpendRecord;
@@ -26,24 +24,28 @@ public interface Upstream extends AutoCloseable {
     void accept(ByteBuffer data) throws IOException;
   }
 
-  /**
-   * Sends a heartbeat and returns the leader's view, as soon as it differs from ({@code
-   * knownRound}, {@code knownPhase}) or after at most one second of waiting at the leader.
-   */
-  RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException;
+  /** The child's side of a subscription. It is called on the subscribing thread. */
+  interface Subscriber {
+    /** Returns the report to send now. The next is taken within its {@code interval_millis}. */
+    ChildReport takeReport() throws InterruptedException;
 
-  /** Returns the phase with which to poll after {@code view}, whose spec may be withheld. */
-  static Phase getKnownPhase(RoundView view) {
-    return view.getPhase() == Phase.PHASE_COLLECTING && view.getSpec().isEmpty()
-        ? Phase.PHASE_OPEN
-        : view.getPhase();
+    /** Returns whether a report is due at once. Unpark the thread when this becomes true. */
+    boolean hasNewReport();
+
+    /** Receives each message of the leader, which may be an acknowledgement or a stale view. */
+    void handleView(RoundView view) throws InterruptedException;
   }
+
+  /**
+   * Exchanges reports and views with each successive leader, and never returns normally. A view is
+   * delivered only once the node has the roster that it names, or a higher one.
+   */
+  void subscribe(Subscriber subscriber) throws InterruptedException;
 
   /** Returns the aggregators' record of the calling site's spend. */
   SpendRecord getSpend() throws InterruptedException;
 
-  /** Joins or declines a round. */
-  CheckInReply checkIn(CheckInRequest request) throws InterruptedException;
+  
 
   /**
    * Reserves {@code offer}, then uploads {@code payload} from the offset that the group has.

@@ -13,10 +13,10 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.DownloadChunk;
 import org.nareva.protocol.v1.DownloadRequest;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -46,7 +46,7 @@ final class FakeGroup implements AutoCloseable {
   volatile ByteString uploaded = ByteString.EMPTY;
   volatile Offer offer;
   volatile Receipt receipt;
-  volatile int pollWaitMillis;
+  
 
   private final CountDownLatch closed = new CountDownLatch(1);
   private final List<RpcServer> servers = new ArrayList<>();
@@ -109,10 +109,20 @@ final class FakeGroup implements AutoCloseable {
 
     /** The view's round is the leader's term, which shows who answered. */
     @Override
-    public void poll(PollRequest request, StreamObserver<RoundView> responses) {
-      runLeaderStep("poll", 0);
-      pollWaitMillis = request.getWaitMillis();
-      sendReply(responses, RoundView.newBuilder().setRound(leaderTerm).build());
+    public StreamObserver<ChildReport> subscribe(StreamObserver<RoundView> responses) {
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(ChildReport report) {
+          runLeaderStep("report", 0);
+          responses.onNext(RoundView.newBuilder().setRound(leaderTerm).build());
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+      };
     }
 
     @Override

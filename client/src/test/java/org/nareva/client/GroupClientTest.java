@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -32,15 +34,17 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 
@@ -56,6 +60,7 @@ class GroupClientTest {
   private BlobRef blob;
   private Offer offer;
   private Path payload;
+private NodeConfig site;
 
   @BeforeEach
   void startGroup() throws IOException {
@@ -68,7 +73,8 @@ class GroupClientTest {
             FederationFile.createLocal(settings, List.of(8), 3, 3), directory.resolve("nodes"));
     group = new FakeGroup(federation);
     group.electLeader(0, 1);
-    client = new GroupClient(federation.loadNode("region-0-site-0"), "region-0", List.of());
+    site = federation.loadNode("region-0-site-0");
+client = new GroupClient(site, "region-0", List.of());
 
     byte[] bytes = new byte[3 * MEBIBYTE + 17];
     new Random(1).nextBytes(bytes);
@@ -91,60 +97,75 @@ class GroupClientTest {
     group.pauseReplica(1);
     group.electLeader(2, 5);
 
-    assertThat(pollTerm()).isEqualTo(5);
-    assertThat(group.pollWaitMillis).isEqualTo(300);
+    assertThat(fetchLeaderTerm()).isEqualTo(5);
+    
   }
 
   @Test
   void followsStoppedLeadersSuccessor() throws Exception {
-    assertThat(pollTerm()).isEqualTo(1);
+    assertThat(fetchLeaderTerm()).isEqualTo(1);
     group.stopReplica(0);
     group.electLeader(1, 2);
 
-    assertThat(pollTerm()).isEqualTo(2);
+    assertThat(fetchLeaderTerm()).isEqualTo(2);
   }
 
   @Test
   void leavesPausedLeaderForHigherTerm() throws Exception {
-    assertThat(pollTerm()).isEqualTo(1);
-    // The election follows the poll's arrival, so that no earlier probe can see the new leader.
+    assertThat(fetchLeaderTerm()).isEqualTo(1);
+    // The election follows the report's arrival, so that no earlier probe can see the new leader.
     runOnce(
-        step -> step.name().equals("poll"),
+        step -> step.name().equals("report"),
         () -> {
           group.pauseReplica(0);
           group.electLeader(2, 2);
         });
 
-    assertThat(pollTerm()).isEqualTo(2);
-    assertThat(group.getSteps("poll")).extracting(Step::replicaIndex).containsExactly(0, 0, 2);
+    assertThat(fetchLeaderTerm()).isEqualTo(2);
+    assertThat(group.getSteps("report")).extracting(Step::replicaIndex).containsExactly(0, 0, 2);
+  }
+
+  @Test
+  void idleSubscriptionSendsAChangedReportAndLeavesAPausedLeader() throws Exception {
+    try (var subscription = new RoundSubscription(site, client, () -> {})) {
+      subscription.start();
+      subscription.awaitView(view -> view.getRound() == 1);
+      group.pauseReplica(0);
+      group.electLeader(1, 2);
+
+      subscription.updateReport(report -> report.setFinishedRound(1));
+
+      assertThat(subscription.awaitRoundAfter(1, TIMEOUT)).isTrue();
+      assertThat(group.getSteps("report").getLast().replicaIndex()).isOne();
+    }
   }
 
   @Test
   void keepsSlowCallDespiteClaimWithLowerTerm() throws Exception {
     group.electLeader(0, 5);
-    assertThat(pollTerm()).isEqualTo(5);
+    assertThat(fetchLeaderTerm()).isEqualTo(5);
     group.electLeader(1, 4);
     var probes = new CountDownLatch(3);
     group.hook =
         step -> {
-          if (step.name().equals("poll")) {
+          if (step.name().equals("report")) {
             Uninterruptibles.awaitUninterruptibly(probes);
           } else if (step.replicaIndex() == 1) {
             probes.countDown();
           }
         };
 
-    assertThat(pollTerm()).isEqualTo(5);
-    assertThat(group.getSteps("poll")).hasSize(2);
+    assertThat(fetchLeaderTerm()).isEqualTo(5);
+    assertThat(group.getSteps("report")).hasSize(2);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"NOT_LEADER", "BUSY", "ROUND_NOT_READY", "STORAGE_FAILURE"})
   void retriesRetryableRefusal(Reason reason) throws Exception {
-    refuseOnce(step -> step.name().equals("poll"), reason);
+    refuseOnce(step -> step.name().equals("report"), reason);
 
-    assertThat(pollTerm()).isEqualTo(1);
-    assertThat(group.getSteps("poll")).hasSize(2);
+    assertThat(fetchLeaderTerm()).isEqualTo(1);
+    assertThat(group.getSteps("report")).hasSize(2);
   }
 
   @Test
@@ -176,25 +197,25 @@ class GroupClientTest {
   void endsBlockedCallOnInterrupt() {
     Thread caller = Thread.currentThread();
     runOnce(
-        step -> step.name().equals("poll"),
+        step -> step.name().equals("report"),
         () -> {
           group.pauseReplica(0);
           caller.interrupt();
         });
 
-    assertThatThrownBy(this::pollTerm).isInstanceOf(InterruptedException.class);
+    assertThatThrownBy(this::fetchLeaderTerm).isInstanceOf(InterruptedException.class);
   }
 
   @Test
   void endsBlockedCallOnClose() {
     runOnce(
-        step -> step.name().equals("poll"),
+        step -> step.name().equals("report"),
         () -> {
           group.pauseReplica(0);
           client.close();
         });
 
-    assertThatThrownBy(this::pollTerm).isInstanceOf(UnavailableException.class);
+    assertThatThrownBy(this::fetchLeaderTerm).isInstanceOf(UnavailableException.class);
   }
 
   @ParameterizedTest
@@ -264,7 +285,7 @@ class GroupClientTest {
 
   @Test
   void resumesDownloadWhenLeaderIsPausedAndReplaced() throws Exception {
-    pollTerm();
+    fetchLeaderTerm();
     runOnce(step -> step.offset() == MEBIBYTE, () -> replaceLeader(true));
 
     assertThat(downloadBlob(0)).isEqualTo(content);
@@ -273,7 +294,7 @@ class GroupClientTest {
 
   @Test
   void resumesDownloadAtFollowerThatHasTheBlob() throws Exception {
-    pollTerm();
+    fetchLeaderTerm();
     group.replicas.get(1).blobMissing = true;
     runOnce(
         step -> step.offset() == MEBIBYTE,
@@ -289,7 +310,7 @@ class GroupClientTest {
 
   @Test
   void keepsProgressingDownloadAcrossLeaderChange() throws Exception {
-    pollTerm();
+    fetchLeaderTerm();
     ByteString.Output output = ByteString.newOutput();
     client.download(
         blob,
@@ -298,7 +319,7 @@ class GroupClientTest {
           if (output.size() == 0) {
             replaceLeader(false);
             try {
-              assertThat(pollTerm()).isEqualTo(2);
+              assertThat(fetchLeaderTerm()).isEqualTo(2);
             } catch (InterruptedException failure) {
               throw new IOException(failure);
             }
@@ -373,8 +394,31 @@ class GroupClientTest {
         .containsExactly(true, false, true);
   }
 
-  private long pollTerm() throws InterruptedException {
-    return client.poll(0, Phase.PHASE_IDLE).getRound();
+  private long fetchLeaderTerm() throws InterruptedException {
+    var term = new AtomicLong();
+    try {
+      client.subscribe(
+          new Upstream.Subscriber() {
+            @Override
+            public ChildReport takeReport() {
+              return ChildReport.newBuilder().setIntervalMillis(Integer.MAX_VALUE).build();
+            }
+
+            @Override
+            public boolean hasNewReport() {
+              return false;
+            }
+
+            @Override
+            public void handleView(RoundView view) {
+              term.set(view.getRound());
+              throw new CancellationException();
+            }
+          });
+    } catch (CancellationException _) {
+      // The first view has arrived.
+    }
+    return term.get();
   }
 
   private ByteString downloadBlob(long offset) throws IOException, InterruptedException {

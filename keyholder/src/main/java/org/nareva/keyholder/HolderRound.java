@@ -1,6 +1,7 @@
 package org.nareva.keyholder;
 
 import com.google.protobuf.ByteString;
+import java.security.KeyPair;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -188,6 +189,15 @@ final class HolderRound {
           siteId, new DeliveredHeader(delivery.getHeaders(index), share.isPresent()));
       share.ifPresent(values -> shares.put(siteId, values));
     }
+  }
+
+  boolean hasSpec() {
+    return boundSpec != null;
+  }
+
+  /** Returns whether {@code latest} arrived between this key's creation and its round's opening. */
+  boolean predatesRoster(Roster latest) {
+    return !hasSpec() && roster.getVersion() < latest.getVersion();
   }
 
   /** Returns this key's index in the spec, or refuses a spec that the key does not serve. */

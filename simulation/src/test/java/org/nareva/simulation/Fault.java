@@ -15,7 +15,7 @@ enum Fault {
   WIPE_LEDGER(0.3),
   LOSE_PAYLOAD(0.2),
   RESTART_HOLDER(0.01),
-  /** A region's check-in reply omits the highest header. */
+  /** A region's view omits the highest header. */
   HIDE_HIGHEST_HEADER(0.3),
   /** Some sites are shown another valid spec for their round. */
   SECOND_SPEC(0.3),

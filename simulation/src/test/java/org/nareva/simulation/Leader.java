@@ -1,17 +1,20 @@
 package org.nareva.simulation;
 
 import com.google.common.base.Throwables;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.FailureDetector;
 import org.nareva.aggregator.state.GroupTransitions;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -20,24 +23,24 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.masking.Vectors;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
-import org.nareva.protocol.v1.CheckInReply;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
-import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
 
 /** One term of one replica. Mirrors the aggregator's leader loop, action runner and intake. */
 abstract class Leader {
-  private static final int TICK_MILLIS = 100;
+  private static final int RETRY_DELAY_MILLIS = 100;
+private static final int MAX_WAKE_DELAY_MILLIS = 50;
 
   final String name;
   final World world;
   final Scheduler scheduler;
   final Group group;
   final Task loop;
-  final long electedAtMillis;
+  
 
   /** The applied state. It stops advancing when this leader is deposed. */
   GroupState state = GroupTransitions.INITIAL_STATE;
@@ -46,7 +49,9 @@ abstract class Leader {
   long phaseStartedAtMillis;
 
   private final Map<Action, Task> runningActions = new LinkedHashMap<>();
-  private long clockSkewMillis;
+  private final FailureDetector detector;
+private long clockSkewMillis;
+private long wakeAtMillis = Long.MAX_VALUE;
 
   Leader(World world, Group group, String name) {
     this.world = world;
@@ -54,10 +59,12 @@ abstract class Leader {
     this.name = name;
     scheduler = world.scheduler;
     loop = new Task(scheduler);
-    electedAtMillis = scheduler.getNowMillis();
+    detector = new FailureDetector(group.tier, world.roster.getSettings().schedule(), getNowNanos());
   }
 
-  abstract Set<Action> decideActions();
+  abstract List<String> getChildIds();
+
+abstract Set<Action> decideActions(Liveness liveness, PolicyClock clock);
 
   abstract CompletableFuture<?> performAction(Action action, Task task);
 
@@ -68,16 +75,44 @@ abstract class Leader {
     return CompletableFuture.completedFuture(null);
   }
 
-  void recordActivity(String childId) {}
+  /** Evaluates the policy soon. As in the leader loop, only events and deadlines do so. */
+  final void raiseSignal() {
+    scheduleEvaluation(scheduler.random.nextInt(1, MAX_WAKE_DELAY_MILLIS));
+  }
 
-  void start() {
+  private void scheduleEvaluation(long delayMillis) {
+    long atMillis = scheduler.getNowMillis() + delayMillis;
+    if (atMillis < wakeAtMillis) {
+      wakeAtMillis = atMillis;
+      loop.runAfter(delayMillis, () -> {
+        if (wakeAtMillis == atMillis) {
+          evaluatePolicy();
+        }
+      });
+    }
+  }
+
+  private void evaluatePolicy() {
+    wakeAtMillis = Long.MAX_VALUE;
     if (scheduler.injectFault(Fault.SKEW_CLOCK, name)) {
       clockSkewMillis = scheduler.random.nextInt(-4000, 8000);
     } else if (scheduler.random.nextInt(10) == 0) {
       clockSkewMillis = 0;
     }
-    reconcileActions(decideActions());
-    loop.runAfter(scheduler.random.nextInt(1, 2 * TICK_MILLIS), this::start);
+    var clock = new PolicyClock(getNowNanos() + TimeUnit.MILLISECONDS.toNanos(clockSkewMillis));
+    Schedule schedule = world.roster.getSettings().schedule();
+    reconcileActions(decideActions(detector.classifyChildren(getChildIds(), state.getRound(), schedule, clock), clock));
+    scheduleEvaluation(clockSkewMillis == 0 ? clock.getTimeToDeadline().toMillis() + 1 : RETRY_DELAY_MILLIS);
+  }
+
+  private void recordActivity(String childId) {
+    if (detector.recordActivity(childId, getNowNanos())) {
+      raiseSignal();
+    }
+  }
+
+  private long getNowNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(scheduler.getNowMillis());
   }
 
   final void stop() {
@@ -94,32 +129,21 @@ abstract class Leader {
       phaseStartedAtMillis = scheduler.getNowMillis();
     }
     state = next;
+raiseSignal();
   }
 
-  /** Returns the elapsed time as this leader's timers see it: too short or too long if skewed. */
-  final Duration measureElapsed(long sinceMillis) {
-    return Duration.ofMillis(scheduler.getNowMillis() + clockSkewMillis - sinceMillis);
-  }
+  
 
   final CompletableFuture<GroupState> commitCommand(Command command) {
     return group.proposeCommand(this, command);
   }
 
-  final CompletableFuture<RoundView> handlePoll(String childId) {
-    recordActivity(childId);
-    return CompletableFuture.completedFuture(Rounds.createView(state.getRound()));
-  }
-
-  final CompletableFuture<CheckInReply> handleCheckIn(String childId, CheckInRequest request) {
-    recordActivity(childId);
-    return commitCommand(Commands.forChild(request.getRound(), childId).setCheckIn(request).build())
-        .thenApply(
-            committed -> {
-              Signed highest = committed.getHighestHeadersMap().get(childId);
-              return highest == null || scheduler.injectFault(Fault.HIDE_HIGHEST_HEADER, childId)
-                  ? CheckInReply.getDefaultInstance()
-                  : CheckInReply.newBuilder().setHighestHeader(highest).build();
-            });
+  /** The stream is modelled as calls that each return the view, and may be lost or reordered. */
+  final CompletableFuture<RoundView> handleReport(String childId, ChildReport report) {
+    if (detector.recordReport(childId, report, getNowNanos())) {
+      raiseSignal();
+    }
+    return CompletableFuture.completedFuture(Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId));
   }
 
   /** Returns whether the offer is already accepted. */
@@ -224,6 +248,6 @@ abstract class Leader {
                     : performAction(action, task))
                 .thenApply(_ -> true),
         _ -> {},
-        _ -> task.runAfter(TICK_MILLIS, () -> runWithRetry(action, task)));
+        _ -> task.runAfter(RETRY_DELAY_MILLIS, () -> runWithRetry(action, task)));
   }
 }

@@ -3,13 +3,13 @@ package org.nareva.simulation;
 import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.Action;
@@ -17,6 +17,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.PaidRounds;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
@@ -54,7 +55,12 @@ final class NationalLeader extends Leader {
   }
 
   @Override
-  Set<Action> decideActions() {
+  List<String> getChildIds() {
+    return world.roster.getRegionIds();
+  }
+
+  @Override
+  Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
     if (!PaidRounds.isBaseVersionServed(state)) {
       // RestoreSchedule simulates the exchange with the witnesses.
       var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
@@ -66,12 +72,7 @@ final class NationalLeader extends Leader {
         state,
         new NationalPolicy.Inputs(
             world.roster,
-            keyRound == state.getRound().getNumber() ? keyReport : null,
-            /* hasWitnessQuorum= */ true,
-            measureElapsed(openedAtMillis),
-            measureElapsed(phaseStartedAtMillis),
-            /* lastCheckIn= */ Duration.ZERO,
-            Liveness.ALL_LIVE));
+            keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null, liveness, TimeUnit.MILLISECONDS.toNanos(openedAtMillis), TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis), clock));
   }
 
   @Override
@@ -126,14 +127,15 @@ final class NationalLeader extends Leader {
           keyRound = round;
           List<Signed> heldKeys = List.copyOf(keys.values());
           keyReport = new PaidRounds.KeyReport(heldKeys, countLostKeys(keys));
+raiseSignal();
           return collectKeys(round, task).thenApply(_ -> true);
         });
   }
 
   /** A holder that has restarted answers with another key than that of the spec. */
   private int countLostKeys(Map<Integer, Signed> keysByHolderIndex) {
-    if (state.getRound().getSpec().isEmpty()) {
-      return 0;
+    if (state.getRound().getNumber() != keyRound || state.getRound().getSpec().isEmpty()) {
+return 0;
     }
     RoundSpec spec = world.verifySpec(state.getRound().getSpec());
     return (int)

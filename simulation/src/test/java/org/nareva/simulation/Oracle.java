@@ -19,7 +19,6 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.ManifestRegion;
@@ -82,9 +81,9 @@ final class Oracle {
     return manifestIndexes.get(manifest);
   }
 
-  void recordCheckInReply(String siteId, CheckInReply reply) {
+  void recordHighestHeader(String siteId, Signed header) {
     reportedTotals.put(
-        siteId, parseMessage(Header.parser(), reply.getHighestHeader().getBody()).getTotalSpent());
+        siteId, parseMessage(Header.parser(), header.getBody()).getTotalSpent());
   }
 
   void recordArtifacts(ByteString version, ByteString manifest, int[] aggregate) {
@@ -111,7 +110,7 @@ final class Oracle {
     scheduler.checkRule(
         Rule.P4_ADOPTION,
         header.getTotalSpent() - header.getCost() >= reportedTotal,
-        "%s ignores the total %d of its check-in reply",
+        "%s ignores the total %d of its view",
         draw,
         reportedTotal);
   }

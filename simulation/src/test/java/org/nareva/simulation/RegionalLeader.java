@@ -1,61 +1,51 @@
 package org.nareva.simulation;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.config.Identity;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.RoundView;
 
 /** Runs the real {@link RegionalPolicy}. Mirrors the aggregator's {@code RegionalDuties}. */
 final class RegionalLeader extends Leader {
-  private static final int POLL_INTERVAL_MILLIS = 200;
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 200;
 
-  private final Map<String, Long> lastHeardMillis = new HashMap<>();
+  private ChildReport report = ChildReport.getDefaultInstance();
+private RegionalPolicy.Inputs inputs;
   private RoundView nationalView = RoundView.getDefaultInstance();
 
   RegionalLeader(World world, Group group, String name) {
     super(world, group, name);
-    pollNational();
+    sendHeartbeats();
   }
 
   @Override
-  void recordActivity(String childId) {
-    lastHeardMillis.put(childId, scheduler.getNowMillis());
+  List<String> getChildIds() {
+    return world.roster.getSites(group.id).stream().map(Member::id).toList();
   }
 
   @Override
-  Set<Action> decideActions() {
-    Duration timeout = world.roster.getSettings().schedule().getMinSiteTimeout();
-    long watchedSinceMillis = Math.max(openedAtMillis, electedAtMillis);
-    Set<String> silentSites = new HashSet<>();
-    for (Child site : state.getRound().getChildrenList()) {
-      long heardMillis =
-          Math.max(watchedSinceMillis, lastHeardMillis.getOrDefault(site.getId(), 0L));
-      if (measureElapsed(heardMillis).compareTo(timeout) >= 0) {
-        silentSites.add(site.getId());
-      }
-    }
-    return RegionalPolicy.decide(
-        state.getRound(),
-        new RegionalPolicy.Inputs(
-            world.roster, group.id, nationalView, Liveness.fromAbsent(silentSites)));
+  Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
+    inputs = new RegionalPolicy.Inputs(world.roster, group.id, nationalView, /* isLate= */ false, liveness);
+    report = RegionalPolicy.createReport(state.getRound(), inputs);
+    return RegionalPolicy.decide(state.getRound(), inputs);
   }
 
   @Override
@@ -63,11 +53,7 @@ final class RegionalLeader extends Leader {
     return switch ((Action.Regional) action) {
       case Action.CopyVersionFiles _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
-      case Action.FetchModelAndOpen fetch -> commitCommand(addBaseVersion(fetch.open()));
-      case Action.Report report ->
-          task.callWithRetry(
-              name + " Report",
-              () -> world.national.discoverLeader().handleCheckIn(group.id, report.request()));
+      case Action.FetchModelAndOpen _ -> commitCommand(addBaseVersion(RegionalPolicy.createOpening(inputs)));
       case Action.ForwardShares _ -> CompletableFuture.completedFuture(null); // It commits nothing.
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round(), task);
     };
@@ -114,18 +100,17 @@ final class RegionalLeader extends Leader {
     return outcome.thenCompose(command -> commitCommand(command.build()));
   }
 
-  private void pollNational() {
+  private void sendHeartbeats() {
     loop.runOperation(
         () ->
             loop.callWithRetry(
-                name + " Poll", () -> world.national.discoverLeader().handlePoll(group.id)),
+                name + " Report", () -> world.national.discoverLeader().handleReport(group.id, report)),
         view -> {
-          if (view.getRound() > nationalView.getRound()
-              || (view.getRound() == nationalView.getRound()
-                  && view.getPhaseValue() > nationalView.getPhaseValue())) {
-            nationalView = view;
+          if (RoundSubscription.isLater(view, nationalView)) {
+nationalView = view;
+raiseSignal();
           }
-          loop.runAfter(POLL_INTERVAL_MILLIS, this::pollNational);
+          loop.runAfter(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeats);
         },
         scheduler::reportException);
   }

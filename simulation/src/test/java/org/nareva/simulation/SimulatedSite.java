@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.RoundSubscription;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Ring;
@@ -18,8 +19,8 @@ import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Member;
-import org.nareva.protocol.v1.CheckInReply;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
@@ -38,7 +39,7 @@ import org.nareva.site.SiteStateMachine;
  * round worker, and may crash before each action and each write.
  */
 final class SimulatedSite {
-  private static final int POLL_INTERVAL_MILLIS = 400;
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 400;
 
   /** The data directory: ledger rows in order of insertion, and the outbox. */
   private record Disk(List<LedgerEntry> entries, @Nullable Payload payload) {}
@@ -57,6 +58,7 @@ final class SimulatedSite {
   private Task worker;
   private LedgerState ledger;
   private RoundView view;
+private ChildReport outcome;
   private RoundProgress progress;
   private int drawCount;
 
@@ -78,29 +80,36 @@ final class SimulatedSite {
     heartbeat = new Task(scheduler);
     worker = new Task(scheduler);
     view = RoundView.getDefaultInstance();
+outcome = ChildReport.getDefaultInstance();
     ledger = LedgerState.EMPTY;
     getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
     if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
       ledger = new LedgerState(ledger.totalSpent(), null, 0, null);
     }
-    pollRegion();
+    sendHeartbeats();
   }
 
-  private void pollRegion() {
+  private void sendHeartbeats() {
+    boolean isWilling = machine.isWilling(ledger, RoundProgress.start(Long.MAX_VALUE));
+    ChildReport report = outcome.toBuilder().setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0)).build();
     heartbeat.runOperation(
-        () -> heartbeat.callWithRetry(id + " Poll", () -> region.discoverLeader().handlePoll(id)),
+        () -> heartbeat.callWithRetry(id + " Report", () -> region.discoverLeader().handleReport(id, report)),
         answer -> {
-          if (SiteStateMachine.isLater(answer, view)) {
+          if (RoundSubscription.isLater(answer, view)) {
             adoptView(world.adversary.rewriteView(member, answer));
           }
-          heartbeat.runAfter(scheduler.random.nextInt(POLL_INTERVAL_MILLIS), this::pollRegion);
+          heartbeat.runAfter(scheduler.random.nextInt(HEARTBEAT_INTERVAL_MILLIS), this::sendHeartbeats);
         },
         scheduler::reportException);
   }
 
   private void adoptView(RoundView later) {
     boolean newRound = later.getRound() > view.getRound();
-    view = later;
+    view = scheduler.injectFault(Fault.HIDE_HIGHEST_HEADER, id) ? later.toBuilder().clearHighestHeader().build() : later;
+    world.oracle.recordHighestHeader(id, view.getHighestHeader());
+    if (scheduler.mutation == Mutation.SKIP_ADOPTION) {
+      view = view.toBuilder().clearHighestHeader().build();
+    }
     if (newRound) {
       worker.cancel();
       worker = new Task(scheduler);
@@ -127,7 +136,7 @@ final class SimulatedSite {
           "%s round=%d total=%d %s", id, progress.round(), ledger.totalSpent(), actionName);
     }
     switch (action) {
-      case SiteAction.CheckIn _ -> checkIn();
+      
       case SiteAction.Adopt adopt -> {
         scheduler.incrementCounter("header adopted");
         insertEntry(new LedgerEntry(LedgerEntry.Origin.ADOPTED, adopt.header(), "", null));
@@ -138,7 +147,11 @@ final class SimulatedSite {
       case SiteAction.Draw draw -> recordRelease(draw);
       case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
       case SiteAction.Decline decline -> declineRound(new RefusedException(decline.refusal()));
-      case SiteAction.Finish _ -> {}
+      case SiteAction.Finish _ -> {
+ if (!SiteStateMachine.isClosed(progress.round(), view)) {
+ outcome = ChildReport.newBuilder().setFinishedRound(progress.round()).build();
+ }
+}
     }
   }
 
@@ -147,16 +160,7 @@ final class SimulatedSite {
     scheduleAction();
   }
 
-  private void checkIn() {
-    worker.runOperation(
-        () -> sendCheckIn(CheckInRequest.newBuilder()),
-        reply -> {
-          world.oracle.recordCheckInReply(id, reply);
-          boolean skipped = scheduler.mutation == Mutation.SKIP_ADOPTION;
-          continueWith(progress.withCheckIn(skipped ? CheckInReply.getDefaultInstance() : reply));
-        },
-        this::declineRound);
-  }
+  
 
   private void recordRelease(SiteAction.Draw draw) {
     RoundSpec spec = draw.spec();
@@ -235,18 +239,11 @@ final class SimulatedSite {
     scheduler.traceEvent("%s declines round %d: %s", id, progress.round(), refusal.getReason());
     scheduler.incrementCounter("site declined: " + refusal.getReason());
     if (refusal.getReason() != Reason.ROUND_CLOSED) {
-      worker.runOperation(
-          () -> sendCheckIn(CheckInRequest.newBuilder().setRefusal(refusal.getRefusal())),
-          _ -> {},
-          _ -> {});
+      outcome = ChildReport.newBuilder().setFinishedRound(progress.round()).setRefusal(refusal.getRefusal()).build();
     }
   }
 
-  private CompletableFuture<CheckInReply> sendCheckIn(CheckInRequest.Builder builder) {
-    CheckInRequest request = builder.setRound(progress.round()).build();
-    return worker.callWithRetry(
-        id + " CheckIn", () -> region.discoverLeader().handleCheckIn(id, request));
-  }
+  
 
   private void insertEntry(LedgerEntry entry) {
     ledger = ledger.withEntry(entry);
@@ -263,7 +260,7 @@ final class SimulatedSite {
     }
     heartbeat.cancel();
     worker.cancel();
-    world.oracle.recordCheckInReply(id, CheckInReply.getDefaultInstance());
+    world.oracle.recordHighestHeader(id, Signed.getDefaultInstance());
     if (scheduler.injectFault(Fault.WIPE_LEDGER, id)) {
       diskHistory.add(diskHistory.getFirst());
     } else if (scheduler.injectFault(Fault.ROLL_BACK_LEDGER, id)) {

@@ -2,7 +2,6 @@ package org.nareva.site;
 
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInReply;
 
 /**
  * The part of a site's round that a restart forgets.
@@ -17,26 +16,20 @@ public record RoundProgress(
     RecordsState records,
     boolean mayTrain,
     boolean checksModelFirst,
-    @Nullable CheckInReply checkInReply,
+    
     @Nullable BlobRef model) {
   public static RoundProgress start(long round) {
-    return start(round, /* mayTrain= */ true, /* checksModelFirst= */ false);
-  }
-
-  static RoundProgress start(long round, boolean mayTrain, boolean checksModelFirst) {
-    return new RoundProgress(round, RecordsState.CURRENT, mayTrain, checksModelFirst, null, null);
+    return new RoundProgress(round, RecordsState.CURRENT, /* mayTrain= */ true, /* checksModelFirst= */ false, null);
   }
 
   RoundProgress withRecords(RecordsState state) {
-    return new RoundProgress(round, state, mayTrain, checksModelFirst, checkInReply, model);
+    return new RoundProgress(round, state, mayTrain, checksModelFirst,  model);
   }
 
-  public RoundProgress withCheckIn(CheckInReply reply) {
-    return new RoundProgress(round, records, mayTrain, checksModelFirst, reply, model);
-  }
+  
 
   public RoundProgress withModel(BlobRef downloadedModel) {
     return new RoundProgress(
-        round, records, mayTrain, checksModelFirst, checkInReply, downloadedModel);
+        round, records, mayTrain, checksModelFirst,  downloadedModel);
   }
 }

@@ -2,11 +2,11 @@ package org.nareva.site;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
@@ -26,7 +26,7 @@ final class RoundWorker implements Runnable {
   private final Settings settings;
   private final SiteStateMachine stateMachine;
   private final long round;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos;
   private RoundProgress progress;
   private LedgerNote.@Nullable Kind note;
   private boolean payloadVerified;
@@ -38,13 +38,11 @@ final class RoundWorker implements Runnable {
     NodeConfig config = site.config();
     this.settings = config.getRoster().getSettings();
     this.stateMachine =
-        new SiteStateMachine(config.getSelf().id(), config.getRoster(), config.getPolicy());
+        site.createStateMachine();
+this.startNanos = site.subscription().getOpenedAtNanos();
     this.round = round;
     this.progress =
-        RoundProgress.start(
-            round,
-            site.unpaidTrainingLimit().allowsTraining(startNanos),
-            site.training().isLastModelRefused());
+        site.createProgress(round);
   }
 
   /** Returns whether a receipt may be in transit. */
@@ -68,8 +66,8 @@ final class RoundWorker implements Runnable {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
     recordNote();
-    site.precomputation().startDrawing(round + 1);
-    RoundView view = site.heartbeat().getView();
+site.precomputation().startDrawing(round + 1);
+    RoundView view = site.subscription().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
           view.getRound() == round && view.hasRefusal()
@@ -82,37 +80,34 @@ final class RoundWorker implements Runnable {
   private void performActions() throws IOException, InterruptedException {
     emitEvent(new SiteEvent.RoundOpened(round));
     SpendRecovery.reconcileLedger(site, round);
+site.updateCheckIn();
     while (true) {
       checkInterrupt();
-      RoundView view = site.heartbeat().getView();
+      RoundView view = site.subscription().getView();
       progress = progress.withRecords(site.getRecordsState());
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
-        case SiteAction.CheckIn _ -> checkIn();
+        
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
         case SiteAction.Download download -> downloadModel(download.model());
-        case SiteAction.AwaitSpec _ ->
-            site.heartbeat().awaitView(next -> SiteStateMachine.isLater(next, view));
+        case SiteAction.AwaitSpec _ -> {
+ site.updateCheckIn();
+ site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
+}
         case SiteAction.Draw draw -> drawRelease(draw);
         case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
         case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
         case SiteAction.Finish _ -> {
-          outcomeReported |= !SiteStateMachine.isClosed(round, view);
+          if (!SiteStateMachine.isClosed(round, view)) {
+ outcomeReported = true;
+ site.subscription().updateReport(report -> report.setFinishedRound(round).clearRefusal());
+}
           return;
         }
       }
     }
   }
 
-  private void checkIn() throws InterruptedException {
-    CheckInRequest request = CheckInRequest.newBuilder().setRound(round).build();
-    try {
-      progress = progress.withCheckIn(site.upstream().checkIn(request));
-    } catch (RefusedException refusal) {
-      reportRefusal(refusal.getRefusal());
-      throw refusal;
-    }
-    emitEvent(new SiteEvent.CheckedIn(round));
-  }
+  
 
   private void adoptHeader(Signed header) throws IOException, InterruptedException {
     PlatformTask.run(() -> site.ledger().adoptHeader(header));
@@ -202,7 +197,7 @@ final class RoundWorker implements Runnable {
     }
   }
 
-  private void declineRound(Refusal refusal) throws InterruptedException {
+  private void declineRound(Refusal refusal) {
     if (refusal.getReason() == Reason.ROUND_CLOSED || isRoundClosed()) {
       return;
     }
@@ -215,12 +210,7 @@ final class RoundWorker implements Runnable {
       note = LedgerNote.Kind.TRAINING_FAILED;
     }
     emitEvent(new SiteEvent.Declined(round, refusal));
-    try {
-      site.upstream()
-          .checkIn(CheckInRequest.newBuilder().setRound(round).setRefusal(refusal).build());
-    } catch (RefusedException failure) {
-      LOGGER.debug("{} could not decline round {}: {}", getSiteId(), round, failure.getMessage());
-    }
+    site.subscription().updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
   }
 
   /** Follows the round's last message, whose time must not depend on the note's fsync. */
@@ -241,7 +231,7 @@ final class RoundWorker implements Runnable {
   }
 
   private boolean isRoundClosed() {
-    return SiteStateMachine.isClosed(round, site.heartbeat().getView());
+    return SiteStateMachine.isClosed(round, site.subscription().getView());
   }
 
   private void emitEvent(SiteEvent event) {

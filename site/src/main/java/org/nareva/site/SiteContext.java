@@ -3,10 +3,12 @@ package org.nareva.site;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
 import org.nareva.model.FloatTensors;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckIn;
 
 /** The parts of a site that outlive a round. */
 record SiteContext(
@@ -20,8 +22,23 @@ record SiteContext(
     Optional<RecordsMonitor> recordsMonitor,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,
-    Heartbeat heartbeat,
+    RoundSubscription subscription,
     Consumer<SiteEvent> listener) {
+  SiteStateMachine createStateMachine() {
+    return new SiteStateMachine(config.getSelf().id(), config.getRoster(), config.getPolicy());
+  }
+
+  /** Returns the site's present condition, as at the start of {@code round}. */
+  RoundProgress createProgress(long round) {
+    return new RoundProgress(round, getRecordsState(), unpaidTrainingLimit.allowsTraining(System.nanoTime()), training.isLastModelRefused(), null);
+  }
+
+  /** Tells the region whether the site would draw a release for the next spec. */
+  void updateCheckIn() throws IOException {
+    boolean isWilling = ledger.isReconciled() && createStateMachine().isWilling(ledger.getState(), createProgress(Long.MAX_VALUE));
+    subscription.updateReport(report -> report.setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0)));
+  }
+
   RecordsState getRecordsState() {
     return recordsMonitor.map(RecordsMonitor::getState).orElse(RecordsState.CURRENT);
   }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
 import org.nareva.model.ModelFile;
 import org.nareva.model.PatientTrainer;
@@ -19,14 +20,16 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Optimizer;
 import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.storage.DirectoryLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running site. It has three virtual threads: the heartbeat, a worker for the open round, and a
+ * A running site. It has three virtual threads: the subscription, a worker for the open round, and a
  * supervisor that ends each worker before it deletes that round's payload and starts the next. A
  * platform thread monitors its records file, if it has one.
  */
@@ -38,12 +41,13 @@ public final class SiteNode implements AutoCloseable {
    */
   private static final Duration RECEIPT_GRACE = Duration.ofSeconds(1);
 
-  private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
+  private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(15);
+private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
 
   private final SiteContext site;
   private final String siteId;
   private final DirectoryLock lock;
-  private final Thread heartbeatThread;
+  
   private final Thread supervisorThread;
   private final Optional<Thread> monitorThread;
 
@@ -51,7 +55,7 @@ public final class SiteNode implements AutoCloseable {
     this.site = site;
     this.siteId = site.config().getSelf().id();
     this.lock = lock;
-    heartbeatThread = Thread.ofVirtual().name(siteId + "-heartbeat").unstarted(site.heartbeat());
+    
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     monitorThread =
         site.recordsMonitor()
@@ -93,10 +97,10 @@ public final class SiteNode implements AutoCloseable {
               new UnpaidTrainingLimit(
                   config.getRoster().getSettings().schedule().period(), System.nanoTime()),
               upstream,
-              new Heartbeat(siteId, upstream),
+              new RoundSubscription(config, upstream, () -> {}),
               listener);
       var node = new SiteNode(site, lock);
-      node.heartbeatThread.start();
+      site.subscription().start();
       node.supervisorThread.start();
       node.monitorThread.ifPresent(Thread::start);
       return node;
@@ -170,15 +174,15 @@ public final class SiteNode implements AutoCloseable {
 
   /** Returns whether the region's leader has answered a heartbeat in the last 15 s. */
   public boolean isConnected() {
-    return site.heartbeat().isConnected();
+    return site.subscription().isConnected(CONNECTED_TIMEOUT);
   }
 
   /** Stops the site. A recorded release stays in the outbox for the next start. */
   @Override
   public void close() {
     stopThread(supervisorThread);
-    stopThread(heartbeatThread);
-    site.precomputation().stopDrawing();
+    site.subscription().close();
+site.precomputation().stopDrawing();
     monitorThread.ifPresent(SiteNode::stopThread);
     site.training().close();
     try (lock) {
@@ -194,8 +198,8 @@ public final class SiteNode implements AutoCloseable {
       while (true) {
         site.precomputation().startDrawing(closedRound + 1);
         reconcileBetweenRounds(closedRound);
-        long previousRound = closedRound;
-        RoundView view = site.heartbeat().awaitView(next -> next.getRound() > previousRound);
+        awaitRoundAfter(closedRound);
+RoundView view = site.subscription().getView();
         closedRound = view.getRound();
         if (!SiteStateMachine.isClosed(view.getRound(), view)) {
           deletePayloads(view.getRound() - 1);
@@ -208,12 +212,24 @@ public final class SiteNode implements AutoCloseable {
     }
   }
 
+  /** Keeps the check-in current meanwhile, since the records or the roster can change. */
+  private void awaitRoundAfter(long closedRound) throws InterruptedException {
+    do {
+      try {
+        site.updateCheckIn();
+      } catch (IOException | RuntimeException _) {
+        // The next round's worker reports the failure.
+        site.subscription().updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
+      }
+    } while (!site.subscription().awaitRoundAfter(closedRound, Schedule.IDLE_HEARTBEAT_INTERVAL));
+  }
+
   /** Returns once the round has closed and its worker has ended. */
   private void runRound(long round) throws InterruptedException {
     var worker = new RoundWorker(site, round);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {
-      site.heartbeat().awaitView(view -> SiteStateMachine.isClosed(round, view));
+      site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
       if (worker.isDelivering()) {
         thread.join(RECEIPT_GRACE);
       }

@@ -11,7 +11,6 @@ import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.SitePolicy;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -22,7 +21,7 @@ import org.nareva.protocol.v1.Version;
 /**
  * A site's decisions, as a pure function of its ledger, its region's view and its progress.
  *
- * <p>The view and the check-in reply are untrusted. Whatever they say, {@link SiteAction.Draw} is
+ * <p>The view is untrusted. Whatever it says, {@link SiteAction.Draw} is
  * returned only for an open round above every round in the ledger, after the region's highest
  * header is adopted, for a valid spec within the site's own policy and cap. {@link
  * SiteAction.Deliver} is returned only for a ledger entry, so nothing is sent before its spend is
@@ -63,15 +62,14 @@ public final class SiteStateMachine {
             && (view.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE || view.hasRefusal()));
   }
 
-  /** Returns whether {@code view} follows {@code previous}. Any other view is a repeat or stale. */
-  public static boolean isLater(RoundView view, RoundView previous) {
-    return view.getRound() != previous.getRound()
-        ? view.getRound() > previous.getRound()
-        : view.getPhaseValue() > previous.getPhaseValue()
-            || (view.hasRefusal() && !previous.hasRefusal())
-            || (view.getPhase() == previous.getPhase()
-                && previous.getSpec().isEmpty()
-                && !view.getSpec().isEmpty());
+  /** Returns whether the site would draw a release for a valid spec of the progress's round. */
+  public boolean isWilling(LedgerState ledger, RoundProgress progress) {
+    try {
+      checkEligibility(ledger, progress);
+      return !progress.checksModelFirst();
+    } catch (RefusedException _) {
+      return false;
+    }
   }
 
   /** Returns the next step. {@code view} is the latest, of the progress's round or a later one. */
@@ -81,7 +79,7 @@ public final class SiteStateMachine {
     }
     LedgerEntry lastEntry = ledger.lastEntry();
     if (lastEntry != null && ledger.getLastRound() == progress.round()) {
-      return decideRecordedRelease(lastEntry, view, progress);
+      return lastEntry.receipt() == null ? new SiteAction.Deliver(lastEntry) : new SiteAction.Finish();
     }
     try {
       return decideNewRelease(ledger, view, progress);
@@ -90,42 +88,21 @@ public final class SiteStateMachine {
     }
   }
 
-  private static SiteAction decideRecordedRelease(
-      LedgerEntry entry, RoundView view, RoundProgress progress) {
-    // A region that no longer has the spec has lost its state, and waits for an answer again.
-    boolean isReopened = view.getPhase() == Phase.PHASE_OPEN;
-    if (entry.receipt() == null) {
-      return isReopened && progress.checkInReply() == null
-          ? new SiteAction.CheckIn()
-          : new SiteAction.Deliver(entry);
-    }
-    return isReopened
-        ? new SiteAction.Decline(
-            RefusedException.createRefusal(
-                Reason.PAYLOAD_LOST, "the payload was deleted after its receipt"))
-        : new SiteAction.Finish();
-  }
+  
 
   private SiteAction decideNewRelease(LedgerState ledger, RoundView view, RoundProgress progress) {
-    checkEligibility(ledger, view);
-    if (progress.records() == RecordsState.UNAVAILABLE) {
-      throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records");
-    }
-    if (!progress.mayTrain()) {
-      throw new RefusedException(
-          Reason.POLICY_VIOLATION, "too many recent rounds closed while the site was training");
-    }
-    if (progress.checksModelFirst() && progress.model() == null) {
+    if (view.hasChildRefusal()) {
+throw new RefusedException(view.getChildRefusal());
+}
+checkEligibility(ledger, progress);
+if (progress.checksModelFirst() && progress.model() == null) {
       return decideDownload(view);
     }
-    CheckInReply reply = progress.checkInReply();
-    if (reply == null) {
-      return new SiteAction.CheckIn();
-    }
+    
     // A header that the ledger covers is not verified: its key may have left the roster.
-    if (reply.hasHighestHeader() && ledger.isBehind(SiteHeader.parse(reply.getHighestHeader()))) {
-      verifyOwnHeader(reply.getHighestHeader());
-      return new SiteAction.Adopt(reply.getHighestHeader());
+    if (view.hasHighestHeader() && ledger.isBehind(SiteHeader.parse(view.getHighestHeader()))) {
+      verifyOwnHeader(view.getHighestHeader());
+      return new SiteAction.Adopt(view.getHighestHeader());
     }
     BlobRef model = progress.model();
     if (model == null) {
@@ -148,7 +125,7 @@ public final class SiteStateMachine {
     return new SiteAction.Download(view.getModel());
   }
 
-  private void checkEligibility(LedgerState ledger, RoundView view) {
+private void checkEligibility(LedgerState ledger, RoundProgress progress) {
     SpendDoubt doubt = ledger.getOpenDoubt();
     if (doubt != null) {
       throw new RefusedException(
@@ -156,27 +133,31 @@ public final class SiteStateMachine {
           "the spend in %s is in doubt; the site's operator must run 'nareva ledger'"
               .formatted(doubt.describeRounds()));
     }
-    if (view.getRound() <= ledger.getCoveredRound()) {
+    if (progress.round() <= ledger.getCoveredRound()) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION,
           "round %d is not above the recorded round %d"
-              .formatted(view.getRound(), ledger.getCoveredRound()));
+              .formatted(progress.round(), ledger.getCoveredRound()));
     }
     if (!acceptsUnit) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION, "the site's policy does not accept the patient unit");
     }
-    if (view.getBarredSitesList().contains(siteId)) {
-      throw new RefusedException(Reason.SITE_BARRED, siteId + " is barred");
-    }
-    // The cost is unknown before the spec. A site that joins must be able to pay any valid one.
+// The cost is unknown before the spec. A site that joins must be able to pay any valid one.
     if (maxCost > cap - ledger.totalSpent()) {
       throw new RefusedException(
           Reason.BUDGET_EXHAUSTED,
           "total %d plus a cost of up to %d exceeds the cap %d"
               .formatted(ledger.totalSpent(), maxCost, cap));
     }
-  }
+    if (progress.records() == RecordsState.UNAVAILABLE) {
+      throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records");
+    }
+    if (!progress.mayTrain()) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION, "too many recent rounds closed while the site was training");
+    }
+    }
 
   private void verifyOwnHeader(Signed signedHeader) {
     Header header = SiteHeader.verifyEarlierSignature(signedHeader, roster);

@@ -8,17 +8,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.nareva.client.Upstream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInReply;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
@@ -36,7 +37,7 @@ final class FakeRegion implements Upstream {
     BEFORE_RECEIPT
   }
 
-  final List<CheckInRequest> checkIns = new ArrayList<>();
+  final List<ChildReport> reports = new CopyOnWriteArrayList<>();
   final List<Long> downloadOffsets = new ArrayList<>();
   final Map<Long, Signed> reservations = new HashMap<>();
   final Map<Long, ByteString> uploads = new HashMap<>();
@@ -49,10 +50,12 @@ final class FakeRegion implements Upstream {
   private SpendRecord spendRecord = SpendRecord.getDefaultInstance();
   private Stall stall = Stall.NONE;
   private boolean stalled;
+private volatile Thread subscriberThread;
 
   synchronized void publishView(RoundView nextView, ByteString servedModel) {
     view = nextView;
     model = servedModel;
+LockSupport.unpark(subscriberThread);
     notifyAll();
   }
 
@@ -66,39 +69,37 @@ final class FakeRegion implements Upstream {
     waitUntil(() -> stalled);
   }
 
-  /** Waits until the site's heartbeat has stored the current view and polled again. */
+  /** Waits until the site's subscription has received the current view. */
   synchronized void awaitAcknowledgement() throws InterruptedException {
     waitUntil(() -> acknowledgedView.equals(view));
   }
 
   synchronized Reason awaitDecline(long round) throws InterruptedException {
-    waitUntil(
-        () ->
-            !checkIns.isEmpty()
-                && checkIns.getLast().getRound() == round
-                && checkIns.getLast().hasRefusal());
-    return checkIns.getLast().getRefusal().getReason();
+    waitUntil(() -> !reports.isEmpty() && reports.getLast().getFinishedRound() == round && reports.getLast().hasRefusal());
+    return reports.getLast().getRefusal().getReason();
+  }
+
+  synchronized void awaitCheckIn(int siteCount) throws InterruptedException {
+    waitUntil(() -> !reports.isEmpty() && reports.getLast().hasCheckIn() && reports.getLast().getCheckIn().getSiteCount() == siteCount);
   }
 
   @Override
-  public synchronized RoundView poll(long knownRound, Phase knownPhase)
-      throws InterruptedException {
-    BooleanSupplier differs = () -> view.getRound() != knownRound || view.getPhase() != knownPhase;
-    if (!differs.getAsBoolean()) {
-      acknowledgedView = view;
-      notifyAll();
+  public void subscribe(Subscriber subscriber) throws InterruptedException {
+    subscriberThread = Thread.currentThread();
+    while (!Thread.interrupted()) {
+      exchangeMessages(subscriber);
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
     }
-    waitUntil(differs);
-    return view;
+    throw new InterruptedException();
   }
 
-  @Override
-  public synchronized CheckInReply checkIn(CheckInRequest request) {
-    checkIns.add(request);
+  private synchronized void exchangeMessages(Subscriber subscriber) throws InterruptedException {
+    subscriber.handleView(highestHeader == null ? view : view.toBuilder().setHighestHeader(highestHeader).build());
+    acknowledgedView = view;
+    if (subscriber.hasNewReport()) {
+      reports.add(subscriber.takeReport());
+    }
     notifyAll();
-    return highestHeader == null
-        ? CheckInReply.getDefaultInstance()
-        : CheckInReply.newBuilder().setHighestHeader(highestHeader).build();
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -146,7 +147,7 @@ class SiteRecoveryTest {
     site.awaitEvent(SiteEvent.Delivered.class);
 
     assertOneReleaseDelivered();
-    assertThat(region.checkIns).noneMatch(request -> request.hasRefusal());
+    assertThat(region.reports).noneMatch(ChildReport::hasRefusal);
   }
 
   @Test

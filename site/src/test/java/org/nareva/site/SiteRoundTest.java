@@ -34,7 +34,7 @@ import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -89,7 +89,7 @@ class SiteRoundTest {
         .extracting(event -> event.getClass().getSimpleName())
         .containsExactly(
             "RoundOpened",
-            "CheckedIn",
+            
             "ModelDownloaded",
             "Trained",
             "ReleaseDrawn",
@@ -191,12 +191,11 @@ class SiteRoundTest {
       assertThat(region.awaitDecline(round)).isEqualTo(Reason.INVALID_MODEL);
     }
     assertThat(site.readLedger()).isEmpty();
+    region.awaitCheckIn(0);
+    site.publishView(3, Phase.PHASE_OPEN);
+    region.awaitCheckIn(1);
     site.completeRound(3);
 
-    assertThat(region.checkIns)
-        .filteredOn(request -> !request.hasRefusal())
-        .extracting(CheckInRequest::getRound)
-        .containsExactly(1L, 3L);
     assertThat(Ledger.readContents(site.dataDirectory).notes())
         .extracting(LedgerNote::kind)
         .containsOnly(LedgerNote.Kind.LAYOUT_MISMATCH);
@@ -299,7 +298,7 @@ class SiteRoundTest {
     assertThat(SiteHeader.parse(region.reservations.get(1L)).getCost())
         .isEqualTo(spec.getCalibration().getCost());
     assertThat(site.getEvents(SiteEvent.TrainingFailed.class)).hasSize(1);
-    assertThat(region.checkIns).singleElement().matches(request -> !request.hasRefusal());
+    assertThat(region.reports).isNotEmpty().noneMatch(ChildReport::hasRefusal);
   }
 
   private RoundSpec createSpec(long round) {

@@ -19,16 +19,15 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.nareva.masking.Keystream;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundKeys;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.SitePolicy;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInReply;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
@@ -44,7 +43,7 @@ class SiteStateMachineTest {
   private LedgerState ledger = LedgerState.EMPTY;
   private RoundView view = validView;
   private RoundProgress progress = RoundProgress.start(5).withModel(validView.getModel());
-  private CheckInReply reply = CheckInReply.getDefaultInstance();
+  
 
   @BeforeAll
   static void createFederation(@TempDir Path directory) {
@@ -161,22 +160,17 @@ class SiteStateMachineTest {
   }
 
   @Test
-  void checksInAgainAtRegionThatLostRecordedRound() {
-    ledger = createLedger(5, 1000);
+  void checksInExactlyWhileItCanPayForAnyValidSpec() {
     var machine = new SiteStateMachine(SITE_ID, federation.roster, policy);
-    view = federation.createView(5, Phase.PHASE_OPEN);
+    long lastAffordableTotal = policy.budget().getCap() - policy.budget().getAllowance();
 
-    assertThat(machine.decideAction(ledger, view, RoundProgress.start(5)))
-        .isInstanceOf(SiteAction.CheckIn.class);
-    assertThat(decideAction()).isInstanceOf(SiteAction.Deliver.class);
-
-    ledger = ledger.withEntry(ledger.lastEntry().withReceipt(Receipt.getDefaultInstance()));
-    assertDeclined(Reason.PAYLOAD_LOST);
+    assertThat(machine.isWilling(createLedger(4, lastAffordableTotal), progress)).isTrue();
+    assertThat(machine.isWilling(createLedger(4, lastAffordableTotal + 1), progress)).isFalse();
   }
 
   @Test
   void declinesWhenBarred() {
-    view = view.toBuilder().addBarredSites(SITE_ID).build();
+    view = view.toBuilder().setChildRefusal(RefusedException.createRefusal(Reason.SITE_BARRED, "")).build();
     assertDeclined(Reason.SITE_BARRED);
   }
 
@@ -191,7 +185,7 @@ class SiteStateMachineTest {
   void adoptsOnlyOwnHigherHeader() {
     ledger = createLedger(3, 1000);
     setHighestHeader(createHeader(SITE_ID, 4, 2000));
-    assertThat(decideAction()).isEqualTo(new SiteAction.Adopt(reply.getHighestHeader()));
+    assertThat(decideAction()).isEqualTo(new SiteAction.Adopt(view.getHighestHeader()));
 
     setHighestHeader(createHeader(SITE_ID, 2, 500));
     assertThat(decideAction()).isInstanceOf(SiteAction.Draw.class);
@@ -252,7 +246,7 @@ class SiteStateMachineTest {
   private SiteAction decideAction() {
 
     return new SiteStateMachine(SITE_ID, federation.roster, policy)
-        .decideAction(ledger, view, progress.withCheckIn(reply));
+        .decideAction(ledger, view, progress);
   }
 
   private void assertDeclined(Reason... reasons) {
@@ -268,7 +262,7 @@ class SiteStateMachineTest {
   }
 
   private void setHighestHeader(Signed header) {
-    reply = CheckInReply.newBuilder().setHighestHeader(header).build();
+    view = view.toBuilder().setHighestHeader(header).build();
   }
 
   private static LedgerState createLedger(long round, long totalSpent) {

@@ -73,12 +73,12 @@ import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.KeyHolderGrpc;
-import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RosterFile;
-import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.SpendRequest;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.protocol.v1.VersionReply;
@@ -93,7 +93,7 @@ class RpcServerTest {
   private final List<AutoCloseable> resources = new ArrayList<>();
   private final AtomicInteger admittedCallCount = new AtomicInteger();
   private final AtomicInteger chunkCount = new AtomicInteger();
-  private final Semaphore startedPolls = new Semaphore(0);
+  private final Semaphore blockedCalls = new Semaphore(0);
   private final CompletableFuture<Throwable> uploadCancellation = new CompletableFuture<>();
   private volatile SSLSession session;
   private FederationFile plan;
@@ -112,8 +112,8 @@ class RpcServerTest {
     }
 
     @Override
-    public void poll(PollRequest request, StreamObserver<RoundView> response) {
-      startedPolls.release();
+    public void getSpend(SpendRequest request, StreamObserver<SpendRecord> response) {
+      blockedCalls.release();
     }
 
     @Override
@@ -449,9 +449,9 @@ class RpcServerTest {
     for (int index = 0; index < ServerLimits.MAX_CALLS_PER_SITE; index++) {
       var _ =
           AggregatorGrpc.newFutureStub(others.get(index % 2))
-              .poll(PollRequest.getDefaultInstance());
+              .getSpend(SpendRequest.getDefaultInstance());
     }
-    startedPolls.acquire(ServerLimits.MAX_CALLS_PER_SITE);
+    blockedCalls.acquire(ServerLimits.MAX_CALLS_PER_SITE);
 
     assertThat(getReason(catchThrowable(() -> getStatus(channel)))).isEqualTo(Reason.BUSY);
 

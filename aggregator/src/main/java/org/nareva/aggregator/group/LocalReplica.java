@@ -153,6 +153,14 @@ public final class LocalReplica implements AutoCloseable {
     return spec;
   }
 
+  /** A group must not offer its children a spec that its own roster contradicts. */
+  public void verifySpecOf(Command command) {
+    ByteString spec = command.hasOpen() ? command.getOpen().getSpec() : command.getSetSpec();
+    if (!spec.isEmpty()) {
+      getSpec(spec);
+    }
+  }
+
   public void requireLeader() {
     if (!group.isLeader()) {
       throw new RefusedException(Reason.NOT_LEADER, config.getSelf().id() + " is not the leader");

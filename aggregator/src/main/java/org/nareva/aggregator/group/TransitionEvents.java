@@ -24,18 +24,20 @@ final class TransitionEvents {
     Round round = after.getRound();
     long number = round.getNumber();
     switch (command.getKindCase()) {
-      case OPEN -> events.add(new AggregatorEvent.RoundOpened(number));
-      case SET_SPEC -> {
-        Spec spec = Rounds.parseSpec(round);
-        events.add(
-            new AggregatorEvent.SpecCommitted(
-                number, spec.getFloor(), spec.getSigma(), spec.getModulus()));
+      case OPEN, SET_SPEC -> {
+        if (command.hasOpen()) {
+          events.add(new AggregatorEvent.RoundOpened(number));
+        }
+        if (!round.getSpec().isEmpty()) {
+          Spec spec = Rounds.parseSpec(round);
+          events.add(new AggregatorEvent.SpecCommitted(number, spec.getFloor(), spec.getSigma(), spec.getModulus()));
+        }
       }
       case ACCEPT ->
           events.add(
               new AggregatorEvent.ChildAccepted(
                   number, command.getChildId(), Rounds.getAcceptedChildren(round).size()));
-      case CHECK_IN, REJECT -> {
+      case ANSWER, REJECT -> {
         Child child = Rounds.getChild(round, command.getChildId());
         if (child.hasRefusal() && !Rounds.getChild(before.getRound(), child.getId()).hasRefusal()) {
           events.add(new AggregatorEvent.ChildRefused(number, child.getId(), child.getRefusal()));

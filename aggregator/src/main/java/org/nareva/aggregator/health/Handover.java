@@ -190,6 +190,6 @@ public final class Handover implements AutoCloseable {
   }
 
   private boolean hearsChildren() {
-    return children.countConnected(CHILD_WINDOW) > 0;
+    return children.hearsChildren(CHILD_WINDOW);
   }
 }

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.health;
 
 import java.time.Instant;
+import java.util.Collection;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
@@ -16,6 +17,7 @@ import org.nareva.client.ExpiringCertificates;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Reachability;
 import org.nareva.protocol.v1.ReachabilityRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -52,8 +54,8 @@ public final class StatusHandlers {
     Member caller = Callers.getCaller();
     boolean isMonitor = caller.role() == Role.NATIONAL || caller.role() == Role.OPERATOR;
     if (!isMonitor) {
-      // A child that is looking for the leader does not poll.
-      children.recordActivity(role.getChildId(caller));
+      var _ = role.getChildId(caller);
+children.recordProbe();
     }
     return isMonitor ? createStatus() : createLeaderStatus().build();
   }
@@ -68,10 +70,8 @@ public final class StatusHandlers {
     GroupState state = replica.getState();
     Round round = state.getRound();
     ReplicaStatus.Builder status = createLeaderStatus();
-    if (status.getLeader()) {
-      status.setConnectedChildren(
-          children.countConnected(replica.getSchedule().getMinSiteTimeout()));
-    }
+    Collection<ChildReport> reports = children.getReports().values();
+status.setConnectedChildren(reports.size());
     if (replica.tier == Tier.NATIONAL) {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
       OpeningPolicy.findDelayCause(state).ifPresent(status::setDelayCause);
@@ -84,7 +84,7 @@ public final class StatusHandlers {
     return status
         .setReady(status.getReady() && replica.group.hasAllPayloads())
         .setView(Rounds.createView(round))
-        .setCheckedInSites(Rounds.countCheckedInSites(round))
+        .setCheckedInSites(round.getSpec().isEmpty() ? reports.stream().mapToInt(report -> report.getCheckIn().getSiteCount()).sum() : Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
         .addAllRecentRounds(state.getRecentRoundsList())
         .setLatestVersion(Math.max(0, state.getVersionsCount() - 1))

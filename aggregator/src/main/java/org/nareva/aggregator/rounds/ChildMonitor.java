@@ -1,38 +1,102 @@
 package org.nareva.aggregator.rounds;
 
+import com.google.common.collect.Lists;
 import java.time.Duration;
-import java.util.Set;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.FailureDetector;
 import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.protocol.config.Schedule;
+import org.nareva.aggregator.v1.Silences;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChildReport;
 
-/** This replica's {@link FailureDetector}, on the system clock. Not replicated. Thread-safe. */
+/** The {@link FailureDetector} of this replica's current term, on the system clock. Thread-safe. */
 public final class ChildMonitor {
-  private final FailureDetector detector;
+  private final LocalReplica replica;
+  private @Nullable FailureDetector detector;
+  private long detectorTerm;
+  private Silences inherited = Silences.getDefaultInstance();
+  private volatile long lastRequestNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
 
-  public ChildMonitor(Tier tier) {
-    detector = new FailureDetector(tier, System.nanoTime());
+  public ChildMonitor(LocalReplica replica) {
+    this.replica = replica;
   }
 
+  /** Records a call or a transferred chunk, which ends the child's silence. */
   public synchronized void recordActivity(String childId) {
-    detector.recordActivity(childId, System.nanoTime());
+    recordProbe();
+    if (detector != null && detector.recordActivity(childId, System.nanoTime())) {
+      replica.applied.stateChanged.raise();
+    }
   }
 
-  public synchronized int countConnected(Duration timeout) {
-    return detector.countHeardSince(System.nanoTime() - timeout.toNanos());
+  /** Records that a child looks for the leader. One that never finds it must not hold a round. */
+  public void recordProbe() {
+    lastRequestNanos = System.nanoTime();
   }
 
-  synchronized Set<String> getConnectedIds(Duration timeout) {
-    return detector.getHeardSince(System.nanoTime() - timeout.toNanos());
+  /** Returns whether any child has reached this replica within {@code window}. */
+  public boolean hearsChildren(Duration window) {
+    return System.nanoTime() - lastRequestNanos < window.toNanos();
   }
 
-  synchronized Liveness classifyChildren(Round round, Schedule schedule, long activeSinceNanos) {
-    return detector.classifyChildren(round, schedule, activeSinceNanos, System.nanoTime());
+  /** Returns the latest report of each connected child. A follower has none. */
+  public synchronized Map<String, ChildReport> getReports() {
+    return detector == null ? Map.of() : detector.getReports(System.nanoTime());
   }
 
-  synchronized void resetSilence() {
-    detector.resetSilence();
+  public synchronized Map<String, FailureDetector.Contact> getContacts() {
+    return detector == null ? Map.of() : detector.getContacts(System.nanoTime());
+  }
+
+  synchronized void recordReport(long term, String childId, ChildReport report) {
+    recordProbe();
+    if (getDetector(term).recordReport(childId, report, System.nanoTime())) {
+      replica.applied.stateChanged.raise();
+    }
+  }
+
+  synchronized void recordDisconnection(String childId) {
+    if (detector != null) {
+      detector.recordDisconnection(childId);
+      replica.applied.stateChanged.raise();
+    }
+  }
+
+  synchronized Liveness classifyChildren(long term, Round round, PolicyClock clock) {
+    return getDetector(term).classifyChildren(getChildIds(), round, replica.getSchedule(), clock);
+  }
+
+  /** Keeps the silences, in case this replica is its own successor. */
+  synchronized void endTerm() {
+    inherited = exportSilences();
+    detector = null;
+  }
+
+  private Silences exportSilences() {
+    return detector == null ? inherited : detector.exportSilences(getChildIds(), System.nanoTime());
+  }
+
+  /** A child's first report can precede the leader loop's start of the term. */
+  private FailureDetector getDetector(long term) {
+    if (detector == null || term > detectorTerm) {
+      detector = new FailureDetector(replica.tier, replica.getSchedule(), System.nanoTime());
+      detector.inheritSilences(getChildIds(), inherited);
+      detectorTerm = term;
+    }
+    return detector;
+  }
+
+  private List<String> getChildIds() {
+    Roster roster = replica.getRoster();
+    return replica.tier == Tier.NATIONAL
+        ? roster.getRegionIds()
+        : Lists.transform(roster.getSites(replica.config.getSelf().group()), Member::id);
   }
 }

@@ -1,27 +1,32 @@
 package org.nareva.aggregator.rounds;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
-import org.nareva.aggregator.health.Handover;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.transfers.Uploads;
 import org.nareva.aggregator.unmasking.WarmUp;
 
 /**
- * Evaluates the tier's policy after every state change and timer tick, while this replica leads.
+ * Evaluates the tier's policy after every event and at its next deadline, while this replica leads.
  */
 public final class LeaderLoop implements AutoCloseable {
-  private static final Duration LEADER_TICK = Duration.ofMillis(50);
-  private static final Duration FOLLOWER_TICK = Duration.ofSeconds(1);
+  /** Bounds the delay of the one input that raises no signal: a newly adopted roster. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
-  /** A longer gap between ticks means that this process was paused and could not hear children. */
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A later wake-up means that this process was paused and could not hear children. */
   private static final Duration STALL_THRESHOLD = Duration.ofSeconds(1);
 
   private final LocalReplica replica;
@@ -29,18 +34,20 @@ public final class LeaderLoop implements AutoCloseable {
   private final RunningSum sum;
   private final Uploads uploads;
   private final WarmUp warmUp;
-  private final Handover handover;
+  private final ChildMonitor children;
+private final Subscriptions subscriptions;
   private final ActionRunner runner;
   private final Thread thread;
 
   public LeaderLoop(
-      LocalReplica replica, TierRole role, RunningSum sum, Uploads uploads, Handover handover) {
+      LocalReplica replica, TierRole role, RunningSum sum, Uploads uploads, ChildMonitor children, Subscriptions subscriptions) {
     this.replica = replica;
     this.role = role;
     this.sum = sum;
     this.uploads = uploads;
     warmUp = new WarmUp(replica);
-    this.handover = handover;
+    this.children = children;
+this.subscriptions = subscriptions;
     runner = new ActionRunner(this::perform, replica.listener);
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
@@ -53,7 +60,7 @@ public final class LeaderLoop implements AutoCloseable {
           runLeaderTerm();
         } else {
           uploads.abortStale();
-          change.await(FOLLOWER_TICK);
+          change.await(MAX_WAIT);
         }
       }
     } catch (InterruptedException e) {
@@ -67,36 +74,36 @@ public final class LeaderLoop implements AutoCloseable {
     Action startTerm =
         new Action.Propose(Commands.forRound(0).setStartTerm(Commands.MARKER).build());
     long activeSinceNanos = System.nanoTime();
-    long previousTickNanos = activeSinceNanos;
+    
     role.setLeading(true);
     try {
       while (replica.group.isLeader() && replica.group.getTerm() == term) {
         Signal.Subscription change = replica.applied.stateChanged.subscribe();
-        long now = System.nanoTime();
-        if (now - previousTickNanos > STALL_THRESHOLD.toNanos()) {
-          activeSinceNanos = now;
-        }
-        previousTickNanos = now;
+        var clock = new PolicyClock(System.nanoTime());
         try {
-          Set<Action> actions =
-              new HashSet<>(
-                  role.decide(
-                      replica.applied.getCurrent(),
-                      activeSinceNanos,
-                      now,
-                      handover.mayBePartitionedFromChildren()));
+          AppliedState.TimedState timed = replica.applied.getCurrent();
+          Liveness liveness = children.classifyChildren(term, timed.state().getRound(), clock);
+          Set<Action> actions = new HashSet<>(role.decide(timed, activeSinceNanos, liveness, clock));
           actions.add(startTerm);
           runner.reconcile(actions);
+subscriptions.publishView(timed, clock);
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Decide", e));
-          Thread.sleep(FOLLOWER_TICK);
+          Thread.sleep(RETRY_DELAY);
+continue;
         }
         uploads.abortStale();
-        change.await(LEADER_TICK);
+        Duration timeout = Comparators.min(clock.getTimeToDeadline(), MAX_WAIT);
+        change.await(timeout.minusNanos(System.nanoTime() - clock.getNowNanos()));
+        if (System.nanoTime() - clock.getNowNanos() > timeout.plus(STALL_THRESHOLD).toNanos()) {
+          activeSinceNanos = System.nanoTime();
+        }
       }
     } finally {
       runner.reconcile(Set.of());
       role.setLeading(false);
+subscriptions.endAll();
+children.endTerm();
       replica.listener.accept(new AggregatorEvent.LeadershipChanged(false, term));
     }
   }
@@ -104,10 +111,7 @@ public final class LeaderLoop implements AutoCloseable {
   private void perform(Action action) throws IOException, InterruptedException {
     switch (action) {
       case Action.Propose propose -> {
-        if (propose.command().hasSetSpec()) {
-          // A region must not offer its sites a spec that its own roster contradicts.
-          replica.getSpec(propose.command().getSetSpec());
-        }
+        replica.verifySpecOf(propose.command());
         replica.commit(propose.command());
       }
       case Action.Accumulate accumulate -> {

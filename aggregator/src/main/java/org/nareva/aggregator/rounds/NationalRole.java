@@ -5,6 +5,7 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
@@ -29,6 +30,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.PaidRounds;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.WitnessPolicy;
@@ -37,6 +39,7 @@ import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.ShareRelay;
 import org.nareva.aggregator.unmasking.VersionPublisher;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.aggregator.versions.DerivationScheduler;
@@ -53,20 +56,19 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.ShareBundle;
-import org.nareva.protocol.v1.VersionReply;
+import org.nareva.protocol.v1.SignedVersion;
 
 /** The national tier: its children are regions, and it drives the key holders. */
 public final class NationalRole implements TierRole {
-  private static final Duration REGION_TIMEOUT = Duration.ofSeconds(10);
-
-  /** The latest change in the number of sites that have checked in. */
-  private record CheckInProgress(long round, int siteCount, Duration sinceOpening) {}
+  
 
   private final LocalReplica replica;
-  private final ChildMonitor children;
+  
   private final ShareRelay shareRelay;
   private final VersionPublisher versionPublisher;
   private final NationalVersions versions;
@@ -82,10 +84,10 @@ public final class NationalRole implements TierRole {
   private final Witnesses witnesses;
   private final ContinuityProbe continuity;
   private final RoundKeyMonitor keys;
-  private CheckInProgress checkIns = new CheckInProgress(0, 0, Duration.ZERO);
+  
 
-  public NationalRole(LocalReplica replica, ChildMonitor children, RunningSum sum) {
-    this.children = children;
+  public NationalRole(LocalReplica replica,  RunningSum sum) {
+    
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
     keys = new RoundKeyMonitor(replica, keyHolders);
@@ -128,14 +130,7 @@ public final class NationalRole implements TierRole {
           return ShareBatchReply.getDefaultInstance();
         });
 
-    binder.bindUnary(
-        AggregatorGrpc.getGetBaseVersionMethod(),
-        request -> {
-          authorizer.requireChildAtLeader();
-          return VersionReply.newBuilder()
-              .setVersion(versions.getBaseVersion(request.getRound()))
-              .build();
-        });
+    
 
     binder.bindUnary(
         AggregatorGrpc.getSignVersionMethod(),
@@ -178,22 +173,28 @@ public final class NationalRole implements TierRole {
     return shareRelay.verifyHeaders(childId, offer.getHeadersList(), spec);
   }
 
+  
+
   @Override
-  public void setLeading(boolean leading) {
-    children.resetSilence();
+  public Optional<RoundView> createView(GroupState state) {
+    boolean needsBase = state.getRound().getNumber() > 0 && !Rounds.isAtLeast(state.getRound().getPhase(), Phase.PHASE_SEALED);
+    if (!replica.confirmation.isConfirmed() || (needsBase && !PaidRounds.isBaseVersionServed(state))) {
+      return Optional.empty();
+    }
+    SignedVersion base = state.getRecovery().getWitnessed().getHead().getVersion();
+    return Optional.of(Rounds.createView(state.getRound()).toBuilder().setBaseVersion(base).build());
   }
 
   @Override
-  public boolean mayOfferSpec(Round round) {
-    return PaidRounds.confirmsSpec(round, keys.getReport(round.getNumber()));
+  public boolean mayOfferSpec(Round round, long subscribedAtNanos) {
+    return keys.confirmsSpec(round, subscribedAtNanos);
   }
 
   @Override
   public Set<Action> decide(
       AppliedState.TimedState timed,
       long activeSinceNanos,
-      long nowNanos,
-      boolean mayBePartitioned) {
+      Liveness liveness, PolicyClock clock) {
     if (!replica.confirmation.isConfirmed()) {
       return replica.confirmation.needsRecovery()
           ? Set.of(new Action.Recover(replica.group.getTerm()))
@@ -203,14 +204,14 @@ public final class NationalRole implements TierRole {
     AppliedState.TimedState confirmed = replica.applied.getCurrent();
     Set<Action> actions = witnesses.decideActions(confirmed.state());
     if (WitnessPolicy.mayExtendChain(confirmed.state())) {
-      actions.addAll(decideRound(confirmed, activeSinceNanos, nowNanos));
+      actions.addAll(decideRound(confirmed, activeSinceNanos, liveness, clock));
     }
     return actions;
   }
 
   private Set<Action> decideRound(
-      AppliedState.TimedState timed, long activeSinceNanos, long nowNanos) {
-    if (publisher.isWaiting(nowNanos)
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+    if (publisher.isWaiting(clock)
         && timed.state().getVersionsCount() > 0
         && !Rounds.isInProgress(timed.state().getRound())) {
       return Set.of();
@@ -227,25 +228,9 @@ public final class NationalRole implements TierRole {
       // RosterUpdates is about to adopt the committed roster, or to commit this one.
       return Set.of();
     }
-    Duration sinceOpening = Duration.ofNanos(nowNanos - timed.openedAtNanos());
-    int siteCount = Rounds.countCheckedInSites(round);
-    if (checkIns.round() != round.getNumber() || checkIns.siteCount() != siteCount) {
-      checkIns = new CheckInProgress(round.getNumber(), siteCount, sinceOpening);
-    }
-    Liveness liveness = children.classifyChildren(round, replica.getSchedule(), activeSinceNanos);
-
-    return NationalPolicy.decide(
-        timed.state(),
-        new NationalPolicy.Inputs(
-            roster,
-            keys.getReport(round.getNumber()),
-            WitnessQuorum.create(timed.state(), roster)
-                .isWriteQuorum(children.getConnectedIds(REGION_TIMEOUT)),
-            sinceOpening,
-            Duration.ofNanos(
-                Math.min(nowNanos - timed.phaseStartedAtNanos(), nowNanos - activeSinceNanos)),
-            checkIns.sinceOpening(),
-            liveness));
+    long inPhaseSinceNanos = activeSinceNanos + Math.max(0, timed.phaseStartedAtNanos() - activeSinceNanos);
+    PaidRounds.KeyReport keyReport = keys.getReport(NationalPolicy.getKeyRound(timed.state()));
+    return NationalPolicy.decide(timed.state(), new NationalPolicy.Inputs(roster, keyReport, liveness, timed.openedAtNanos(), inPhaseSinceNanos, clock));
   }
 
   @Override

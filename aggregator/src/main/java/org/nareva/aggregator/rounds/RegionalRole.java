@@ -5,12 +5,9 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import org.jspecify.annotations.Nullable;
-import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
@@ -21,6 +18,7 @@ import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.spend.HeaderForwarder;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.SpendRecords;
 import org.nareva.aggregator.transfers.RunningSum;
@@ -32,8 +30,8 @@ import org.nareva.aggregator.versions.RegionalVersions;
 import org.nareva.aggregator.versions.VersionFileCopier;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RoundSubscription;
 import org.nareva.client.UnavailableException;
-import org.nareva.client.Upstream;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
@@ -42,11 +40,10 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
@@ -54,34 +51,33 @@ import org.nareva.storage.BlobId;
 
 /** A region: its children are sites, and it is itself a child of the national tier. */
 public final class RegionalRole implements TierRole {
-  /** Merges the interim reports of sites that check in close together. */
-  private static final Duration REPORT_DELAY = Duration.ofMillis(200);
-
-  /** How long a poll's answer proves a connection. An upload can delay the next by seconds. */
-  private static final Duration POLL_VALIDITY = Duration.ofSeconds(4);
+  /** How long an acknowledgement proves a connection. An upload can delay the next by seconds. */
+private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(4);
 
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
 
-  private static final Duration POLL_RETRY_DELAY = Duration.ofSeconds(1);
+  
 
   private final LocalReplica replica;
-  private final ChildMonitor children;
+  
   private final SummarySender summaries;
   private final RegionalVersions versions;
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
-  private volatile RoundView nationalView = RoundView.getDefaultInstance();
-  private volatile long pollValidUntilNanos = System.nanoTime();
-  private @Nullable Thread pollThread;
+  /** Each term starts with no view, so a restarted region offers no spec on its own authority. */
+  private volatile RoundSubscription subscription;
 
-  public RegionalRole(LocalReplica replica, ChildMonitor children, RunningSum sum) {
+  private volatile Liveness liveness = new Liveness(Map.of(), Set.of(), Set.of());
+
+  public RegionalRole(LocalReplica replica,  RunningSum sum) {
     this.replica = replica;
-    this.children = children;
+    
     regionId = replica.config.getSelf().group();
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
-    headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
+    subscription = new RoundSubscription(replica.config, national, () -> {});
+headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
   }
@@ -146,38 +142,31 @@ public final class RegionalRole implements TierRole {
   }
 
   @Override
-  public boolean mayOfferSpec(Round round) {
-    return nationalView.getSpec().equals(round.getSpec());
+  public boolean mayOfferSpec(Round round, long subscribedAtNanos) {
+RoundView view = subscription.getView();
+return view.getPhase() == Phase.PHASE_COLLECTING && view.getSpec().equals(round.getSpec());
   }
 
   @Override
   public void setLeading(boolean leading) {
-    children.resetSilence();
-    nationalView = RoundView.getDefaultInstance();
-    if (pollThread != null) {
-      pollThread.interrupt();
+    subscription.close();
+    if (leading) {
+      subscription = new RoundSubscription(replica.config, national, replica.applied.stateChanged::raise);
+      subscription.start();
     }
-    pollThread =
-        leading ? Thread.ofVirtual().name("national-poll").start(this::pollNational) : null;
   }
 
   @Override
   public Set<Action> decide(
       AppliedState.TimedState timed,
       long activeSinceNanos,
-      long nowNanos,
-      boolean mayBePartitioned) {
+      Liveness liveness, PolicyClock clock) {
     Round round = timed.state().getRound();
-    // Called in every case, since the round's first call starts the detector.
-    Liveness liveness = children.classifyChildren(round, replica.getSchedule(), activeSinceNanos);
-    return Sets.union(
-        RegionalPolicy.decide(
-            round,
-            new RegionalPolicy.Inputs(
-                replica.getRoster(),
-                regionId,
-                nationalView,
-                mayBePartitioned ? Liveness.ALL_LIVE : liveness)),
+    this.liveness = liveness;
+    RegionalPolicy.Inputs inputs = getInputs();
+    ChildReport report = RegionalPolicy.createReport(round, inputs);
+    subscription.updateReport(_ -> report.toBuilder());
+    return Sets.union(RegionalPolicy.decide(round, inputs),
         Set.of(new Action.CopyVersionFiles()));
   }
 
@@ -189,19 +178,18 @@ public final class RegionalRole implements TierRole {
   @Override
   public void perform(Action action) throws IOException, InterruptedException {
     switch ((Action.Regional) action) {
-      case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch.open());
-      case Action.Report report -> sendReport(report.request());
+      case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch);
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
       case Action.CopyVersionFiles _ ->
-          new VersionFileCopier(replica, national, () -> nationalView).copyFiles();
+          new VersionFileCopier(replica, national, subscription::getView).copyFiles();
       case Action.DeliverSummary delivery -> summaries.deliverSummary(delivery.round());
     }
   }
 
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
-    return System.nanoTime() - pollValidUntilNanos < 0 || national.reachesLeader(timeout);
+    return subscription.isConnected(CONNECTED_TIMEOUT) || national.reachesLeader(timeout);
   }
 
   @Override
@@ -214,64 +202,23 @@ public final class RegionalRole implements TierRole {
     national.close();
   }
 
-  private void pollNational() {
-    try {
-      while (true) {
-        RoundView known = nationalView;
-        try {
-          adoptView(national.poll(known.getRound(), Upstream.getKnownPhase(known)));
-          pollValidUntilNanos = System.nanoTime() + POLL_VALIDITY.toNanos();
-        } catch (RuntimeException e) {
-          replica.listener.accept(new AggregatorEvent.StepFailed("Poll", e));
-          Thread.sleep(POLL_RETRY_DELAY);
-        }
-      }
-    } catch (InterruptedException e) {
-      // This replica no longer leads.
-    }
+  private RegionalPolicy.Inputs getInputs() {
+    return new RegionalPolicy.Inputs(replica.getRoster(), regionId, subscription.getView(), subscription.isLate(), liveness);
   }
 
-  /** Ignores an older view, which a deposed national leader can return. */
-  private synchronized void adoptView(RoundView view) {
-    RoundView known = nationalView;
-    if (view.getRound() > known.getRound()
-        || (view.getRound() == known.getRound()
-            && view.getPhase() == known.getPhase()
-            && !view.getSpec().isEmpty())
-        || (view.getRound() == known.getRound() && view.getPhaseValue() > known.getPhaseValue())) {
-      nationalView =
-          view.getRound() == known.getRound() && view.getSpec().isEmpty()
-              ? view.toBuilder().setSpec(known.getSpec()).build()
-              : view;
-      replica.applied.stateChanged.raise();
-    }
-  }
-
-  private void fetchModelAndOpen(Command open) throws IOException, InterruptedException {
-    BlobRef model = open.getOpen().getModel();
+  private void fetchModelAndOpen(Action.FetchModelAndOpen fetch) throws IOException, InterruptedException {
+    BlobRef model = fetch.model();
     BlobId id = Blobs.toId(model);
-    // The national group signs the version while its model is being downloaded.
-    var baseVersion = new FutureTask<>(() -> national.getBaseVersion(open.getRound(), model));
-    Thread.startVirtualThread(baseVersion);
     try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
       if (writer.getOffset() < id.size()) {
         national.download(model, writer.getOffset(), writer::write);
       }
       writer.finish();
-      Command.Builder signedOpen = open.toBuilder();
-      signedOpen.getOpenBuilder().setBaseVersion(baseVersion.get());
-      replica.commit(signedOpen.build(), List.of(id));
-    } catch (ExecutionException e) {
-      throw new IOException("the national tier sent no signed base version", e.getCause());
-    } finally {
-      baseVersion.cancel(true);
+      Command open = RegionalPolicy.createOpening(getInputs());
+      if (open.getRound() == fetch.round()) {
+        replica.verifySpecOf(open);
+        replica.commit(open, List.of(id));
+      }
     }
-  }
-
-  private void sendReport(CheckInRequest report) throws InterruptedException {
-    if (!report.getAllAnswered()) {
-      Thread.sleep(REPORT_DELAY);
-    }
-    national.checkIn(report);
   }
 }

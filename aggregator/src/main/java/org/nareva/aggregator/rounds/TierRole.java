@@ -4,6 +4,7 @@ import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.group.AppliedState;
@@ -12,11 +13,16 @@ import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 
 /** Everything in which the two tiers differ. The rest of the aggregator is shared. */
@@ -45,22 +51,26 @@ public interface TierRole extends AutoCloseable {
   void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) throws InterruptedException;
 
   /** Reports, on the leader loop's thread, that this replica gained or lost the leadership. */
-  void setLeading(boolean leading);
+  default void setLeading(boolean leading) {}
 
-  /** Returns whether the keys of the spec of {@code round} have been confirmed to this leader. */
-  boolean mayOfferSpec(Round round);
+  /** Returns what all children see of the round, unless the leader cannot vouch for it yet. */
+  default Optional<RoundView> createView(GroupState state) {
+    return Optional.of(Rounds.createView(state.getRound()));
+  }
+
+  /** Returns whether the spec's keys are confirmed for a child that subscribed at that time. */
+  boolean mayOfferSpec(Round round, long subscribedAtNanos);
 
   /**
    * Returns the actions that the leader needs now.
    *
    * @param activeSinceNanos since when the leader has run, with a quorum and without a stall
-   * @param mayBePartitioned whether the leader may be partitioned from children that a peer reaches
+   * @param clock every comparison of times must use it, since it schedules the next call
    */
   Set<Action> decide(
       AppliedState.TimedState timed,
       long activeSinceNanos,
-      long nowNanos,
-      boolean mayBePartitioned);
+      Liveness liveness, PolicyClock clock);
 
   /** Returns the gRPC service that only this tier offers. */
   BindableService getService();

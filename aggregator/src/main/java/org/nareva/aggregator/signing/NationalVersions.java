@@ -5,12 +5,10 @@ import java.util.OptionalLong;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.recovery.Witnesses;
-import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainRequest;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.VersionChain;
@@ -52,11 +50,7 @@ public final class NationalVersions implements VersionSource {
     return chain.build();
   }
 
-  public SignedVersion getBaseVersion(long round) throws InterruptedException {
-    GroupState state = replica.getState();
-    Rounds.requirePhase(state.getRound(), round, Phase.PHASE_OPEN, Phase.PHASE_SEALED);
-    return signatures.collectSignatures(state.getVersionsList().getLast());
-  }
+  
 
   private ByteString readRecord(OptionalLong number) throws InterruptedException {
     replica.requireReady();

@@ -1,7 +1,7 @@
 package org.nareva.aggregator.state;
 
 import org.nareva.aggregator.v1.Command;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.BlobRef;
 
 /**
  * Work that a leader's policy requires now. Actions are values: one runs while the policy keeps
@@ -21,11 +21,8 @@ public sealed interface Action {
   /** Work of the national tier alone. */
   sealed interface National extends Action {}
 
-  /** Downloads the model that {@code open} names, then commits {@code open}. */
-  record FetchModelAndOpen(Command open) implements Regional {}
-
-  /** Sends the region's counts or its refusal to the national tier. */
-  record Report(CheckInRequest request) implements Regional {}
+  /** Downloads the national round's model, then commits {@link RegionalPolicy#createOpening}. */
+  record FetchModelAndOpen(long round, BlobRef model) implements Regional {}
 
   /** Keeps sending the accepted sites' key shares ahead of the summary. Changes no state. */
   record ForwardShares(long round) implements Regional {}

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
@@ -8,7 +9,6 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
@@ -16,7 +16,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 
 /**
- * The transitions of one child: check in, reserve, then accept or reject.
+ * The transitions of one child: decline, or else reserve and then accept or reject.
  *
  * <p>A child has one entry in a round, the entry takes one offer, and only that offer's payload can
  * be accepted. So no retry or failover counts a child twice, and an acceptance is never withdrawn.
@@ -24,10 +24,22 @@ import org.nareva.protocol.v1.Signed;
 final class ChildTransitions {
   private ChildTransitions() {}
 
-  static GroupState checkIn(Tier tier, GroupState state, Command command) {
+  /** Records which sites the spec of {@code command} counts on. */
+  static GroupState recordCheckIns(GroupState state, Command command) {
+    Round.Builder round = state.getRound().toBuilder();
+    int count = Math.min(command.getCheckedInSiteCountsCount(), round.getChildrenCount());
+    for (int index = 0; index < count; index++) {
+      if (command.getCheckedInSiteCounts(index) > 0) {
+        round.getChildrenBuilder(index).setAnswered(true).setCheckedInSiteCount(command.getCheckedInSiteCounts(index));
+      }
+    }
+    return state.toBuilder().setRound(round).build();
+  }
+
+  static GroupState recordAnswer(Tier tier, GroupState state, Command command) {
     Round round = state.getRound();
     Rounds.requirePhase(round, command.getRound(), Phase.PHASE_OPEN, Phase.PHASE_DEADLINE_PASSED);
-    CheckInRequest request = command.getCheckIn();
+    ChildAnswer request = command.getAnswer();
     Child child = Rounds.getChild(round, command.getChildId());
     Child.Builder next = child.toBuilder();
     if (request.hasRefusal()) {

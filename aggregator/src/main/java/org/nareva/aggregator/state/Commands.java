@@ -1,18 +1,23 @@
 package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Marker;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 
 /** Builds log commands. */
@@ -38,6 +43,30 @@ public final class Commands {
 
   public static Command createSpec(long round, ByteString spec) {
     return forRound(round).setSetSpec(spec).build();
+  }
+
+  /** Returns {@code open} with the spec that {@code setSpec} would commit after it. */
+  static Command attachSpec(Command open, Command setSpec) {
+    return open.toBuilder()
+        .setOpen(open.getOpen().toBuilder().setSpec(setSpec.getSetSpec()))
+        .addAllCheckedInSiteCounts(setSpec.getCheckedInSiteCountsList())
+        .build();
+  }
+
+  /** Returns a decline for each undecided child that reports that it has finished {@code round}. */
+  static List<Command> createDeclines(Round round, Liveness liveness) {
+    List<Command> declines = new ArrayList<>();
+    for (Child child : round.getChildrenList()) {
+      ChildReport report = liveness.getReport(child.getId());
+      if (report.getFinishedRound() == round.getNumber() && Rounds.isUndecided(child) && !Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+        // Only a group that was restored from a backup can lack an acceptance that has a receipt.
+        Refusal refusal = report.hasRefusal() ? report.getRefusal()
+            : RefusedException.createRefusal(Reason.PAYLOAD_LOST, "the payload was deleted after its receipt");
+        var answer = ChildAnswer.newBuilder().setRefusal(refusal).setExhaustedSiteCount(report.getCheckIn().getExhaustedSiteCount());
+        declines.add(forChild(round.getNumber(), child.getId()).setAnswer(answer).build());
+      }
+    }
+    return declines;
   }
 
   public static Command createSeal(long round) {
@@ -70,7 +99,7 @@ public final class Commands {
             nationalView.getModel(),
             nationalView.getBarredSitesList());
     open.putAllSuspendedSites(nationalView.getSuspendedSitesMap());
-    open.setIsLate(nationalView.getPhase() != Phase.PHASE_OPEN);
+    open.setBaseVersion(nationalView.getBaseVersion());
     roster.getSites(regionId).forEach(site -> open.addChildren(createChild(site.id(), 1)));
     return forRound(nationalView.getRound()).setOpen(open).build();
   }

@@ -1,118 +1,258 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import org.nareva.aggregator.v1.Child;
+import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.Silences;
 import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.ChildReport;
 
 /**
- * Classifies a group's children by the messages that one replica has received from them. It reads
- * no clock. journal/failure-detection.md derives the timeouts. Not thread-safe.
+ * Classifies a group's children by the messages that one leader has received from them. It reads no
+ * clock. journal/failure-detection.md derives the timeouts. Not thread-safe.
  */
 public final class FailureDetector {
-  private static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(30);
+  static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(30);
 
   /** Covers a regional election and the new leader's discovery of the national leader. */
   private static final Duration REGION_TIMEOUT = Duration.ofSeconds(10);
 
-  /** In round 1, further children are expected for this long after any child's first message. */
+  /** A region's check-in raises the floor by many sites, so it must be recent. */
+  private static final Duration REGION_REPORT_VALIDITY = Duration.ofSeconds(3);
+
+  /**
+   * The leader must itself observe this much of a silence, so a new or stalled leader first reads
+   * the messages that wait for it.
+   */
+  private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
+
+  /** A leader that hears no child at all may be the one that is cut off, and waits this much more. */
+  private static final Duration OUTAGE_MARGIN = Duration.ofSeconds(10);
+
+  private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Before the first spec, further children are expected for this long after each new one. */
   private static final Duration ARRIVAL_TIMEOUT = Duration.ofSeconds(20);
 
-  /** In round 1, a child that was never heard is absent this long after the opening. */
+  /** Before the first spec, a child that was never heard is absent this long after the opening. */
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
 
+  /** What an operator sees of a child that this leader or its predecessor has heard. */
+  public record Contact(Duration age, String softwareVersion) {}
+
+  private static final class ChildState {
+    boolean wasHeard;
+    long heardAtNanos;
+
+    /** The timeout counts from here. It is later than {@code heardAtNanos} for an idle child. */
+    long silentSinceNanos;
+
+    OptionalLong suspectedAtNanos = OptionalLong.empty();
+
+    /** The largest recent delay of a message. It shrinks by half of the time that is punctual. */
+    long delayNanos;
+
+    ChildReport report = ChildReport.getDefaultInstance();
+    boolean isSubscribed;
+
+    void restartSilence(long sinceNanos) {
+      silentSinceNanos = sinceNanos;
+      suspectedAtNanos = OptionalLong.empty();
+    }
+  }
+
   private final Tier tier;
-  private final Map<String, Long> lastHeardNanos = new HashMap<>();
+  private final long startNanos;
+  private final Map<String, ChildState> children = new HashMap<>();
+  private Schedule schedule;
+  private long lastMessageNanos;
   private long lastArrivalNanos;
-  private @Nullable SilenceDetector silence;
   private long roundNumber;
   private long roundStartNanos;
 
-  public FailureDetector(Tier tier, long nowNanos) {
+  public FailureDetector(Tier tier, Schedule schedule, long nowNanos) {
     this.tier = tier;
+    this.schedule = schedule;
+    startNanos = nowNanos;
+    lastMessageNanos = nowNanos - ABSENCE_TIMEOUT.toNanos();
     lastArrivalNanos = nowNanos;
+    roundStartNanos = nowNanos;
   }
 
-  public void recordActivity(String childId, long nowNanos) {
-    if (lastHeardNanos.put(childId, nowNanos) == null) {
+  /** Records any message, and returns whether that may change the classification. */
+  public boolean recordActivity(String childId, long nowNanos) {
+    ChildState child = getChild(childId);
+    boolean isNews =
+        !child.wasHeard || child.suspectedAtNanos.isPresent() || nowNanos - lastMessageNanos > getTimeout().toNanos() / 2;
+    long intervalNanos = getInterval().toNanos();
+    long delayNanos = Math.max(0, nowNanos - child.silentSinceNanos - intervalNanos);
+    long punctualNanos = Math.max(0, nowNanos - child.heardAtNanos - delayNanos);
+    child.delayNanos = Math.min(Math.max(delayNanos, child.delayNanos - punctualNanos / 2), MAX_COMMON_MARGIN_NANOS);
+    if (!child.wasHeard) {
+      child.wasHeard = true;
       lastArrivalNanos = nowNanos;
     }
-    if (silence != null) {
-      silence.recordActivity(childId, nowNanos);
-    }
+    child.heardAtNanos = nowNanos;
+    child.restartSilence(nowNanos + Math.max(0, child.silentSinceNanos - nowNanos));
+    lastMessageNanos = nowNanos;
+    return isNews;
   }
 
-  public int countHeardSince(long sinceNanos) {
-    return (int) lastHeardNanos.values().stream().filter(heard -> heard - sinceNanos > 0).count();
+  /** Records a heartbeat, and returns whether that may change the classification. */
+  public boolean recordReport(String childId, ChildReport report, long nowNanos) {
+    ChildState child = getChild(childId);
+    boolean isNews = !isConnected(child, nowNanos) || !report.getCheckIn().equals(child.report.getCheckIn()) || report.hasCheckIn() != child.report.hasCheckIn() || report.getFinishedRound() != child.report.getFinishedRound();
+    isNews |= recordActivity(childId, nowNanos);
+    Duration interval = Comparators.min(Duration.ofMillis(report.getIntervalMillis()), Schedule.IDLE_HEARTBEAT_INTERVAL);
+    child.restartSilence(nowNanos + Math.max(0, interval.minus(getInterval()).toNanos()));
+    child.report = report;
+    child.isSubscribed = true;
+    return isNews;
   }
 
-  public Set<String> getHeardSince(long sinceNanos) {
-    return Set.copyOf(Maps.filterValues(lastHeardNanos, heard -> heard - sinceNanos > 0).keySet());
+  /** Withdraws the child's report. Its timeout stays, since a short outage can close a stream. */
+  public void recordDisconnection(String childId) {
+    getChild(childId).isSubscribed = false;
   }
 
-  public void resetSilence() {
-    silence = null;
+  /** Returns the latest report of each connected child. */
+  public Map<String, ChildReport> getReports(long nowNanos) {
+    Map<String, ChildReport> reports = new HashMap<>();
+    children.forEach((id, child) -> {
+      if (isConnected(child, nowNanos)) {
+        reports.put(id, child.report);
+      }
+    });
+    return reports;
   }
 
-  /**
-   * Silence counts from the first call for {@code round}, or after {@link #resetSilence}.
-   *
-   * @param activeSinceNanos when this replica became the leader, or last resumed from a stall
-   */
-  public Liveness classifyChildren(
-      Round round, Schedule schedule, long activeSinceNanos, long nowNanos) {
-    Duration timeout = tier == Tier.NATIONAL ? REGION_TIMEOUT : schedule.getMinSiteTimeout();
-    if (silence == null || roundNumber != round.getNumber()) {
-      silence = new SilenceDetector(schedule, timeout, nowNanos);
-      roundNumber = round.getNumber();
-      roundStartNanos = nowNanos;
-    }
-    List<String> childIds = round.getChildrenList().stream().map(Child::getId).toList();
-    Duration discoveryTimeout =
-        SilenceDetector.computeDiscoveryTimeout(
-            timeout,
-            countHeardSince(activeSinceNanos),
-            Rounds.sumChildren(
-                round, child -> !child.hasRefusal() && child.getCheckedInSiteCount() > 0 ? 1 : 0));
-    Set<String> silentIds = new HashSet<>();
-    if (nowNanos - activeSinceNanos >= discoveryTimeout.toNanos()) {
-      silentIds.addAll(silence.findSilent(childIds, nowNanos));
-    }
-    boolean expectsArrivals =
-        schedule.checkInWindow() == null && nowNanos - lastArrivalNanos < ARRIVAL_TIMEOUT.toNanos();
-    Set<String> absentIds = new HashSet<>();
-    Set<String> startingIds = new HashSet<>();
+  public Map<String, Contact> getContacts(long nowNanos) {
+    return Map.copyOf(
+        Maps.transformValues(
+            Maps.filterValues(children, child -> child.wasHeard),
+            child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report.getSoftwareVersion())));
+  }
+
+  /** Returns the silences for a successor, without the time in which no child was heard. */
+  public Silences exportSilences(List<String> childIds, long nowNanos) {
+    long endNanos = nowNanos - Math.max(0, nowNanos - lastMessageNanos - CONFIRMATION_DELAY.toNanos());
+    Silences.Builder silences = Silences.newBuilder().setRound(roundNumber).setChildrenHash(childIds.hashCode());
     for (String childId : childIds) {
-      boolean isSilent = silentIds.contains(childId);
-      boolean isDerived = schedule.siteTimeout() == null;
-      if (isSilent && (!isDerived || isAbsent(childId, activeSinceNanos, nowNanos))) {
-        absentIds.add(childId);
-      } else if (isDerived && isAbsent(childId, activeSinceNanos, roundStartNanos)) {
-        // A region that needs this site refuses the round only after one more timeout.
-        silentIds.add(childId);
-      } else if (expectsArrivals && mayBeStarting(childId)) {
-        startingIds.add(childId);
+      ChildState child = getChild(childId);
+      silences.addUnheardMillis(child.wasHeard ? Math.max(0, TimeUnit.NANOSECONDS.toMillis(endNanos - child.heardAtNanos)) : -1);
+      silences.addSilenceMillis(Math.max(-Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis(), TimeUnit.NANOSECONDS.toMillis(endNanos - child.silentSinceNanos)));
+    }
+    return silences.build();
+  }
+
+  /** Continues a predecessor's silences, so that only the time without a leader is omitted. */
+  public void inheritSilences(List<String> childIds, Silences silences) {
+    if (silences.getChildrenHash() != childIds.hashCode()
+        || silences.getUnheardMillisCount() != childIds.size()
+        || silences.getSilenceMillisCount() != childIds.size()) {
+      return;
+    }
+    roundNumber = silences.getRound();
+    for (int index = 0; index < childIds.size(); index++) {
+      ChildState child = getChild(childIds.get(index));
+      child.wasHeard = silences.getUnheardMillis(index) >= 0;
+      child.silentSinceNanos = startNanos - TimeUnit.MILLISECONDS.toNanos(silences.getSilenceMillis(index));
+      child.heardAtNanos = startNanos - TimeUnit.MILLISECONDS.toNanos(Math.max(silences.getUnheardMillis(index), silences.getSilenceMillis(index)));
+    }
+  }
+
+  /** Classifies {@code childIds}, and registers their next timeout with {@code clock}. */
+  public Liveness classifyChildren(List<String> childIds, Round round, Schedule currentSchedule, PolicyClock clock) {
+    schedule = currentSchedule;
+    List<ChildState> states = childIds.stream().map(this::getChild).toList();
+    if (roundNumber != round.getNumber()) {
+      roundNumber = round.getNumber();
+      roundStartNanos = clock.getNowNanos();
+      states.forEach(this::startRound);
+    }
+    boolean isDerived = schedule.siteTimeout() == null;
+    boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
+    long commonMarginNanos = computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
+    Set<String> silentIds = new HashSet<>();
+    Set<String> absentIds = new HashSet<>();
+    for (int index = 0; index < states.size(); index++) {
+      ChildState child = states.get(index);
+      boolean mayBeStarting = isStartingUp && !child.wasHeard;
+      if (!isSilent(child, commonMarginNanos, clock) || (mayBeStarting && !clock.hasElapsed(lastArrivalNanos, ARRIVAL_TIMEOUT))) {
+        continue;
+      }
+      silentIds.add(childIds.get(index));
+      if (!isDerived
+          || (clock.hasElapsed(child.heardAtNanos, ABSENCE_TIMEOUT)
+              && clock.hasElapsed(roundStartNanos, mayBeStarting ? STARTUP_TIMEOUT : getTimeout()))) {
+        absentIds.add(childIds.get(index));
       }
     }
-    return new Liveness(silentIds, absentIds, startingIds);
+    return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
   }
 
-  private boolean isAbsent(String childId, long activeSinceNanos, long atNanos) {
-    if (mayBeStarting(childId)) {
-      return atNanos - roundStartNanos >= STARTUP_TIMEOUT.toNanos();
+  /** A subscribed child learns of the opening at once, and any other by its next heartbeat. */
+  private void startRound(ChildState child) {
+    child.delayNanos = 0;
+    if (schedule.siteTimeout() != null || roundStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
+      long idleNanos = child.isSubscribed ? 0 : Math.max(0, child.silentSinceNanos - roundStartNanos);
+      child.restartSilence(roundStartNanos + idleNanos);
     }
-    long heardNanos = lastHeardNanos.getOrDefault(childId, activeSinceNanos);
-    return Math.min(atNanos - heardNanos, atNanos - activeSinceNanos) >= ABSENCE_TIMEOUT.toNanos();
   }
 
-  private boolean mayBeStarting(String childId) {
-    return roundNumber == 1 && !lastHeardNanos.containsKey(childId);
+  private boolean isSilent(ChildState child, long commonMarginNanos, PolicyClock clock) {
+    Duration timeout = getTimeout().plusNanos(Math.max(commonMarginNanos, computeMarginNanos(child.delayNanos, MAX_OWN_MARGIN_NANOS)));
+    if (child.suspectedAtNanos.isEmpty()) {
+      if (!clock.hasElapsed(child.silentSinceNanos, timeout.minus(CONFIRMATION_DELAY))) {
+        return false;
+      }
+      child.suspectedAtNanos = OptionalLong.of(clock.getNowNanos());
+    }
+    boolean hearsOthers = lastMessageNanos - child.silentSinceNanos > CONFIRMATION_DELAY.toNanos();
+    return clock.hasElapsed(child.suspectedAtNanos.getAsLong(), CONFIRMATION_DELAY)
+        && clock.hasElapsed(child.silentSinceNanos, hearsOthers ? timeout : timeout.plus(OUTAGE_MARGIN));
+  }
+
+  /** Returns twice the part of a delay that exceeds one heartbeat interval, up to a limit. */
+  private long computeMarginNanos(long delayNanos, long limitNanos) {
+    return Math.clamp(2 * (delayNanos - getInterval().toNanos()), 0, limitNanos);
+  }
+
+  /** Returns the upper quartile, so that a few slow children extend only their own timeouts. */
+  private static long computeCommonDelayNanos(List<ChildState> states) {
+    long[] delays = states.stream().filter(child -> child.isSubscribed).mapToLong(child -> child.delayNanos).sorted().toArray();
+    return delays.length == 0 ? 0 : delays[delays.length * 3 / 4];
+  }
+
+  private boolean isConnected(ChildState child, long nowNanos) {
+    Duration validity = tier == Tier.NATIONAL ? REGION_REPORT_VALIDITY : ABSENCE_TIMEOUT;
+    return child.isSubscribed && nowNanos - child.heardAtNanos < validity.toNanos();
+  }
+
+  /** A child of which nothing is known may be idle, and notice this leader at its next heartbeat. */
+  private ChildState getChild(String childId) {
+    return children.computeIfAbsent(childId, _ -> {
+      var child = new ChildState();
+      child.heardAtNanos = startNanos;
+      child.silentSinceNanos = startNanos + (tier == Tier.REGIONAL ? Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos() : 0);
+      return child;
+    });
+  }
+
+  private Duration getTimeout() {
+    return tier == Tier.NATIONAL ? REGION_TIMEOUT : schedule.getMinSiteTimeout();
+  }
+
+  private Duration getInterval() {
+    return tier == Tier.NATIONAL ? Schedule.REGION_HEARTBEAT_INTERVAL : schedule.getHeartbeatInterval();
   }
 }

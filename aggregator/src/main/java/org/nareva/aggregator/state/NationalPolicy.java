@@ -1,8 +1,9 @@
 package org.nareva.aggregator.state;
 
-import com.google.common.collect.Comparators;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -17,35 +18,39 @@ import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.Spec;
 
 /** Decides what the national leader does next. It affects progress only, never safety. */
 public final class NationalPolicy {
-  /** The shortest wait for further check-ins, once every live region has reported 8 sites. */
-  private static final Duration SITE_LINGER = Duration.ofMillis(100);
+  /** The default wait, after round 1, for a live region's check-in. It covers an election. */
+  private static final Duration CHECK_IN_WINDOW = Duration.ofSeconds(3);
 
-  /** The shortest wait, after the latest check-in, for a live region that has not. */
-  private static final Duration REGION_LINGER = Duration.ofSeconds(1);
+  /** A spec keeps the previous count of sites while the present one is within this fraction. */
+  private static final double SITE_COUNT_TOLERANCE = 0.02;
 
   /**
    * What the leader knows beyond the replicated state.
    *
-   * @param keyReport null unless this leader has just asked the key holders about the current round
-   * @param hasWitnessQuorum whether enough regions are connected to store the round's version
-   * @param sinceOpening the time since this replica applied the round's opening
-   * @param inPhase the time that this leader has held a quorum in the round's current phase
-   * @param lastCheckIn the time from the opening until the checked-in site count last changed
+   * @param keyReport null unless the key holders have just been asked about {@link #getKeyRound}
+   * @param openedAtNanos when this replica applied the round's opening
+   * @param inPhaseSinceNanos since when this leader has held a quorum in the round's current phase
    */
   public record Inputs(
       Roster roster,
       PaidRounds.@Nullable KeyReport keyReport,
-      boolean hasWitnessQuorum,
-      Duration sinceOpening,
-      Duration inPhase,
-      Duration lastCheckIn,
-      Liveness liveness) {
+      Liveness liveness, long openedAtNanos, long inPhaseSinceNanos, PolicyClock clock) {
+    boolean isOpenFor(Duration duration) {
+      return clock.hasElapsed(openedAtNanos, duration);
+    }
+
+    boolean isInPhaseFor(Duration duration) {
+      return clock.hasElapsed(inPhaseSinceNanos, duration);
+    }
+
     Schedule getSchedule() {
       return roster.getSettings().schedule();
     }
@@ -63,7 +68,7 @@ public final class NationalPolicy {
     switch (round.getPhase()) {
       case PHASE_OPEN -> {
         actions.add(new Action.CollectKeys(round.getNumber()));
-        command = decideSpec(state, inputs);
+        command = decideOpenRound(state, inputs);
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.Accumulate(round.getNumber()));
@@ -75,68 +80,128 @@ public final class NationalPolicy {
         actions.add(new Action.Publish(round.getNumber()));
         command = decideAbandonment(round, inputs);
       }
-      default -> command = decideOpening(state, inputs);
+      default -> {
+        command = Optional.empty();
+        if (OpeningPolicy.isOpeningDue(state, inputs.roster(), inputs.openedAtNanos(), inputs.clock())) {
+          actions.add(new Action.CollectKeys(getKeyRound(state)));
+          command = Optional.ofNullable(inputs.keyReport()).map(_ -> createOpening(state, inputs));
+        }
+      }
     }
     command.map(Action.Propose::new).ifPresent(actions::add);
+Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add(new Action.Propose(decline)));
     return actions;
   }
 
-  private static Optional<Command> decideOpening(GroupState state, Inputs inputs) {
-    if (!OpeningPolicy.isOpeningDue(state, inputs.roster(), inputs.sinceOpening())) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        Commands.createNationalOpen(
-            OpeningPolicy.getPreviousRound(state) + 1,
-            inputs.roster(),
-            Versions.getTrainingModel(Rounds.getLatestVersion(state)),
-            state.getBarredSitesList()));
+  /** Returns the round in progress, or else the next. */
+  public static long getKeyRound(GroupState state) {
+    return Rounds.isInProgress(state.getRound()) ? state.getRound().getNumber() : OpeningPolicy.getPreviousRound(state) + 1;
   }
 
-  private static Optional<Command> decideSpec(GroupState state, Inputs inputs) {
+  /** The opening has the spec if the check-ins that were made ahead are complete and still apply. */
+  private static Command createOpening(GroupState state, Inputs inputs) {
+    Command open =
+        Commands.createNationalOpen(
+            getKeyRound(state),
+            inputs.roster(),
+            Versions.getTrainingModel(Rounds.getLatestVersion(state)),
+            state.getBarredSitesList());
+    Round previous = state.getRound();
+    GroupState opened = GroupTransitions.apply(Tier.NATIONAL, state, open);
+    Round round = opened.getRound();
+    boolean hasSameTerms =
+        (previous.getNumber() == 0 || previous.getRosterVersion() == round.getRosterVersion())
+            && previous.getBarredSitesList().equals(round.getBarredSitesList())
+            && previous.getSuspendedSitesMap().equals(round.getSuspendedSitesMap());
+    return hasSameTerms && hasAllCheckIns(round, previous.getNumber(), inputs)
+        ? createSpec(opened, Rounds.parseSpec(previous), inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open)
+        : open;
+  }
+
+  /** Returns the spec or the refusal of a round that opened without a spec. */
+  private static Optional<Command> decideOpenRound(GroupState state, Inputs inputs) {
     Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
-    Settings settings = inputs.roster().getSettings();
-    int checkedIn = Rounds.countCheckedInSites(round);
-    int floor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
-    boolean allAnswered = round.getChildrenList().stream().allMatch(Child::getAnswered);
-    boolean deadlinePassed = hasElapsed(inputs.sinceOpening(), schedule.deadline());
+    int checkedIn = Rounds.sumChildren(round, region -> countWillingSites(region, inputs));
+    int floor = computeFloor(checkedIn, inputs);
+    boolean isComplete = hasAllCheckIns(round, number, inputs);
+    boolean deadlinePassed = inputs.isOpenFor(schedule.deadline());
     if (checkedIn < floor) {
-      return allAnswered || deadlinePassed || countReachableSites(round) < floor
-          ? Optional.of(refuseCheckIn(round, checkedIn, floor))
+      Command refusal = refuseCheckIn(round, checkedIn, floor, inputs);
+      // By default, silent sites have time to return if the floor needs them.
+      boolean isFinal =
+          schedule.siteTimeout() != null
+              || refusal.getRefuse().getReason() == Reason.BUDGET_EXHAUSTED
+              || inputs.isOpenFor(FailureDetector.ABSENCE_TIMEOUT);
+      return (isComplete && isFinal) || deadlinePassed || countReachableSites(round) < floor
+          ? Optional.of(refusal)
           : Optional.empty();
     }
-    Optional<Refusal> obstacle = findObstacle(inputs);
-    boolean windowPassed = hasElapsed(inputs.sinceOpening(), schedule.getMaxCheckInWindow());
+    Optional<Refusal> obstacle = findObstacle(state, inputs);
     // That roster may replace the missing nodes, and a round without a spec has cost nothing.
     boolean hasPendingRoster = Rosters.getLast(state).getVersion() > round.getRosterVersion();
-    if (obstacle.isPresent() && (deadlinePassed || (windowPassed && hasPendingRoster))) {
+    if (obstacle.isPresent() && (deadlinePassed || (hasPendingRoster && inputs.isOpenFor(schedule.getMaxCheckInWindow())))) {
       return Optional.of(Commands.forRound(number).setRefuse(obstacle.get()).build());
     }
     if (deadlinePassed) {
-      return Optional.of(
-          Commands.createRefusal(number, Reason.DEADLINE_MISSED, "no spec by the deadline"));
+      return Optional.of(Commands.createRefusal(number, Reason.DEADLINE_MISSED, "no spec by the deadline"));
     }
+    Duration window = schedule.checkInWindow() == null && number > 1 ? CHECK_IN_WINDOW : schedule.getMaxCheckInWindow();
+    return isComplete || inputs.isOpenFor(window) ? createSpec(state, Spec.getDefaultInstance(), inputs) : Optional.empty();
+  }
+
+  /** Sites draw their noise ahead, for the floor of {@code previous}, so a spec keeps it if it can. */
+  private static Optional<Command> createSpec(GroupState state, Spec previous, Inputs inputs) {
+    Round round = state.getRound();
+    List<Integer> siteCounts = round.getChildrenList().stream().map(region -> countWillingSites(region, inputs)).toList();
+    int checkedIn = siteCounts.stream().reduce(0, Integer::sum);
     PaidRounds.KeyReport keyReport = inputs.keyReport();
-    if (keyReport == null
-        || obstacle.isPresent()
-        || !(allAnswered || windowPassed || hasDerivedWindowPassed(round, inputs))) {
+    if (keyReport == null || !PaidRounds.isBaseVersionServed(state) || findObstacle(state, inputs).isPresent() || checkedIn < computeFloor(checkedIn, inputs)) {
       return Optional.empty();
     }
-    return Optional.of(
-        Commands.createSpec(
-            number,
-            RoundSpec.create(
-                inputs.roster(),
-                number,
-                Rounds.getLatestVersion(state),
-                checkedIn,
-                keyReport.keys())));
+    boolean keepsCount = checkedIn >= previous.getFloor() && Math.abs(checkedIn - previous.getCheckedIn()) <= SITE_COUNT_TOLERANCE * checkedIn;
+    ByteString spec =
+        RoundSpec.create(
+            inputs.roster(),
+            round.getNumber(),
+            Rounds.getLatestVersion(state),
+            keepsCount ? previous.getCheckedIn() : checkedIn,
+            keyReport.keys());
+    return Optional.of(Commands.createSpec(round.getNumber(), spec).toBuilder().addAllCheckedInSiteCounts(siteCounts).build());
+  }
+
+  /** Returns whether each region has a final count, made after it opened round {@code number}. */
+  private static boolean hasAllCheckIns(Round round, long number, Inputs inputs) {
+    boolean awaitsSilent = inputs.getSchedule().checkInWindow() != null;
+    return round.getChildrenList().stream()
+        .allMatch(
+            region -> {
+              CheckIn checkIn = inputs.liveness().getReport(region.getId()).getCheckIn();
+              return region.hasRefusal()
+                  || (checkIn.getIsComplete() && checkIn.getRound() == number)
+                  || (!awaitsSilent && inputs.liveness().silentIds().contains(region.getId()));
+            });
+  }
+
+  private static int countWillingSites(Child region, Inputs inputs) {
+    int siteCount = Math.min(inputs.liveness().getReport(region.getId()).getCheckIn().getSiteCount(), region.getRosterSiteCount());
+    return region.hasRefusal() || siteCount < Roster.MIN_REGION_SITES ? 0 : siteCount;
+  }
+
+  private static int countExhaustedSites(Round round, Child region, Inputs inputs) {
+    CheckIn checkIn = inputs.liveness().getReport(region.getId()).getCheckIn();
+    int reportedCount = checkIn.getRound() == round.getNumber() ? checkIn.getExhaustedSiteCount() : 0;
+    return Math.clamp(reportedCount, region.getExhaustedSiteCount(), region.getRosterSiteCount());
+  }
+
+  private static int computeFloor(int checkedIn, Inputs inputs) {
+    Settings settings = inputs.roster().getSettings();
+    return Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
   }
 
   /** Returns the known reason why a paid round could not produce a served version. */
-  private static Optional<Refusal> findObstacle(Inputs inputs) {
+  private static Optional<Refusal> findObstacle(GroupState state, Inputs inputs) {
     PaidRounds.KeyReport report = inputs.keyReport();
     if (report != null && report.keys().size() < Roster.KEY_THRESHOLD) {
       return Optional.of(
@@ -145,42 +210,22 @@ public final class NationalPolicy {
               "%d key holders answered; %d are required"
                   .formatted(report.keys().size(), Roster.KEY_THRESHOLD)));
     }
-    return inputs.hasWitnessQuorum()
+    return WitnessQuorum.create(state, inputs.roster()).isWriteQuorum(inputs.liveness().reports().keySet())
         ? Optional.empty()
         : Optional.of(
             RefusedException.createRefusal(
                 Reason.TOO_FEW_REGIONS, "too few regions are connected to store a version"));
   }
 
-  /** The window ends once check-ins stop arriving. It scales with their latency under overload. */
-  private static boolean hasDerivedWindowPassed(Round round, Inputs inputs) {
-    if (inputs.getSchedule().checkInWindow() != null) {
-      return false;
-    }
-    Liveness liveness = inputs.liveness();
-    boolean awaitsRegion =
-        round.getChildrenList().stream()
-            .filter(region -> !region.getAnswered() && region.getCheckedInSiteCount() == 0)
-            .map(Child::getId)
-            .anyMatch(
-                id -> !liveness.silentIds().contains(id) || liveness.startingIds().contains(id));
-    if (awaitsRegion && round.getNumber() == 1) {
-      return false;
-    }
-    Duration linger =
-        awaitsRegion
-            ? Comparators.max(REGION_LINGER, inputs.lastCheckIn())
-            : Comparators.max(SITE_LINGER, inputs.lastCheckIn().dividedBy(4));
-    return hasElapsed(inputs.sinceOpening(), inputs.lastCheckIn().plus(linger));
-  }
+  
 
-  private static Command refuseCheckIn(Round round, int checkedIn, int floor) {
-    int exhaustedSiteCount = Rounds.sumChildren(round, Child::getExhaustedSiteCount);
+  private static Command refuseCheckIn(Round round, int checkedIn, int floor, Inputs inputs) {
+    int exhaustedSiteCount = Rounds.sumChildren(round, region -> countExhaustedSites(round, region, inputs));
     int payableSiteCount =
         Rounds.sumChildren(
             round,
             region -> {
-              int siteCount = region.getRosterSiteCount() - region.getExhaustedSiteCount();
+              int siteCount = region.getRosterSiteCount() - countExhaustedSites(round, region, inputs);
               return siteCount >= Roster.MIN_REGION_SITES ? siteCount : 0;
             });
     // An absent site may still be able to pay, so only the declines count towards finishing.
@@ -227,10 +272,10 @@ public final class NationalPolicy {
         || (mayOmitRegions
             && round.getChildrenList().stream()
                 .noneMatch(region -> isAwaited(region, inputs.liveness())))
-        || (announced && hasElapsed(inputs.inPhase(), schedule.grace()))) {
+        || (announced && inputs.isInPhaseFor(schedule.grace()))) {
       return Optional.of(Commands.createSeal(number));
     }
-    if (!announced && hasElapsed(inputs.sinceOpening(), schedule.deadline())) {
+    if (!announced && inputs.isOpenFor(schedule.deadline())) {
       return Optional.of(Commands.forRound(number).setAnnounceDeadline(Commands.MARKER).build());
     }
     return Optional.empty();
@@ -247,7 +292,7 @@ public final class NationalPolicy {
   private static Optional<Command> decideAbandonment(Round round, Inputs inputs) {
     Schedule schedule = inputs.getSchedule();
     Duration limit = schedule.deadline().plus(schedule.grace().multipliedBy(2));
-    return hasElapsed(inputs.inPhase(), limit)
+    return inputs.isInPhaseFor(limit)
         ? Optional.of(
             Commands.createRefusal(
                 round.getNumber(),
@@ -270,7 +315,5 @@ public final class NationalPolicy {
         });
   }
 
-  private static boolean hasElapsed(Duration elapsed, Duration limit) {
-    return elapsed.compareTo(limit) >= 0;
-  }
+  
 }

@@ -46,8 +46,8 @@ public final class OpeningPolicy {
                     .formatted(state.getUnservedPaidRounds(), periodCount));
   }
 
-  /** Returns whether a round should open, {@code sinceOpening} after the previous one did. */
-  static boolean isOpeningDue(GroupState state, Roster roster, Duration sinceOpening) {
+  /** Returns whether a round should open, if the previous one did at {@code openedAtNanos}. */
+static boolean isOpeningDue(GroupState state, Roster roster, long openedAtNanos, PolicyClock clock) {
     if (!state.getPauseCause().isEmpty()
         || !PaidRounds.isBaseVersionServed(state)
         || findFinishCause(state, roster).isPresent()) {
@@ -57,7 +57,7 @@ public final class OpeningPolicy {
         Comparators.max(
             roster.getSettings().schedule().period().multipliedBy(PaidRounds.getPeriodCount(state)),
             computeBackoff(getConsecutiveRefusals(state, roster).size()));
-    return getPreviousRound(state) == 0 || sinceOpening.compareTo(interval) >= 0;
+    return getPreviousRound(state) == 0 || clock.hasElapsed(openedAtNanos, interval);
   }
 
   static long getPreviousRound(GroupState state) {

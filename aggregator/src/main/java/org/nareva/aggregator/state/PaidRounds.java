@@ -13,7 +13,7 @@ public final class PaidRounds {
   public static final int UNSERVED_ROUND_LIMIT = 3;
 
   /**
-   * What the key holders have just answered for the current round.
+   * What the key holders have just answered for the round in progress, or else for the next.
    *
    * @param keys the keys that they hold, in roster order
    * @param lostCount the keys of the round's spec that their holders no longer have
@@ -22,9 +22,9 @@ public final class PaidRounds {
 
   private PaidRounds() {}
 
-  /** Returns whether the latest version is signed, on a national majority, and witnessed. */
+  /** Returns whether the latest version is signed under the active roster, on a national majority, and witnessed. */
   public static boolean isBaseVersionServed(GroupState state) {
-    return WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L);
+    return WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L) && state.getRecovery().getWitnessed().getRosterVersion() >= Rosters.getActive(state).getVersion();
   }
 
   /** Returns whether {@code report} confirms enough keys of the spec of {@code round} to unmask. */

@@ -1,14 +1,19 @@
 package org.nareva.aggregator.state;
 
+import com.google.protobuf.ByteString;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -21,8 +26,9 @@ public final class RegionalPolicy {
    * What the leader knows beyond the replicated state.
    *
    * @param nationalView the newest view received from the national tier
+ * @param isLate whether that round had its spec before this leader subscribed
    */
-  public record Inputs(Roster roster, String regionId, RoundView nationalView, Liveness liveness) {}
+  public record Inputs(Roster roster, String regionId, RoundView nationalView, boolean isLate, Liveness liveness) {}
 
   private RegionalPolicy() {}
 
@@ -49,23 +55,54 @@ public final class RegionalPolicy {
       }
       default -> {}
     }
-    Phase nationalPhase = getNationalPhase(round, inputs);
-    // The first spec awaits every region's report, and so the sites that are still starting.
-    if ((nationalPhase == Phase.PHASE_OPEN && !hasStartingSite(round, inputs))
-        || (round.hasRefusal() && !Rounds.isAtLeast(nationalPhase, Phase.PHASE_SEALED))) {
-      actions.add(new Action.Report(createReport(round, inputs)));
-    }
+    Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add(new Action.Propose(decline)));
     return actions;
+  }
+
+  /** Returns the opening of the national view's round, with its spec if 8 sites are willing. */
+  public static Command createOpening(Inputs inputs) {
+    Command.Builder builder = Commands.createRegionalOpen(inputs.nationalView(), inputs.roster(), inputs.regionId()).toBuilder();
+    builder.getOpenBuilder().setIsLate(inputs.isLate());
+    Command open = builder.build();
+    Round opened = GroupTransitions.apply(Tier.REGIONAL, GroupTransitions.INITIAL_STATE, open).getRound();
+    return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
+  }
+
+  /** Returns what the region tells the national tier with each heartbeat. */
+  public static ChildReport createReport(Round round, Inputs inputs) {
+    boolean isOpen = round.getPhase() == Phase.PHASE_OPEN;
+    Set<String> refusedIds = round.getChildrenList().stream().filter(site -> isOpen && site.hasRefusal()).map(Child::getId).collect(Collectors.toSet());
+    int siteCount = 0;
+    boolean isComplete = true;
+    for (Member site : inputs.roster().getSites(inputs.regionId())) {
+      if (!refusedIds.contains(site.id()) && Rounds.findExclusion(round, site.id()).isEmpty()) {
+        ChildReport report = inputs.liveness().getReport(site.id());
+        boolean isWilling = report.getCheckIn().getSiteCount() > 0;
+        siteCount += isWilling ? 1 : 0;
+        // An open round may have new terms, so an unwilling site answers by declining it.
+        isComplete &= isWilling || (report.hasCheckIn() && !isOpen) || inputs.liveness().silentIds().contains(site.id());
+      }
+    }
+    ChildReport.Builder report = ChildReport.newBuilder();
+    report.getCheckInBuilder()
+        .setRound(round.getNumber())
+        .setSiteCount(siteCount)
+        .setExhaustedSiteCount(Rounds.sumChildren(round, Child::getExhaustedSiteCount))
+        .setIsComplete(isComplete);
+    if (round.hasRefusal()) {
+      report.setFinishedRound(round.getNumber()).setRefusal(round.getRefusal());
+    }
+    return report.build();
   }
 
   /** An ended round needs no model, but sites recover their spend only once it is committed. */
   private static Action decideOpening(Inputs inputs) {
     RoundView national = inputs.nationalView();
-    Command open = Commands.createRegionalOpen(national, inputs.roster(), inputs.regionId());
+    
     if (national.getPhase() != Phase.PHASE_ENDED) {
-      return new Action.FetchModelAndOpen(open);
+      return new Action.FetchModelAndOpen(national.getRound(), national.getModel());
     }
-    Command.Builder ended = open.toBuilder();
+    Command.Builder ended = createOpening(inputs).toBuilder();
     ended.getOpenBuilder().clearModel().setRefusal(createClosedRefusal(national));
     return new Action.Propose(ended.build());
   }
@@ -108,12 +145,18 @@ public final class RegionalPolicy {
           Commands.createRefusal(
               number, Reason.DEADLINE_MISSED, "the deadline passed before 8 sites had the spec"));
     }
-    if (nationalPhase == Phase.PHASE_COLLECTING
-        && !inputs.nationalView().getSpec().isEmpty()
-        && Rounds.countCheckedInSites(round) >= Roster.MIN_REGION_SITES) {
-      return Optional.of(Commands.createSpec(number, inputs.nationalView().getSpec()));
-    }
-    return Optional.empty();
+    return decideSpec(round, inputs);
+  }
+
+  /** No site must pay in a region that cannot deliver 8. */
+  private static Optional<Command> decideSpec(Round round, Inputs inputs) {
+    List<Integer> siteCounts = round.getChildrenList().stream()
+        .map(site -> !site.hasRefusal() && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount() > 0 ? 1 : 0)
+        .toList();
+    ByteString spec = inputs.nationalView().getSpec();
+    return getNationalPhase(round, inputs) == Phase.PHASE_COLLECTING && !spec.isEmpty() && Collections.frequency(siteCounts, 1) >= Roster.MIN_REGION_SITES
+        ? Optional.of(Commands.createSpec(round.getNumber(), spec).toBuilder().addAllCheckedInSiteCounts(siteCounts).build())
+        : Optional.empty();
   }
 
   /**
@@ -133,27 +176,7 @@ public final class RegionalPolicy {
         round, site -> Rounds.isUndecided(site) && !excludedIds.contains(site.getId()) ? 1 : 0);
   }
 
-  private static boolean hasStartingSite(Round round, Inputs inputs) {
-    return round.getChildrenList().stream()
-        .anyMatch(
-            site -> !site.getAnswered() && inputs.liveness().startingIds().contains(site.getId()));
-  }
-
-  private static CheckInRequest createReport(Round round, Inputs inputs) {
-    CheckInRequest.Builder report =
-        CheckInRequest.newBuilder()
-            .setRound(round.getNumber())
-            .setSiteCount(Rounds.countCheckedInSites(round))
-            .setExhaustedSiteCount(Rounds.sumChildren(round, Child::getExhaustedSiteCount))
-            .setAllAnswered(
-                round.hasRefusal()
-                    || round.getChildrenList().stream()
-                        .allMatch(site -> site.getAnswered() || !isPending(site, inputs)));
-    if (round.hasRefusal()) {
-      report.setRefusal(round.getRefusal());
-    }
-    return report.build();
-  }
+  
 
   /** Returns the national phase of this round, or PHASE_IDLE if the leader has yet to learn it. */
   private static Phase getNationalPhase(Round round, Inputs inputs) {
@@ -161,7 +184,5 @@ public final class RegionalPolicy {
     return national.getRound() == round.getNumber() ? national.getPhase() : Phase.PHASE_IDLE;
   }
 
-  private static boolean isPending(Child site, Inputs inputs) {
-    return Rounds.isUndecided(site) && !inputs.liveness().absentIds().contains(site.getId());
-  }
+  
 }

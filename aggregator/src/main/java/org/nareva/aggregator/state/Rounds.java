@@ -49,6 +49,18 @@ public final class Rounds {
     return view.build();
   }
 
+  /** Returns {@code view} with what concerns only the child {@code childId}. */
+  public static RoundView addChildFields(RoundView view, GroupState state, String childId) {
+    RoundView.Builder result = view.toBuilder();
+    Optional.ofNullable(state.getHighestHeadersMap().get(childId)).ifPresent(result::setHighestHeader);
+    for (Child child : state.getRound().getChildrenList()) {
+      if (child.hasRefusal() && child.getId().equals(childId)) {
+        result.setChildRefusal(child.getRefusal());
+      }
+    }
+    return result.build();
+  }
+
   /** Returns the refusal of a site that is barred or suspended in {@code round}. */
   public static Optional<Refusal> findExclusion(RoundOrBuilder round, String siteId) {
     if (round.getBarredSitesList().contains(siteId)) {

@@ -131,10 +131,10 @@ public final class KeyHolders implements AutoCloseable {
     return fetchStatuses(timeout, Duration.ZERO).size() >= Roster.KEY_THRESHOLD;
   }
 
-  /** Returns the round of each holder that answers. */
+  /** Returns the last round that each holder knows to have opened. A key precedes its opening. */
   public List<Long> fetchRounds() throws InterruptedException {
     return fetchStatuses(KEY_TIMEOUT, STATUS_LINGER).stream()
-        .map(KeyHolderStatus::getRound)
+        .map(status -> Math.max(0, status.getRound() - (status.getHasSpec() ? 0 : 1)))
         .toList();
   }
 

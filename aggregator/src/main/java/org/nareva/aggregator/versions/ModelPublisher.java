@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
@@ -50,8 +51,8 @@ public final class ModelPublisher {
   }
 
   /** Returns whether an operator is waiting for the interval between two rounds. */
-  public boolean isWaiting(long nowNanos) {
-    return nowNanos - leaseEndNanos < 0;
+  public boolean isWaiting(PolicyClock clock) {
+return !clock.hasElapsed(leaseEndNanos, Duration.ZERO);
   }
 
   public Call openCall(String operatorId) {
@@ -105,6 +106,7 @@ public final class ModelPublisher {
                 .setOperatorApproval(request.getApproval()));
       }
       leaseEndNanos = System.nanoTime();
+      replica.applied.stateChanged.raise();
       ByteString record =
           Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow();
       if (!witnesses.awaitWitnessed(Rounds.parseVersion(record).getNumber()).equals(record)) {

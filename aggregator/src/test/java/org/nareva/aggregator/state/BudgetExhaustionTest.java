@@ -3,8 +3,9 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -13,7 +14,8 @@ import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Reason;
 
 class BudgetExhaustionTest {
@@ -34,12 +36,13 @@ class BudgetExhaustionTest {
             .getRoster();
     TestGroup group = new TestGroup(Tier.NATIONAL);
     group.apply(group.createOpen(1, 2));
-    CheckInRequest.Builder report = CheckInRequest.newBuilder().setAllAnswered(true);
-    group.checkIn(0, report.clone().setSiteCount(firstCheckedInCount));
-    group.checkIn(1, report.setExhaustedSiteCount(secondExhaustedCount));
-    var inputs =
-        new NationalPolicy.Inputs(
-            roster, null, true, Duration.ZERO, Duration.ZERO, Duration.ZERO, Liveness.ALL_LIVE);
+    CheckIn.Builder checkIn = CheckIn.newBuilder().setRound(1).setIsComplete(true);
+    Map<String, ChildReport> reports = Map.of(
+      "c0", ChildReport.newBuilder().setCheckIn(checkIn.clone().setSiteCount(firstCheckedInCount)).build(),
+      "c1", ChildReport.newBuilder().setCheckIn(checkIn.setExhaustedSiteCount(secondExhaustedCount)).build());
+
+    var clock = new PolicyClock(FailureDetector.ABSENCE_TIMEOUT.toNanos());
+    var inputs = new NationalPolicy.Inputs(roster, null, new Liveness(reports, Set.of(), Set.of()), 0, 0, clock);
 
     for (Action action : NationalPolicy.decide(group.state, inputs)) {
       if (action instanceof Action.Propose proposal) {

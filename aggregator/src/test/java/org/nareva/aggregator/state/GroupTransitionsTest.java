@@ -7,11 +7,11 @@ import static org.nareva.aggregator.state.TestGroup.createOffer;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
@@ -109,7 +109,7 @@ class GroupTransitionsTest {
     region.openWithSpec(1, 9, 8);
     region.deliver(0, 1);
     var refusal = RefusedException.createRefusal(Reason.PAYLOAD_LOST, "");
-    region.checkIn(0, CheckInRequest.newBuilder().setRefusal(refusal));
+    region.recordAnswer(0, ChildAnswer.newBuilder().setRefusal(refusal));
     region.apply(Commands.forChild(1, "c0").setReject(refusal));
     assertThat(region.getRound().getChildren(0).getAccepted()).isTrue();
     assertThat(region.getRound().getChildren(0).hasRefusal()).isFalse();
@@ -155,7 +155,7 @@ class GroupTransitionsTest {
   void barredSiteCannotJoinUntilReadmitted() {
     region.apply(region.createOpen(1, 9, "c0"));
     region.assertRefused(
-        Commands.forChild(1, "c0").setCheckIn(CheckInRequest.getDefaultInstance()),
+        Commands.forChild(1, "c0").setAnswer(ChildAnswer.getDefaultInstance()),
         Reason.SITE_BARRED);
     national.apply(Commands.forRound(1).setBarSite("c0"));
     assertThat(national.state.getBarredSitesList()).containsExactly("c0");
@@ -167,9 +167,9 @@ class GroupTransitionsTest {
   @Test
   void reorderedReportsKeepTheHighestCountAndIgnoreRegionsUnderEight() {
     national.apply(national.createOpen(1, 2));
-    national.checkIn(0, CheckInRequest.newBuilder().setSiteCount(10).setAllAnswered(true));
-    national.checkIn(0, CheckInRequest.newBuilder().setSiteCount(8));
-    national.checkIn(1, CheckInRequest.newBuilder().setSiteCount(7));
+    national.recordAnswer(0, ChildAnswer.newBuilder().setSiteCount(10).setAllAnswered(true));
+    national.recordAnswer(0, ChildAnswer.newBuilder().setSiteCount(8));
+    national.recordAnswer(1, ChildAnswer.newBuilder().setSiteCount(7));
     assertThat(Rounds.countCheckedInSites(national.getRound())).isEqualTo(10);
     assertThat(national.getRound().getChildren(0).getAnswered()).isTrue();
   }

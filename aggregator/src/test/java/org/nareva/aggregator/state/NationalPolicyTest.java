@@ -7,11 +7,14 @@ import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.protocol.Hashes;
@@ -20,7 +23,8 @@ import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
@@ -42,7 +46,7 @@ class NationalPolicyTest {
   private int keyCount = Roster.KEY_HOLDER_COUNT;
   private int lostKeyCount;
   private boolean hasKeyReport = true;
-  private boolean hasWitnessQuorum = true;
+  private final Map<String, ChildReport> reports = new HashMap<>();
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
@@ -157,7 +161,7 @@ class NationalPolicyTest {
   @Test
   void specNeedsEnoughRegionsToWitnessTheResult() {
     openAndReport(true, 10, 10);
-    hasWitnessQuorum = false;
+    roster.getRegionIds().forEach(reports::remove);
 
     assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
     assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_REGIONS);
@@ -193,7 +197,7 @@ class NationalPolicyTest {
   @Test
   void checkInIsRefusedOnceTheRemainingRegionsCannotReachTheFloor() {
     openAndReport(false, 0, 0);
-    national.checkIn(0, createRegionRefusal());
+    national.recordAnswer(0, createRegionRefusal());
 
     assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
   }
@@ -201,8 +205,8 @@ class NationalPolicyTest {
   @Test
   void trainingFinishesWhenNoSiteCanPay() {
     openAndReport(false, 0, 0);
-    national.checkIn(0, createRegionRefusal().setExhaustedSiteCount(10));
-    national.checkIn(1, createRegionRefusal().setExhaustedSiteCount(10));
+    national.recordAnswer(0, createRegionRefusal().setExhaustedSiteCount(10));
+    national.recordAnswer(1, createRegionRefusal().setExhaustedSiteCount(10));
 
     assertProposesRefusal(decideActions(ZERO), Reason.BUDGET_EXHAUSTED);
   }
@@ -210,8 +214,8 @@ class NationalPolicyTest {
   @Test
   void oneExhaustedSiteDoesNotFinishTraining() {
     openAndReport(false, 0, 0);
-    national.checkIn(0, createRegionRefusal().setExhaustedSiteCount(1));
-    national.checkIn(1, createRegionRefusal());
+    national.recordAnswer(0, createRegionRefusal().setExhaustedSiteCount(1));
+    national.recordAnswer(1, createRegionRefusal());
 
     assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
   }
@@ -223,7 +227,7 @@ class NationalPolicyTest {
     assertThat(decideActions(ZERO))
         .containsExactly(new Action.Accumulate(1), new Action.ConfirmKeys(1));
 
-    national.checkIn(1, createRegionRefusal());
+    national.recordAnswer(1, createRegionRefusal());
 
     assertThat(getOnlyProposal(decideActions(ZERO))).isEqualTo(Commands.createSeal(1));
   }
@@ -276,10 +280,10 @@ class NationalPolicyTest {
     open.getOpenBuilder().setModel(MODEL);
     national.apply(open);
     for (int index = 0; index < siteCounts.length; index++) {
-      national.checkIn(
-          index,
-          CheckInRequest.newBuilder().setSiteCount(siteCounts[index]).setAllAnswered(allAnswered));
+      var checkIn = CheckIn.newBuilder().setRound(1).setSiteCount(siteCounts[index]).setIsComplete(allAnswered);
+      reports.put("c" + index, ChildReport.newBuilder().setCheckIn(checkIn).build());
     }
+    roster.getRegionIds().forEach(id -> reports.put(id, ChildReport.getDefaultInstance()));
   }
 
   private Set<Action> decideActions(Duration sinceOpening) {
@@ -294,11 +298,7 @@ class NationalPolicyTest {
             hasKeyReport
                 ? new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), lostKeyCount)
                 : null,
-            hasWitnessQuorum,
-            sinceOpening,
-            inPhase,
-            ZERO,
-            Liveness.ALL_LIVE));
+            new Liveness(reports, Set.of(), Set.of()), -sinceOpening.toNanos(), -inPhase.toNanos(), new PolicyClock(0)));
   }
 
   private static Command getOnlyProposal(Set<Action> actions) {
@@ -306,8 +306,8 @@ class NationalPolicyTest {
     return getProposals(actions).getFirst();
   }
 
-  private static CheckInRequest.Builder createRegionRefusal() {
-    return CheckInRequest.newBuilder()
+  private static ChildAnswer.Builder createRegionRefusal() {
+    return ChildAnswer.newBuilder()
         .setRefusal(RefusedException.createRefusal(Reason.REGION_TOO_SMALL, ""));
   }
 }

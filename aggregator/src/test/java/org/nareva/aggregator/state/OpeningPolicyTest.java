@@ -108,6 +108,6 @@ class OpeningPolicyTest {
   }
 
   private boolean opensRound(Duration sinceOpening) {
-    return OpeningPolicy.isOpeningDue(national.state, roster, sinceOpening);
+    return OpeningPolicy.isOpeningDue(national.state, roster, 0, new PolicyClock(sinceOpening.toNanos()));
   }
 }

@@ -97,7 +97,7 @@ class PaidRoundsTest {
         .filter(
             count ->
                 OpeningPolicy.isOpeningDue(
-                    national.state, roster, Schedule.DEFAULT.period().multipliedBy(count)))
+                    national.state, roster, 0, new PolicyClock(Schedule.DEFAULT.period().toNanos() * count)))
         .findFirst();
   }
 }

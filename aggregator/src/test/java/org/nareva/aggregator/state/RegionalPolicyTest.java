@@ -6,14 +6,20 @@ import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.v1.ChildAnswer;
+import org.nareva.aggregator.v1.Open;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -24,6 +30,7 @@ class RegionalPolicyTest {
   private static Roster roster;
 
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
+private final Map<String, ChildReport> reports = new HashMap<>();
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
@@ -40,17 +47,35 @@ class RegionalPolicyTest {
     region.openWithSpec(1, 9, 8);
     RoundView.Builder view = createView(Phase.PHASE_OPEN).setRound(3).addBarredSites("barred");
 
-    assertThat(decideActions(view))
-        .singleElement()
-        .isInstanceOfSatisfying(
-            Action.FetchModelAndOpen.class,
-            fetch -> {
-              assertThat(fetch.open().getRound()).isEqualTo(3);
-              assertThat(fetch.open().getOpen().getBarredSitesList()).containsExactly("barred");
-              assertThat(fetch.open().getOpen().getChildrenList())
-                  .hasSize(10)
-                  .allMatch(site -> site.getId().startsWith("region-0-site-"));
-            });
+    assertThat(decideActions(view)).containsExactly(new Action.FetchModelAndOpen(3, view.getModel()));
+    Open open = RegionalPolicy.createOpening(createInputs(view)).getOpen();
+    assertThat(open.getBarredSitesList()).containsExactly("barred");
+    assertThat(open.getChildrenList()).hasSize(10).allMatch(site -> site.getId().startsWith("region-0-site-"));
+  }
+
+  @Test
+  void openingHasTheSpecOnlyIfEightSitesThatAreNotBarredAreWilling() {
+    IntStream.range(0, 8).forEach(index -> checkIn("region-0-site-" + index, 1));
+    RoundView.Builder view = createView(Phase.PHASE_COLLECTING);
+
+    region.apply(RegionalPolicy.createOpening(createInputs(view)).toBuilder());
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_COLLECTING);
+    assertThat(Rounds.countCheckedInSites(region.getRound())).isEqualTo(8);
+
+    view.setRound(2).addBarredSites("region-0-site-0");
+    region.apply(RegionalPolicy.createOpening(createInputs(view)).toBuilder());
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+  }
+
+  @Test
+  void siteWhoseAcceptanceWasLostInARestoreIsNotAwaited() {
+    deliverEightOfNine();
+    reports.put("c0", ChildReport.newBuilder().setFinishedRound(1).build());
+    reports.put("c8", ChildReport.newBuilder().setFinishedRound(1).build());
+
+    assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING))))
+        .extracting(command -> command.getChildId() + " " + command.getAnswer().getRefusal().getReason())
+        .containsExactly("c8 PAYLOAD_LOST");
   }
 
   @Test
@@ -63,15 +88,12 @@ class RegionalPolicyTest {
 
   @Test
   void reportIsFinalOnceEverySiteHasAnsweredOrIsSilent() {
-    openAndCheckIn(10, 8);
-    region.checkIn(8, createDecline(Reason.BUDGET_EXHAUSTED));
-    CheckInRequest.Builder expected =
-        CheckInRequest.newBuilder().setRound(1).setSiteCount(8).setExhaustedSiteCount(1);
+    IntStream.range(0, 9).forEach(index -> checkIn("region-0-site-" + index, index < 8 ? 1 : 0));
+    RoundView.Builder view = RoundView.newBuilder();
+    CheckIn.Builder expected = CheckIn.newBuilder().setSiteCount(8);
 
-    assertThat(decideActions(createView(Phase.PHASE_OPEN)))
-        .containsExactly(new Action.Report(expected.build()));
-    assertThat(decideActions(createView(Phase.PHASE_OPEN), "c9"))
-        .containsExactly(new Action.Report(expected.setAllAnswered(true).build()));
+    assertThat(RegionalPolicy.createReport(region.getRound(), createInputs(view)).getCheckIn()).isEqualTo(expected.build());
+    assertThat(RegionalPolicy.createReport(region.getRound(), createInputs(view, "region-0-site-9")).getCheckIn()).isEqualTo(expected.setIsComplete(true).build());
   }
 
   @Test
@@ -79,7 +101,7 @@ class RegionalPolicyTest {
     openAndCheckIn(9, 7);
     assertThat(decideActions(createView(Phase.PHASE_COLLECTING))).isEmpty();
 
-    region.checkIn(7, CheckInRequest.newBuilder());
+    checkIn("c7", 1);
 
     assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING))))
         .containsExactly(Commands.createSpec(1, SPEC));
@@ -96,7 +118,7 @@ class RegionalPolicyTest {
   @Test
   void roundIsRefusedOnceFewerThanEightSitesCanDeliver() {
     region.openWithSpec(1, 9, 8);
-    region.checkIn(0, createDecline(Reason.PAYLOAD_LOST));
+    region.recordAnswer(0, createDecline(Reason.PAYLOAD_LOST));
     RoundView.Builder view = createView(Phase.PHASE_COLLECTING);
 
     assertThat(getProposals(decideActions(view))).isEmpty();
@@ -148,21 +170,20 @@ class RegionalPolicyTest {
   }
 
   @Test
-  void refusalIsReportedUntilTheNationalSeal() {
+  void refusalIsReported() {
     region.openWithSpec(1, 9, 8);
     region.apply(Commands.createRefusal(1, Reason.REGION_TOO_SMALL, "").toBuilder());
-    CheckInRequest expected =
-        createDecline(Reason.REGION_TOO_SMALL).setRound(1).setAllAnswered(true).build();
+    
+    ChildReport report = RegionalPolicy.createReport(region.getRound(), createInputs(createView(Phase.PHASE_COLLECTING)));
 
-    assertThat(decideActions(createView(Phase.PHASE_DEADLINE_PASSED)))
-        .containsExactly(new Action.Report(expected));
-    assertThat(decideActions(createView(Phase.PHASE_SEALED))).isEmpty();
+    assertThat(report.getFinishedRound()).isOne();
+    assertThat(report.getRefusal().getReason()).isEqualTo(Reason.REGION_TOO_SMALL);
   }
 
   private void openAndCheckIn(int siteCount, int checkedInCount) {
     region.apply(region.createOpen(1, siteCount));
     for (int index = 0; index < checkedInCount; index++) {
-      region.checkIn(index, CheckInRequest.newBuilder());
+      checkIn("c" + index, 1);
     }
   }
 
@@ -174,17 +195,23 @@ class RegionalPolicyTest {
   }
 
   private Set<Action> decideActions(RoundView.Builder nationalView, String... silentSites) {
-    return RegionalPolicy.decide(
-        region.getRound(),
-        new RegionalPolicy.Inputs(
-            roster, "region-0", nationalView.build(), Liveness.fromAbsent(Set.of(silentSites))));
+    return RegionalPolicy.decide(region.getRound(), createInputs(nationalView, silentSites));
+  }
+
+  private RegionalPolicy.Inputs createInputs(RoundView.Builder nationalView, String... silentSites) {
+    var liveness = new Liveness(reports, Set.of(silentSites), Set.of(silentSites));
+    return new RegionalPolicy.Inputs(roster, "region-0", nationalView.build(), false, liveness);
+  }
+
+  private void checkIn(String siteId, int siteCount) {
+    reports.put(siteId, ChildReport.newBuilder().setCheckIn(CheckIn.newBuilder().setSiteCount(siteCount)).build());
   }
 
   private static RoundView.Builder createView(Phase phase) {
     return RoundView.newBuilder().setRound(1).setPhase(phase).setSpec(SPEC);
   }
 
-  private static CheckInRequest.Builder createDecline(Reason reason) {
-    return CheckInRequest.newBuilder().setRefusal(RefusedException.createRefusal(reason, ""));
+  private static ChildAnswer.Builder createDecline(Reason reason) {
+    return ChildAnswer.newBuilder().setRefusal(RefusedException.createRefusal(reason, ""));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
@@ -14,7 +15,6 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
@@ -75,8 +75,8 @@ final class TestGroup {
     apply(Commands.createSpec(round, createSpec(floor)).toBuilder());
   }
 
-  void checkIn(int childIndex, CheckInRequest.Builder request) {
-    apply(Commands.forChild(getRound().getNumber(), "c" + childIndex).setCheckIn(request));
+  void recordAnswer(int childIndex, ChildAnswer.Builder request) {
+    apply(Commands.forChild(getRound().getNumber(), "c" + childIndex).setAnswer(request));
   }
 
   void deliver(int childIndex, int siteCount) {

@@ -19,7 +19,7 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 
-/** A roster of two regions of 10 sites. */
+/** A roster, by default of two regions of 10 sites. */
 final class TestRoster {
   static final int MIN_SITES = 12;
 
@@ -27,9 +27,13 @@ final class TestRoster {
   private final FederationDirectory directory;
 
   TestRoster(Path path, Schedule schedule) {
+this(path, schedule, List.of(10, 10));
+}
+
+TestRoster(Path path, Schedule schedule, List<Integer> regionSizes) {
     Settings settings = Settings.create(16, new Budget(8, 1e-6, 5), MIN_SITES, schedule);
     directory =
-        Provisioner.create(FederationFile.createLocal(settings, List.of(10, 10), 1, 1), path);
+        Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
     roster = directory.loadNode("national-0").getRoster();
   }
 

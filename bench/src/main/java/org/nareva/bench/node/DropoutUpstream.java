@@ -8,15 +8,17 @@ import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import org.nareva.bench.control.NodeEvent.Kind;
 import org.nareva.bench.workload.Dropout;
+import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInReply;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.site.SiteStateMachine;
 
 /** Makes one site drop out of the rounds, and at the phases, that the workload selects. */
 final class DropoutUpstream implements Upstream {
@@ -28,6 +30,10 @@ final class DropoutUpstream implements Upstream {
 
   /** While open, views are withheld, or the site would cancel its late upload. */
   private volatile CountDownLatch lateUpload = new CountDownLatch(0);
+
+  private volatile long lateRound;
+  private volatile RoundView latestView = RoundView.getDefaultInstance();
+  private boolean withholdsCheckIn;
 
   DropoutUpstream(
       Upstream delegate,
@@ -43,24 +49,38 @@ final class DropoutUpstream implements Upstream {
   }
 
   @Override
-  public RoundView poll(long knownRound, Phase knownPhase) throws InterruptedException {
-    RoundView view = delegate.poll(knownRound, knownPhase);
-    if (isOffline(view.getRound())) {
-      silencer.silenceRound(view.getRound());
-    }
-    silencer.awaitSilenceEnd();
-    lateUpload.await();
-    return view;
-  }
+  public void subscribe(Subscriber site) throws InterruptedException {
+    delegate.subscribe(
+        new Subscriber() {
+          @Override
+          public ChildReport takeReport() throws InterruptedException {
+            silencer.awaitSilenceEnd();
+            withholdsCheckIn = isOfflineForNextSpec();
+            ChildReport report = site.takeReport();
+            return withholdsCheckIn ? report.toBuilder().setCheckIn(CheckIn.getDefaultInstance()).build() : report;
+          }
 
-  @Override
-  public CheckInReply checkIn(CheckInRequest request) throws InterruptedException {
-    long round = request.getRound();
-    if (isOffline(round) || silencer.hasDroppedOut(round)) {
-      dropOut(round);
-      throw SiteSilencer.createDropoutRefusal(round);
-    }
-    return delegate.checkIn(request);
+          @Override
+          public boolean hasNewReport() {
+            return site.hasNewReport() || withholdsCheckIn != isOfflineForNextSpec();
+          }
+
+          @Override
+          public void handleView(RoundView view) throws InterruptedException {
+            recordView(view);
+            if (isOffline(view.getRound())) {
+              silencer.silenceRound(view.getRound());
+            }
+            silencer.awaitSilenceEnd();
+            if (allowsLateUpload(view)) {
+              lateUpload.await();
+            }
+            boolean isMissed = silencer.hasDroppedOut(view.getRound()) && !SiteStateMachine.isClosed(view.getRound(), view);
+            if (!isMissed && lateUpload.getCount() == 0) {
+              site.handleView(view);
+            }
+          }
+        });
   }
 
   @Override
@@ -106,20 +126,38 @@ final class DropoutUpstream implements Upstream {
   private Receipt deliverLate(Offer offer, Path payload) throws IOException, InterruptedException {
     long round = offer.getRound();
     var finished = new CountDownLatch(1);
-    lateUpload = finished;
+    lateRound = round;
+lateUpload = finished;
     reporter.accept(Kind.LATE_UPLOAD_PENDING, round);
     try {
       dropOut(round);
-      RoundView view = RoundView.getDefaultInstance();
-      while (view.getRound() <= round
-          && !(view.getRound() == lastRound && view.getPhaseValue() >= Phase.PHASE_SEALED_VALUE)) {
-        view = delegate.poll(view.getRound(), view.getPhase());
+      synchronized (this) {
+        while (!allowsLateUpload(latestView)) {
+          wait();
+        }
       }
       return delegate.deliver(offer, payload);
     } finally {
       finished.countDown();
       reporter.accept(Kind.LATE_UPLOAD_FINISHED, round);
     }
+  }
+
+  private synchronized void recordView(RoundView view) {
+    if (RoundSubscription.isLater(view, latestView)) {
+      latestView = view;
+      notifyAll();
+    }
+  }
+
+  private boolean allowsLateUpload(RoundView view) {
+    return view.getRound() > lateRound || (view.getRound() == lastRound && view.getPhaseValue() >= Phase.PHASE_SEALED_VALUE);
+  }
+
+  /** A site checks in ahead, so one that will be offline must not be counted before it is. */
+  private boolean isOfflineForNextSpec() {
+    RoundView view = latestView;
+    return isOffline(view.getRound() + (view.getPhase() == Phase.PHASE_OPEN ? 0 : 1));
   }
 
   /** Returns once {@code round} has ended. */

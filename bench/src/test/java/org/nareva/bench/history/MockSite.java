@@ -22,10 +22,9 @@ import org.nareva.bench.history.HistoryEvent.SiteStarted;
 import org.nareva.masking.Keystream;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.v1.AggregatorGrpc;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Reservation;
@@ -132,8 +131,8 @@ final class MockSite implements AutoCloseable {
       case MARKER_IN_CALL -> {
         var refusal = Refusal.newBuilder().setDetail("bad row: " + recorder.getMarker().getText());
         call(
-            AggregatorGrpc.getCheckInMethod(),
-            List.of(CheckInRequest.newBuilder().setRefusal(refusal).build()),
+            AggregatorGrpc.getSubscribeMethod(),
+            List.of(ChildReport.newBuilder().setRefusal(refusal).build()),
             null);
       }
       default -> {}
@@ -193,7 +192,7 @@ final class MockSite implements AutoCloseable {
 
   private void poll(Spec spec) {
     RoundView view = RoundView.newBuilder().setSpec(spec.toByteString()).build();
-    call(AggregatorGrpc.getPollMethod(), List.of(PollRequest.getDefaultInstance()), view);
+    call(AggregatorGrpc.getSubscribeMethod(), List.of(ChildReport.getDefaultInstance()), view);
   }
 
   private void reserve(MockRound round, Draft draft, @Nullable Reservation reservation) {

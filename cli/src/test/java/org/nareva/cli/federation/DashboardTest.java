@@ -19,7 +19,6 @@ import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.nareva.client.GroupClient;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.model.Evaluation;
@@ -28,8 +27,6 @@ import org.nareva.protocol.Artifact;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.NodePlan;
-import org.nareva.protocol.v1.CheckInRequest;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -115,7 +112,7 @@ class DashboardTest {
     ChromeDriver browser = startBrowser();
     try (var federation = createFederation(1);
         var site =
-            new GroupClient(federation.directory.loadNode(DECLINING_SITE), "region-0", List.of())) {
+            new ScriptedSite(federation, DECLINING_SITE)) {
       federation.startNodes(DECLINING_SITE, "keyholder-6");
       browser.get(
           "http://user:" + TOKEN + "@" + federation.getHttpUri("national-0").getAuthority());
@@ -127,13 +124,7 @@ class DashboardTest {
       waitForText(browser, "#regions td:nth-child(3)", "8");
       waitForText(browser, "#round-note", "Checking in");
       for (long round = 1; round <= 2; round++) {
-        long expectedRound = round;
-        waitUntil(() -> site.poll(0, Phase.PHASE_IDLE), view -> view.getRound() == expectedRound);
-        site.checkIn(
-            CheckInRequest.newBuilder()
-                .setRound(round)
-                .setRefusal(RefusedException.createRefusal(Reason.POLICY_VIOLATION, MARKUP))
-                .build());
+        site.declineRound(round, RefusedException.createRefusal(Reason.POLICY_VIOLATION, MARKUP));
       }
 
       waitForText(browser, "#model-note", "AUC");

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.protocol.config.Member;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareDeliveryReply;
@@ -71,7 +70,7 @@ class FaultyKeyHolderTest {
         var otherSite = new ScriptedSite(federation, OTHER_SITE_ID)) {
       startOtherNodes(federation, 0, SITE_ID, OTHER_SITE_ID);
       otherSite.awaitPhase(1, Phase.PHASE_OPEN);
-      otherSite.region.checkIn(CheckInRequest.newBuilder().setRound(1).build());
+      otherSite.checkIn();
 
       site.deliver(corruptShares(site.joinRound(1), 0, 1));
       otherSite.deliver(corruptShares(otherSite.joinRound(1), 2));

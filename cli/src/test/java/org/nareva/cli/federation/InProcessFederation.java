@@ -2,7 +2,10 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.fail;
 
+import io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
@@ -20,8 +23,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -242,13 +247,36 @@ final class InProcessFederation implements AutoCloseable {
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Member caller = Callers.getCaller();
-        if (isLinkCut.test(server, caller)
-            || isLinkCut.test(caller, server)
-            || isMethodBlocked.test(call.getMethodDescriptor().getBareMethodName())) {
+        BooleanSupplier isBlocked = () -> isLinkCut.test(server, caller) || isLinkCut.test(caller, server)
+            || isMethodBlocked.test(call.getMethodDescriptor().getBareMethodName());
+        if (isBlocked.getAsBoolean()) {
           call.close(Status.UNAVAILABLE, new Metadata());
           return new ServerCall.Listener<>() {};
         }
-        return next.startCall(call, headers);
+        if (call.getMethodDescriptor().getType() != MethodDescriptor.MethodType.BIDI_STREAMING) {
+          return next.startCall(call, headers);
+        }
+        // A subscription outlives the start of a fault: it loses its views, and then ends.
+        var isBroken = new AtomicBoolean();
+        var filteredCall = new SimpleForwardingServerCall<Q, R>(call) {
+          @Override
+          public void sendMessage(R message) {
+            isBroken.compareAndSet(false, isBlocked.getAsBoolean());
+            if (!isBroken.get()) {
+              super.sendMessage(message);
+            }
+          }
+        };
+        return new SimpleForwardingServerCallListener<>(next.startCall(filteredCall, headers)) {
+          @Override
+          public void onMessage(Q message) {
+            if (isBroken.get() || isBlocked.getAsBoolean()) {
+              super.onHalfClose();
+            } else {
+              super.onMessage(message);
+            }
+          }
+        };
       }
     };
   }

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RoundSubscription;
 import org.nareva.masking.Keystream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
@@ -19,11 +20,13 @@ import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckInRequest;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SiteShares;
@@ -49,25 +52,39 @@ final class ScriptedSite implements AutoCloseable {
   final NodeConfig config;
   final GroupClient region;
   final Path payloadFile;
+private final RoundSubscription subscription;
+private boolean isSubscribed;
 
   ScriptedSite(InProcessFederation federation, String id) {
     config = federation.directory.loadNode(id);
     region = new GroupClient(config, config.getSelf().group(), List.of());
-    payloadFile = config.getFile().resolveSibling("payload");
+    subscription = new RoundSubscription(config, region, () -> {});
+payloadFile = config.getFile().resolveSibling("payload");
   }
 
   RoundView awaitPhase(long round, Phase phase) throws InterruptedException {
-    RoundView view = RoundView.getDefaultInstance();
-    while (view.getRound() < round || view.getPhaseValue() < phase.getNumber()) {
-      view = region.poll(view.getRound(), view.getPhase());
+    if (!isSubscribed) {
+      isSubscribed = true;
+      subscription.start();
     }
-    return view;
+    return subscription.awaitView(view -> view.getRound() >= round && view.getPhaseValue() >= phase.getNumber());
+  }
+
+  void checkIn() {
+    subscription.updateReport(report -> report.setCheckIn(CheckIn.newBuilder().setSiteCount(1)));
+  }
+
+  void declineRound(long round, Refusal refusal) throws InterruptedException {
+    awaitPhase(round, Phase.PHASE_OPEN);
+    subscription.updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
   }
 
   Draft joinRound(long round) throws InterruptedException {
     awaitPhase(round, Phase.PHASE_OPEN);
-    region.checkIn(CheckInRequest.newBuilder().setRound(round).build());
-    ByteString spec = awaitPhase(round, Phase.PHASE_COLLECTING).getSpec();
+    checkIn();
+    ByteString spec = subscription.awaitView(view -> !view.getSpec().isEmpty()).getSpec();
+    // The next spec waits for this site again.
+    subscription.updateReport(ChildReport.Builder::clearCheckIn);
     return new Draft(RoundSpec.verify(spec, config.getRoster()), config.getSelf().id());
   }
 

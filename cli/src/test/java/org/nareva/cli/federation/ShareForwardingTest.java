@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.v1.CheckInRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundResult;
 
@@ -37,7 +36,7 @@ class ShareForwardingTest {
       federation.startNodes(FAULTY_ID, SLOW_ID);
       federation.resumeTraining();
       slowSite.awaitPhase(1, Phase.PHASE_OPEN);
-      slowSite.region.checkIn(CheckInRequest.newBuilder().setRound(1).build());
+      slowSite.checkIn();
       ScriptedSite.Draft draft = faultySite.joinRound(1);
       Collections.rotate(draft.shares, 1);
       faultySite.deliver(draft);

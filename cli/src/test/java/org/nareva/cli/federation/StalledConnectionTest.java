@@ -20,15 +20,17 @@ import org.nareva.cli.federation.FaultyNetwork.Fault;
 import org.nareva.cli.federation.FaultyNetwork.Link;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RoundSubscription;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.PollRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
@@ -47,7 +49,7 @@ class StalledConnectionTest {
       List.of("region-0-replica-1", "region-0-replica-2");
 
   /** Below the 30 s after which gRPC's keepalive closes a connection. */
-  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(19);
+  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(19);
 
   @TempDir Path directory;
   private final FaultyNetwork network = new FaultyNetwork();
@@ -55,7 +57,8 @@ class StalledConnectionTest {
   private final AtomicInteger reservationCount = new AtomicInteger();
   private volatile Duration reservationDelay = Duration.ZERO;
   private volatile Offer offer;
-  private GroupClient client;
+  private NodeConfig site;
+private GroupClient client;
 
   @BeforeEach
   void startGroup() throws Exception {
@@ -71,9 +74,10 @@ class StalledConnectionTest {
               List.of(new MockReplica(index == 0)),
               List.of()));
     }
-    client = new GroupClient(federation.loadNode(SITE_ID), "region-0", List.of());
-    var _ = client.getStatuses(POLL_TIMEOUT);
-    pollLeader();
+    site = federation.loadNode(SITE_ID);
+client = new GroupClient(site, "region-0", List.of());
+    var _ = client.getStatuses(VIEW_TIMEOUT);
+    receiveView();
   }
 
   @AfterEach
@@ -88,7 +92,7 @@ class StalledConnectionTest {
     FOLLOWER_IDS.forEach(id -> getSiteLink(id).fault = Fault.DROP);
     getSiteLink(LEADER_ID).stallConnections();
 
-    pollLeader();
+    receiveView();
 
     assertThat(getSiteLink(LEADER_ID).connectionCount).hasValue(2);
   }
@@ -133,7 +137,7 @@ class StalledConnectionTest {
     getSiteLink(LEADER_ID).fault = Fault.REFUSE;
     Link secondRelay = getSiteLink(FOLLOWER_IDS.getLast());
     secondRelay.fault = Fault.REFUSE;
-    pollLeader();
+    receiveView();
     secondRelay.fault = Fault.NONE;
     findLinks(FOLLOWER_IDS.getFirst(), LEADER_ID).forEach(link -> link.fault = Fault.REFUSE);
 
@@ -151,9 +155,11 @@ class StalledConnectionTest {
         (first, second) -> first.id().equals(firstId) && second.id().equals(secondId));
   }
 
-  private void pollLeader() throws InterruptedException {
-    client.callLeader(
-        AggregatorGrpc.getPollMethod(), PollRequest.getDefaultInstance(), POLL_TIMEOUT);
+  private void receiveView() throws InterruptedException {
+    try (var subscription = new RoundSubscription(site, client, () -> {})) {
+      subscription.start();
+      assertThat(subscription.awaitRoundAfter(0, VIEW_TIMEOUT)).isTrue();
+    }
   }
 
   private void deliverPayload(int size) throws IOException, InterruptedException {
@@ -182,9 +188,20 @@ class StalledConnectionTest {
     }
 
     @Override
-    public void poll(PollRequest request, StreamObserver<RoundView> response) {
+    public StreamObserver<ChildReport> subscribe(StreamObserver<RoundView> response) {
       assertThat(isLeader).isTrue();
-      sendReply(response, RoundView.getDefaultInstance());
+      return new StreamObserver<>() {
+        @Override
+        public void onNext(ChildReport report) {
+          response.onNext(RoundView.newBuilder().setRound(1).build());
+        }
+
+        @Override
+        public void onError(Throwable failure) {}
+
+        @Override
+        public void onCompleted() {}
+      };
     }
 
     @Override

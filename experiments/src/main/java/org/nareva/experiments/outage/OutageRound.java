@@ -7,11 +7,14 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FailureDetector;
 import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
@@ -31,7 +34,7 @@ final class OutageRound {
 
   record Result(double sealSeconds, boolean isReleaseLost) {}
 
-  /** A site that sends a heartbeat each second, except in its outage. Times are in seconds. */
+  /** A site that sends heartbeats, except in its outage. Times are in seconds. */
   private static final class Site {
     final double outageStart;
     final double outageEnd;
@@ -70,15 +73,18 @@ final class OutageRound {
       sites.add(new Site(index, outageSeconds, random));
       round.addChildrenBuilder().setId("site-" + index).setAnswered(true).setCheckedInSiteCount(1);
     }
-    var detector = new FailureDetector(Tier.REGIONAL, ELECTION_NANOS);
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, ELECTION_NANOS);
+    List<String> siteIds = round.getChildrenList().stream().map(Child::getId).toList();
+    siteIds.forEach(id -> detector.recordReport(id, ChildReport.getDefaultInstance(), 0));
     var seal = new Action.Propose(Commands.createSeal(ROUND_NUMBER));
     for (long nanos = 0; nanos < schedule.deadline().toNanos(); nanos += TICK_NANOS) {
       double time = nanos / 1e9;
       for (int index = 0; index < SITE_COUNT; index++) {
         Site site = sites.get(index);
         if (time >= site.nextHeartbeat && (time < site.outageStart || time >= site.outageEnd)) {
-          detector.recordActivity(round.getChildren(index).getId(), nanos);
-          site.nextHeartbeat = time + 1;
+          long intervalMillis = time < site.receiptTime ? schedule.getHeartbeatInterval().toMillis() : random.nextLong(Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis());
+          detector.recordReport(siteIds.get(index), ChildReport.newBuilder().setIntervalMillis((int) intervalMillis).build(), nanos);
+          site.nextHeartbeat = time + intervalMillis / 1e3 - 1e-9;
         }
         if (time >= site.receiptTime && !round.getChildren(index).getAccepted()) {
           round
@@ -89,8 +95,8 @@ final class OutageRound {
         }
       }
       Round state = round.build();
-      Liveness liveness = detector.classifyChildren(state, schedule, ELECTION_NANOS, nanos);
-      var inputs = new RegionalPolicy.Inputs(roster, "region-0", view, liveness);
+      Liveness liveness = detector.classifyChildren(siteIds, state, schedule, new PolicyClock(nanos));
+      var inputs = new RegionalPolicy.Inputs(roster, "region-0", view, /* isLate= */ false, liveness);
       if (RegionalPolicy.decide(state, inputs).contains(seal)) {
         return new Result(time, !state.getChildren(0).getAccepted());
       }

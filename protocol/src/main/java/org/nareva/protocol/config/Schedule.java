@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param period time between openings; zero runs rounds back to back
  * @param deadline time from an opening until regions seal
  * @param grace time after the deadline for regions to deliver their summaries
- * @param checkInWindow longest wait for check-ins before the spec is made; null to derive it from
- *     their arrival times
+ * @param checkInWindow longest wait for check-ins before the spec is made; null for the
+ *     default
  * @param siteTimeout silence after which a region stops waiting for a site; null to derive it from
  *     the heartbeats
  * @param maxRounds the last round to open; 0 for no limit
@@ -35,10 +35,15 @@ public record Schedule(
           0,
           false);
 
-  private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  /** The heartbeat interval of a site from which no release is due. */
+  public static final Duration IDLE_HEARTBEAT_INTERVAL = Duration.ofSeconds(4);
+
+  public static final Duration REGION_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   /** One heartbeat interval, an outage of 2 s, and 1 s to reconnect. */
-  private static final Duration MIN_DERIVED_SITE_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration MIN_DERIVED_SITE_TIMEOUT = Duration.ofMillis(3250);
+
+  private static final int HEARTBEATS_PER_TIMEOUT = 13;
 
   private static final Duration MAX_DERIVED_CHECK_IN_WINDOW = Duration.ofMinutes(1);
 
@@ -53,9 +58,9 @@ public record Schedule(
     ConfigException.require(maxRounds >= 0, "max_rounds must be 0 or more, not %d", maxRounds);
   }
 
-  /** Returns the longest wait of a child's poll, each of which is a heartbeat. */
+  /** Returns the heartbeat interval of a site from which a release is due: 250 ms by default. */
   public Duration getHeartbeatInterval() {
-    return Comparators.min(getMinSiteTimeout().dividedBy(3), MAX_HEARTBEAT_INTERVAL);
+    return Comparators.min(getMinSiteTimeout().dividedBy(HEARTBEATS_PER_TIMEOUT), Duration.ofSeconds(1));
   }
 
   /** Returns the site timeout that applies while heartbeats are punctual. */

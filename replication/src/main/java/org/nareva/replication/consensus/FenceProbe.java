@@ -19,16 +19,16 @@ final class FenceProbe {
    *
    * @param startId random, and new at each start of that peer
    */
-  record Answer(long startId, LogPosition position) {
+  record ChildAnswer(long startId, LogPosition position) {
     byte[] encode() {
       return position
           .writeTo(ByteBuffer.allocate(Long.BYTES + LogPosition.SIZE).putLong(startId))
           .array();
     }
 
-    static Answer decode(byte[] message) {
+    static ChildAnswer decode(byte[] message) {
       ByteBuffer buffer = ByteBuffer.wrap(message);
-      return new Answer(buffer.getLong(), LogPosition.readFrom(buffer));
+      return new ChildAnswer(buffer.getLong(), LogPosition.readFrom(buffer));
     }
   }
 
@@ -50,7 +50,7 @@ final class FenceProbe {
   }
 
   /** Records the reply to a request that was sent during the current pass. */
-  void recordAnswer(String peerId, Answer answer) {
+  void recordAnswer(String peerId, ChildAnswer answer) {
     startIds.put(peerId, answer.startId());
     highest = highest.merge(answer.position());
   }

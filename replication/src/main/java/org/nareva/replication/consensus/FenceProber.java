@@ -52,7 +52,7 @@ public final class FenceProber {
     if (!request.equals(ByteBuffer.wrap(createRequest(config.selfId())))) {
       throw new IOException("the request is not addressed to " + config.selfId());
     }
-    return new FenceProbe.Answer(startId, position.get()).encode();
+    return new FenceProbe.ChildAnswer(startId, position.get()).encode();
   }
 
   /**
@@ -88,7 +88,7 @@ public final class FenceProber {
     calls.forEach(
         (peerId, call) -> {
           try {
-            probe.recordAnswer(peerId, FenceProbe.Answer.decode(Futures.await(call, CALL_TIMEOUT)));
+            probe.recordAnswer(peerId, FenceProbe.ChildAnswer.decode(Futures.await(call, CALL_TIMEOUT)));
           } catch (IOException e) {
             logUnanswered(e);
           }
@@ -104,7 +104,7 @@ public final class FenceProber {
       try {
         byte[] reply =
             peer.call(PeerMethod.COMMIT_START_ENTRY, createRequest(peer.getId()), CALL_TIMEOUT);
-        setMark(FenceProbe.Answer.decode(reply).position());
+        setMark(FenceProbe.ChildAnswer.decode(reply).position());
         return;
       } catch (IOException e) {
         LOGGER.debug("{}: {} committed no start entry", config.selfId(), peer.getId(), e);

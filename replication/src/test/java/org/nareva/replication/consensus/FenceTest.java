@@ -49,10 +49,10 @@ class FenceTest {
   @Test
   void probeNeedsEveryPeerInTwoPasses() {
     FenceProbe probe = new FenceProbe(List.of("a", "b"), 2);
-    probe.recordAnswer("a", new FenceProbe.Answer(1, createPosition(7, 2, 3)));
+    probe.recordAnswer("a", new FenceProbe.ChildAnswer(1, createPosition(7, 2, 3)));
     assertThat(probe.isPassComplete()).isFalse();
     assertThat(probe.getUnansweredPeers()).containsExactly("b");
-    probe.recordAnswer("b", new FenceProbe.Answer(2, createPosition(3, 3, 1)));
+    probe.recordAnswer("b", new FenceProbe.ChildAnswer(2, createPosition(3, 3, 1)));
     assertThat(probe.finishPass()).isEmpty();
     assertThat(runPass(probe, 1, 2)).contains(createPosition(7, 3, 1));
   }
@@ -67,8 +67,8 @@ class FenceTest {
   }
 
   private static Optional<LogPosition> runPass(FenceProbe probe, long firstId, long secondId) {
-    probe.recordAnswer("a", new FenceProbe.Answer(firstId, LogPosition.EMPTY));
-    probe.recordAnswer("b", new FenceProbe.Answer(secondId, LogPosition.EMPTY));
+    probe.recordAnswer("a", new FenceProbe.ChildAnswer(firstId, LogPosition.EMPTY));
+    probe.recordAnswer("b", new FenceProbe.ChildAnswer(secondId, LogPosition.EMPTY));
     return probe.finishPass();
   }
 

@@ -1,0 +1,157 @@
+package org.nareva.aggregator.rounds;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.nareva.aggregator.group.AppliedState;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.transport.Callers;
+import org.nareva.transport.Refusals;
+
+/** The leader's end of its children's {@code Subscribe} streams. Thread-safe, and never blocks. */
+public final class Subscriptions {
+  /** Bounds what a child can write to the log and to operators' screens. */
+  private static final int MAX_REPORT_SIZE = 4096;
+
+  /** A certificate is checked at the start of a call, so a stream must not outlive it for long. */
+  private static final Duration MAX_STREAM_AGE = Duration.ofHours(1);
+
+  private final LocalReplica replica;
+  private final TierRole role;
+  private final ChildMonitor children;
+
+  /** By member: a deposed regional leader and its successor can both have one. */
+  private final Map<String, Stream> streams = new ConcurrentHashMap<>();
+
+  public Subscriptions(LocalReplica replica, TierRole role, ChildMonitor children) {
+    this.replica = replica;
+    this.role = role;
+    this.children = children;
+  }
+
+  public void bindMethods(MethodBinder binder, Authorizer authorizer) {
+    binder.bindMethod(
+        AggregatorGrpc.getSubscribeMethod(),
+        ServerCalls.asyncBidiStreamingCall(
+            response -> openStream(authorizer.requireChildAtLeader(), (ServerCallStreamObserver<RoundView>) response)));
+  }
+
+  /** Sends the view of {@code timed} on each stream that lacks it. */
+  void publishView(AppliedState.TimedState timed, PolicyClock clock) {
+    Optional<RoundView> view = role.createView(timed.state());
+    long rosterVersion = replica.getRoster().getVersion();
+    for (Stream stream : streams.values()) {
+      if (stream.rosterVersion != rosterVersion || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
+        // The child then asks every replica, which also shows it a new roster.
+        stream.end(Reason.NOT_LEADER, "the subscription must be authorized again");
+      } else if (view.isPresent()) {
+        stream.sendView(view.get(), timed);
+      }
+    }
+  }
+
+  void endAll() {
+    streams.values().forEach(stream -> stream.end(Reason.NOT_LEADER, "the leadership has ended"));
+  }
+
+  private Stream openStream(String childId, ServerCallStreamObserver<RoundView> response) {
+    var stream = new Stream(Callers.getCaller().id(), childId, response);
+    // With a handler, writing to a cancelled call is a no-op instead of an exception.
+    response.setOnCancelHandler(() -> {});
+    response.setOnReadyHandler(replica.applied.stateChanged::raise);
+    Stream previous = streams.put(stream.memberId, stream);
+    if (previous != null) {
+      previous.end(Reason.BUSY, "superseded by a newer subscription");
+    }
+    replica.applied.stateChanged.raise();
+    return stream;
+  }
+
+  private final class Stream implements StreamObserver<ChildReport> {
+    final String memberId;
+    final String childId;
+    final long openedAtNanos = System.nanoTime();
+    final long rosterVersion = replica.getRoster().getVersion();
+    private final ServerCallStreamObserver<RoundView> response;
+    private long sentRound = -1;
+    private Phase sentPhase = Phase.PHASE_IDLE;
+    private long sentSpecRound;
+    private boolean ended;
+
+    Stream(String memberId, String childId, ServerCallStreamObserver<RoundView> response) {
+      this.memberId = memberId;
+      this.childId = childId;
+      this.response = response;
+    }
+
+    @Override
+    public synchronized void onNext(ChildReport report) {
+      if (report.getSerializedSize() > MAX_REPORT_SIZE) {
+        end(Reason.MALFORMED, "a report exceeds " + MAX_REPORT_SIZE + " bytes");
+      } else if (!replica.group.isLeader()) {
+        end(Reason.NOT_LEADER, "the leadership has ended");
+      } else if (!ended) {
+        children.recordReport(replica.group.getTerm(), childId, report);
+        if (response.isReady()) {
+          response.onNext(RoundView.getDefaultInstance());
+        }
+      }
+    }
+
+    @Override
+    public void onError(Throwable cause) {
+      onCompleted();
+    }
+
+    @Override
+    public void onCompleted() {
+      end(Reason.BUSY, "the child ended its subscription");
+    }
+
+    /** The state has every reservation of earlier rounds, so its highest header is complete. */
+    synchronized void sendView(RoundView common, AppliedState.TimedState timed) {
+      Round round = timed.state().getRound();
+      boolean sendsSpec =
+          sentSpecRound != round.getNumber()
+              && !round.getSpec().isEmpty()
+              && (round.getPhase() != Phase.PHASE_COLLECTING || role.mayOfferSpec(round, openedAtNanos));
+      boolean isSent = !sendsSpec && sentRound == round.getNumber() && sentPhase == round.getPhase();
+      if (isSent || ended || !response.isReady()) {
+        return;
+      }
+      RoundView.Builder view = Rounds.addChildFields(common, timed.state(), childId).toBuilder();
+      view.setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timed.openedAtNanos()));
+      response.onNext((sendsSpec ? view : view.clearSpec()).build());
+      sentRound = round.getNumber();
+      sentPhase = round.getPhase();
+      sentSpecRound = sendsSpec ? sentRound : sentSpecRound;
+    }
+
+    synchronized void end(Reason reason, String detail) {
+      if (!ended) {
+        ended = true;
+        response.onError(Refusals.toStatusException(new RefusedException(reason, detail)));
+        streams.remove(memberId, this);
+        if (streams.values().stream().noneMatch(other -> other.childId.equals(childId))) {
+          children.recordDisconnection(childId);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package org.nareva.aggregator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.aggregator.state.TestRoster.getProposals;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Version;
+
+/** The national policy under the default schedule, for regions of 40, 10 and 10 sites. */
+class EarlySpecTest {
+  private static TestRoster fixture;
+
+  private final TestGroup national = new TestGroup(Tier.NATIONAL);
+  private final Map<String, ChildReport> reports = new HashMap<>();
+  private Set<String> silentIds = Set.of();
+  private Set<String> absentIds = Set.of();
+
+  @BeforeAll
+  static void createRoster(@TempDir Path directory) {
+    fixture = new TestRoster(directory, Schedule.DEFAULT, List.of(40, 10, 10));
+  }
+
+  @BeforeEach
+  void openFirstRound() {
+    BlobRef model = BlobRef.newBuilder().setHash(Hashes.compute(new byte[0])).build();
+    Version initial = Version.newBuilder().setWeights(model).build();
+    national.state = national.state.toBuilder().setVersions(0, initial.toByteString()).build();
+    reportCounts(40, 10, 10);
+    applyProposals(Duration.ZERO);
+  }
+
+  @Test
+  void specIsCommittedWithTheOpening() {
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_COLLECTING);
+    assertThat(getCheckedInCount()).isEqualTo(60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"39, 10, 60", "38, 10, 58", "40, 7, 50"})
+  void specKeepsItsCountWithinTwoPercent(int firstCount, int secondCount, int expected) {
+    reportCounts(firstCount, secondCount, 10);
+
+    openNextRound();
+
+    assertThat(getCheckedInCount()).isEqualTo(expected);
+  }
+
+  @Test
+  void newExclusionInvalidatesTheCheckInsMadeAhead() {
+    reportCounts(40, 10, 8);
+    national.apply(Commands.forRound(1).setBarSite("region-2-site-0"));
+
+    openNextRound();
+    applyProposals(Duration.ZERO);
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+
+    reportCounts(40, 10, 7);
+    applyProposals(Duration.ZERO);
+    assertThat(getCheckedInCount()).isEqualTo(50);
+  }
+
+  @Test
+  void disconnectedRegionDelaysTheSpecByTheWindowUnlessItIsSilent() {
+    reportCounts(40, 10);
+    openNextRound();
+
+    assertThat(applyProposals(Duration.ZERO)).hasSeconds(3);
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+    applyProposals(Duration.ofSeconds(3));
+    assertThat(getCheckedInCount()).isEqualTo(50);
+
+    reportCounts(30, 10);
+    silentIds = Set.of("region-2");
+    openNextRound();
+    assertThat(getCheckedInCount()).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "silent before it joined, 0, false, 40, PHASE_SEALED",
+    "silent after it joined, 10, false, 40, PHASE_COLLECTING",
+    "absent after it joined, 10, true, 40, PHASE_SEALED",
+    "absent and needed for the floor, 10, true, 25, PHASE_COLLECTING"
+  })
+  void manifestOmitsARegionThatIsDown(String description, int siteCount, boolean isAbsent, int deliveredCount, Phase expected) {
+    reportCounts(40, 10, siteCount);
+    openNextRound();
+    for (int index = 0; index < 2; index++) {
+      Offer offer = TestGroup.createOffer(2, "summary", index == 0 ? deliveredCount : 10, TestGroup.COST);
+      national.apply(Commands.forChild(2, "region-" + index).setReserve(offer));
+      national.apply(Commands.forChild(2, "region-" + index).setAccept(offer.getPayload()));
+    }
+    silentIds = Set.of("region-2");
+    absentIds = isAbsent ? silentIds : Set.of();
+
+    applyProposals(Duration.ZERO);
+
+    assertThat(national.getRound().getPhase()).as(description).isEqualTo(expected);
+  }
+
+  private void reportCounts(int... siteCounts) {
+    reports.clear();
+    for (int index = 0; index < siteCounts.length; index++) {
+      var checkIn = CheckIn.newBuilder().setRound(national.getRound().getNumber()).setSiteCount(siteCounts[index]).setIsComplete(true);
+      reports.put("region-" + index, ChildReport.newBuilder().setCheckIn(checkIn).build());
+    }
+  }
+
+  private void openNextRound() {
+    national.apply(Commands.createSeal(national.getRound().getNumber()).toBuilder());
+    applyProposals(Schedule.DEFAULT.period());
+  }
+
+  /** Returns the time to the policy's next deadline. */
+  private Duration applyProposals(Duration sinceOpening) {
+    var clock = new PolicyClock(sinceOpening.toNanos());
+    var keys = new PaidRounds.KeyReport(fixture.createRoundKeys(NationalPolicy.getKeyRound(national.state)), 0);
+    var inputs = new NationalPolicy.Inputs(fixture.roster, keys, new Liveness(reports, silentIds, absentIds), 0, 0, clock);
+    getProposals(NationalPolicy.decide(national.state, inputs)).forEach(command -> national.apply(command.toBuilder()));
+    return clock.getTimeToDeadline();
+  }
+
+  private int getCheckedInCount() {
+    return RoundSpec.verify(national.getRound().getSpec(), fixture.roster).getMessage().getCheckedIn();
+  }
+}

@@ -1,0 +1,175 @@
+package org.nareva.client;
+
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's or a region's subscription to the group above it. Its thread sends the child's report as
+ * heartbeats, and keeps the latest view, which never goes back. Thread-safe.
+ */
+public final class RoundSubscription implements Upstream.Subscriber, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoundSubscription.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final NodeConfig config;
+  private final boolean isSite;
+  private final Upstream upstream;
+  private final Runnable onViewChange;
+  private final Thread thread;
+
+  private RoundView view = RoundView.getDefaultInstance();
+  private @Nullable RoundView firstView;
+  private long openedAtNanos;
+  private long answeredAtNanos;
+  private ChildReport report = ChildReport.getDefaultInstance();
+  private boolean wasIdle;
+  private volatile boolean hasNewReport;
+
+  public RoundSubscription(NodeConfig config, Upstream upstream, Runnable onViewChange) {
+    this.config = config;
+    this.isSite = config.getSelf().role() == Role.SITE;
+    this.upstream = upstream;
+    this.onViewChange = onViewChange;
+    thread = Thread.ofVirtual().name(config.getSelf().id() + "-subscription").unstarted(this::run);
+  }
+
+  /** Returns whether {@code view} follows {@code previous}. Any other view is a repeat or stale. */
+  public static boolean isLater(RoundView view, RoundView previous) {
+    return ComparisonChain.start()
+            .compare(view.getRound(), previous.getRound())
+            .compare(view.getPhaseValue(), previous.getPhaseValue())
+            .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
+            .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
+            .result() > 0;
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+  }
+
+  /** Sends the edited report at once, if it differs. */
+  public synchronized void updateReport(UnaryOperator<ChildReport.Builder> edit) {
+    ChildReport next = edit.apply(report.toBuilder()).build();
+    if (!next.equals(report)) {
+      report = next;
+      hasNewReport = true;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Returns whether the leader has answered within {@code timeout}. */
+  public synchronized boolean isConnected(Duration timeout) {
+    return firstView != null && System.nanoTime() - answeredAtNanos < timeout.toNanos();
+  }
+
+  public synchronized RoundView getView() {
+    return view;
+  }
+
+  /** Returns whether the view's round had its spec before this subscription began. */
+  public synchronized boolean isLate() {
+    return firstView != null && firstView.getRound() == view.getRound() && firstView.getPhase() != Phase.PHASE_OPEN;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the view's round opened, as its leader claims. */
+  public synchronized long getOpenedAtNanos() {
+    return openedAtNanos;
+  }
+
+  /** Returns the latest view, as soon as it satisfies {@code condition}. */
+  public synchronized RoundView awaitView(Predicate<RoundView> condition) throws InterruptedException {
+    while (!condition.test(view)) {
+      wait();
+    }
+    return view;
+  }
+
+  /** Returns whether a round after {@code round} has opened within {@code timeout}. */
+  public synchronized boolean awaitRoundAfter(long round, Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (view.getRound() <= round && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return view.getRound() > round;
+  }
+
+  @Override
+  public synchronized ChildReport takeReport() {
+    hasNewReport = false;
+    long intervalMillis = isSite ? chooseSiteIntervalMillis() : Schedule.REGION_HEARTBEAT_INTERVAL.toMillis();
+    return report.toBuilder().setSoftwareVersion(SoftwareVersion.CURRENT).setIntervalMillis((int) Math.max(1, intervalMillis)).build();
+  }
+
+  @Override
+  public boolean hasNewReport() {
+    return hasNewReport;
+  }
+
+  @Override
+  public synchronized void handleView(RoundView next) {
+    answeredAtNanos = System.nanoTime();
+    // An acknowledgement has no field, whereas even the view before round 1 has a model.
+    if (firstView == null && next.hasModel()) {
+      firstView = next;
+    }
+    if (!isLater(next, view)) {
+      return;
+    }
+    if (next.getRound() > view.getRound()) {
+      openedAtNanos = answeredAtNanos - TimeUnit.MILLISECONDS.toNanos(Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
+      hasNewReport |= wasIdle;
+      view = next;
+    } else {
+      view = next.getSpec().isEmpty() ? next.toBuilder().setSpec(view.getSpec()).build() : next;
+    }
+    notifyAll();
+    onViewChange.run();
+  }
+
+  /** The first idle interval is random, so that the leader keeps hearing some site. */
+  private long chooseSiteIntervalMillis() {
+    boolean wasDue = !wasIdle;
+    wasIdle = view.getRound() <= report.getFinishedRound() || view.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE;
+    if (!wasIdle) {
+      return config.getRoster().getSettings().schedule().getHeartbeatInterval().toMillis();
+    }
+    long idleMillis = Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis();
+    return wasDue ? ThreadLocalRandom.current().nextLong(idleMillis) : idleMillis;
+  }
+
+  private void run() {
+    try {
+      for (boolean isFirst = true; ; isFirst = false) {
+        long startNanos = System.nanoTime();
+        try {
+          upstream.subscribe(this);
+        } catch (RuntimeException failure) {
+          if (isFirst || isConnected(Duration.ofNanos(System.nanoTime() - startNanos))) {
+            LOGGER.warn("{} failed, and will be retried: {}", thread.getName(), failure.toString());
+          }
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    } catch (InterruptedException _) {
+      // The subscription is closed.
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package org.nareva.client;
+
+import com.google.common.collect.Comparators;
+import io.grpc.Status;
+import io.grpc.StatusException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.ReplicaCall.Target;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.RoundView;
+
+/** One {@code Subscribe} stream on one route. An overdue acknowledgement starts probes. */
+final class SubscriptionCall {
+  /** Every replica is asked this often, so that one leader cannot withhold a new roster. */
+  private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(1);
+
+  private final Target target;
+  private final LeaderTracker tracker;
+  private final Upstream.Subscriber subscriber;
+  private final RosterFetcher rosters;
+  private final Runnable onProgress;
+  private long nextReportNanos = System.nanoTime();
+  private long lastRosterProbeNanos = System.nanoTime();
+  private OptionalLong unansweredSinceNanos = OptionalLong.empty();
+
+  SubscriptionCall(Target target, Upstream.Subscriber subscriber, RosterFetcher rosters, Runnable onProgress) {
+    this.target = target;
+    this.tracker = target.tracker();
+    this.subscriber = subscriber;
+    this.rosters = rosters;
+    this.onProgress = onProgress;
+  }
+
+  /** Returns once the leader or the route to it has changed. */
+  void run() throws StatusException, InterruptedException {
+    try (var call = new ReplicaCall<>(target, AggregatorGrpc.getSubscribeMethod(), Operation.NO_TIMEOUT)) {
+      while (!isSuperseded()) {
+        if (call.canReceive()) {
+          deliverView(call.receiveResponse());
+        } else if (subscriber.hasNewReport() || System.nanoTime() - nextReportNanos >= 0) {
+          sendReport(call);
+        } else {
+          tracker.waitUntil(
+              () -> call.canReceive() || subscriber.hasNewReport() || isSuperseded(),
+              Comparators.min(checkAcknowledgement(), Duration.ofNanos(nextReportNanos - System.nanoTime())));
+        }
+      }
+    }
+  }
+
+  private boolean isSuperseded() {
+    LeaderTracker.Leader leader = tracker.getLeader();
+    return leader != null && leader.term() >= target.term() && !leader.replica().equals(target.replica());
+  }
+
+  private void sendReport(ReplicaCall<ChildReport, RoundView> call) throws InterruptedException {
+    ChildReport report = subscriber.takeReport();
+    call.enqueueRequest(report);
+    long now = System.nanoTime();
+    nextReportNanos = now + TimeUnit.MILLISECONDS.toNanos(report.getIntervalMillis());
+    unansweredSinceNanos = OptionalLong.of(unansweredSinceNanos.orElse(now));
+    if (now - lastRosterProbeNanos > ROSTER_PROBE_INTERVAL.toNanos()) {
+      lastRosterProbeNanos = now;
+      tracker.probeAll();
+    }
+    // Behind a relay, this probes the direct route.
+    var _ = tracker.discoverLeader(Duration.ZERO);
+  }
+
+  /** Probes or fails if an acknowledgement is overdue, and returns the time to the next check. */
+  private Duration checkAcknowledgement() throws StatusException {
+    if (unansweredSinceNanos.isEmpty()) {
+      return Operation.NO_TIMEOUT;
+    }
+    Duration delay = Duration.ofNanos(System.nanoTime() - unansweredSinceNanos.getAsLong());
+    if (delay.compareTo(ReplicaCall.MIN_PROBE_DELAY) < 0) {
+      return ReplicaCall.MIN_PROBE_DELAY.minus(delay);
+    }
+    if (delay.compareTo(target.stallTimeout()) > 0) {
+      throw Status.DEADLINE_EXCEEDED
+          .withDescription("no heartbeat was acknowledged for " + delay.toMillis() + " ms")
+          .asException();
+    }
+    tracker.probeForSuccessor();
+    return ReplicaCall.CHECK_INTERVAL;
+  }
+
+  private void deliverView(@Nullable RoundView view) throws StatusException, InterruptedException {
+    if (view == null) {
+      throw Status.UNAVAILABLE.withDescription("the leader ended the subscription").asException();
+    }
+    if (view.getRosterVersion() > rosters.getVersion()) {
+      rosters.fetchRoster(target.replica(), target.stallTimeout());
+    }
+    if (view.getRosterVersion() > rosters.getVersion()) {
+      throw Status.UNAVAILABLE
+          .withDescription("the leader has not sent roster " + view.getRosterVersion())
+          .asException();
+    }
+    subscriber.handleView(view);
+    unansweredSinceNanos = OptionalLong.empty();
+    onProgress.run();
+  }
+}
