@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.common.collect.ComparisonChain;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;

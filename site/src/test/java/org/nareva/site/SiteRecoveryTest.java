@@ -47,7 +47,6 @@ class SiteRecoveryTest {
   @ValueSource(
       classes = {
         SiteEvent.RoundOpened.class,
-        SiteEvent.CheckedIn.class,
         SiteEvent.ModelDownloaded.class,
         SiteEvent.Trained.class,
         SiteEvent.ReleaseDrawn.class

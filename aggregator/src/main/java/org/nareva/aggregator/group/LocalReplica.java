@@ -8,12 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -56,7 +52,7 @@ public final class LocalReplica implements AutoCloseable {
   /** National replicas are far apart, and a region's link sends this much again quickly. */
   private static final long NATIONAL_MAJORITY_LAG = 8 << 20;
 
-  private static final long BATCH_INTERVAL_MILLIS = 100;
+  
 
   public final NodeConfig config;
   public final Tier tier;
@@ -65,15 +61,7 @@ public final class LocalReplica implements AutoCloseable {
   public final TermConfirmation confirmation;
   public final Consumer<AggregatorEvent> listener;
 
-  private final Executor afterBatchInterval =
-      CompletableFuture.delayedExecutor(
-          BATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
-
-  /**
-   * By the push targets of each payload, so that no check-in or reservation waits for a payload,
-   * and no acceptance for a relay.
-   */
-  private final Map<List<Set<String>>, CommandBatcher> batchers = new ConcurrentHashMap<>();
+  private final CommandBatcher batcher;
 
   private volatile @Nullable RoundSpec verifiedSpec;
 
@@ -88,6 +76,7 @@ public final class LocalReplica implements AutoCloseable {
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
+batcher = new CommandBatcher(group::propose);
     confirmation = new TermConfirmation(group::getTerm, applied);
   }
 
@@ -187,8 +176,7 @@ public final class LocalReplica implements AutoCloseable {
     Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
     byte[] result =
         awaitResult(
-            tier == Tier.REGIONAL && !command.getChildId().isEmpty()
-                ? getBatcher(payloads).propose(stamped, payloads)
+            command.hasRecordHeaders() || !command.getChildId().isEmpty() ? batcher.propose(stamped, payloads)
                 : group.propose(stamped.toByteArray(), payloads));
     if (result.length > 0) {
       throw new RefusedException(
@@ -196,11 +184,7 @@ public final class LocalReplica implements AutoCloseable {
     }
   }
 
-  private CommandBatcher getBatcher(List<BlobId> payloads) {
-    return batchers.computeIfAbsent(
-        payloads.stream().map(getPayloads()::getPushTargets).toList(),
-        _ -> new CommandBatcher(group::propose, afterBatchInterval));
-  }
+  
 
   /** Returns a state that reflects every commit before this call. */
   public GroupState readLinearizable() throws InterruptedException {

@@ -1,11 +1,10 @@
 package org.nareva.aggregator.spend;
 
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.GroupCommit;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.HeaderBatchReply;
@@ -13,14 +12,12 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 
 /**
- * Has the national tier record the headers that a region's sites offer. It is a group commit: one
- * batch is in flight, and a header that arrives after an idle interval is not delayed.
+ * Has the national tier record the headers that a region's sites offer, in batches.
  */
 public final class HeaderForwarder {
   static final int MAX_BATCH_SIZE = 256;
 
-  /** Equal to the interval of the region's own commits, which run in parallel with these. */
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  
 
   /** The call to the national leader. It must have a timeout. */
   @FunctionalInterface
@@ -30,72 +27,36 @@ public final class HeaderForwarder {
 
   private final Sender sender;
 
-  /** In order of arrival. A site that retries shares the result of its first call. */
-  private final Map<Offer, CompletableFuture<Offer>> pending = new LinkedHashMap<>();
-
-  private boolean running;
+  private long round;
+private @Nullable GroupCommit<Offer, HeaderBatchReply> commits;
 
   public HeaderForwarder(Sender sender) {
     this.sender = sender;
   }
 
   /** Completes once the offer's header is recorded, or else with a {@link RefusedException}. */
-  public synchronized CompletableFuture<?> forwardHeader(Offer offer) {
-    if (!running) {
-      running = true;
-      Thread.ofVirtual().name("header-forwarder").start(this::sendBatches);
+  public CompletableFuture<?> forwardHeader(Offer offer) {
+    if (commits == null || round != offer.getRound()) {
+      round = offer.getRound();
+      commits = new GroupCommit<>(this::sendOffers, _ -> 1, MAX_BATCH_SIZE);
     }
-    return pending.computeIfAbsent(offer, _ -> new CompletableFuture<>());
+    return commits.submit(offer).thenAccept(reply -> {
+      if (reply.getStaleHeadersList().contains(offer.getHeaders(0))) {
+        throw new RefusedException(Reason.STALE_TOTAL, "the header does not continue the site's highest header at the national tier");
+      }
+    });
   }
 
-  private void sendBatches() {
-    for (var results = takeBatch(); !results.isEmpty(); results = takeBatch()) {
-      long nextBatchNanos = System.nanoTime() + INTERVAL_NANOS;
-      sendBatch(results);
-      Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(nextBatchNanos - System.nanoTime()));
-    }
-  }
-
-  /** Removes the oldest offers that share a round. An empty result ends the sending thread. */
-  private synchronized Map<Offer, CompletableFuture<Offer>> takeBatch() {
-    long round = pending.keySet().stream().findFirst().map(Offer::getRound).orElse(0L);
-    Map<Offer, CompletableFuture<Offer>> results = new LinkedHashMap<>();
-    pending.entrySet().stream()
-        .filter(entry -> entry.getKey().getRound() == round)
-        .limit(MAX_BATCH_SIZE)
-        .forEach(entry -> results.put(entry.getKey(), entry.getValue()));
-    pending.keySet().removeAll(results.keySet());
-    running = !results.isEmpty();
-    return results;
-  }
-
-  private void sendBatch(Map<Offer, CompletableFuture<Offer>> results) {
-    HeaderBatch.Builder batch = HeaderBatch.newBuilder();
-    results
-        .keySet()
-        .forEach(offer -> batch.setRound(offer.getRound()).addHeaders(offer.getHeaders(0)));
-    RefusedException refusal;
+  
+  private List<HeaderBatchReply> sendOffers(List<Offer> offers) throws InterruptedException {
+    HeaderBatch.Builder batch = HeaderBatch.newBuilder().setRound(offers.getFirst().getRound());
+    offers.forEach(offer -> batch.addHeaders(offer.getHeaders(0)));
     try {
-      HeaderBatchReply reply = sender.sendBatch(batch.build());
-      results.forEach(
-          (offer, result) -> {
-            if (!reply.getStaleHeadersList().contains(offer.getHeaders(0))) {
-              result.complete(offer);
-            }
-          });
-      refusal =
-          new RefusedException(
-              Reason.STALE_TOTAL,
-              "the header does not continue the site's highest header at the national tier");
+      return Collections.nCopies(offers.size(), sender.sendBatch(batch.build()));
     } catch (RefusedException e) {
-      refusal = e;
-    } catch (InterruptedException | RuntimeException e) {
-      refusal =
-          new RefusedException(
-              Reason.BUSY, "the national tier has not recorded the header: " + e.getMessage());
-    }
-    for (CompletableFuture<Offer> result : results.values()) {
-      result.completeExceptionally(refusal); // No effect on a completed result.
+      throw e;
+    } catch (RuntimeException e) {
+      throw new RefusedException(Reason.BUSY, "the national tier has not recorded the header: " + e.getMessage());
     }
   }
 }

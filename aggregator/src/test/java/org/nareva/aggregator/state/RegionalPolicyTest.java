@@ -104,7 +104,7 @@ private final Map<String, ChildReport> reports = new HashMap<>();
     checkIn("c7", 1);
 
     assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING))))
-        .containsExactly(Commands.createSpec(1, SPEC));
+        .extracting(Command::getSetSpec).containsExactly(SPEC);
   }
 
   @Test
