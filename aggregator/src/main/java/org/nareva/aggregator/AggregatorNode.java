@@ -122,7 +122,7 @@ public final class AggregatorNode implements AutoCloseable {
     var binder = new MethodBinder();
     role.bindMethods(binder, authorizer);
     var subscriptions = new Subscriptions(replica, role, children);
-subscriptions.bindMethods(binder, authorizer);
+    subscriptions.bindMethods(binder, authorizer);
     new VersionHandlers(authorizer, versions).bindMethods(binder);
     new OperatorHandlers(replica, authorizer, rosters).bindMethods(binder);
     var statusHandlers = new StatusHandlers(replica, authorizer, role, children, handover);

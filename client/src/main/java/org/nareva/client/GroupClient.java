@@ -63,7 +63,7 @@ public final class GroupClient implements Upstream {
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
 
   /** A child that returns from an outage is heard within this time. */
-private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
   private final NodeConfig config;
   private final RosterFetcher rosters;
@@ -71,8 +71,6 @@ private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
   private final String selfId;
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final LeaderTracker tracker;
-
-  
 
   private volatile boolean closed;
 
@@ -123,8 +121,6 @@ private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
       fetch.join();
     }
   }
-
-  
 
   @Override
   public SpendRecord getSpend() throws InterruptedException {
@@ -236,8 +232,6 @@ private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
                 request.build(),
                 version -> number.isEmpty() || version.getNumber() == number.getAsLong()));
   }
-
-  
 
   /** Returns unverified records. */
   public VersionChain getVersionChain(ChainRequest request, Duration timeout)
@@ -406,6 +400,4 @@ private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
     String name = methodName + " from " + selfId + " to group " + groupId;
     return new Operation(name, tracker, () -> closed, MAX_RETRY_DELAY, timeout);
   }
-
-  
 }

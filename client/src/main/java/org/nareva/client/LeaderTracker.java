@@ -121,8 +121,8 @@ final class LeaderTracker {
   }
 
   /**
-   * Probes for a successor of a slow leader, at most once in each {@link #PROBE_INTERVAL}. The probe
-   * of the leader itself lets the transport detect a stalled connection.
+   * Probes for a successor of a slow leader, at most once in each {@link #PROBE_INTERVAL}. The
+   * probe of the leader itself lets the transport detect a stalled connection.
    */
   void probeForSuccessor() {
     long now = System.nanoTime();

@@ -33,15 +33,13 @@ public final class RegionClient implements Upstream {
 
   @Override
   public void subscribe(Subscriber subscriber) throws InterruptedException {
-getClient().subscribe(subscriber);
+    getClient().subscribe(subscriber);
   }
 
   @Override
   public SpendRecord getSpend() throws InterruptedException {
     return getClient().getSpend();
   }
-
-  
 
   @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package org.nareva.client;
 
 import com.google.common.collect.ComparisonChain;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -8,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Schedule;
@@ -54,7 +56,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
             .compare(view.getPhaseValue(), previous.getPhaseValue())
             .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
             .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
-            .result() > 0;
+            .result()
+        > 0;
   }
 
   public void start() {
@@ -64,6 +67,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   @Override
   public void close() {
     thread.interrupt();
+    // It may be storing a roster, which must not follow the release of the data directory.
+    if (thread.isAlive()) {
+      Uninterruptibles.joinUninterruptibly(thread, RETRY_DELAY);
+    }
   }
 
   /** Sends the edited report at once, if it differs. */
@@ -87,7 +94,9 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
 
   /** Returns whether the view's round had its spec before this subscription began. */
   public synchronized boolean isLate() {
-    return firstView != null && firstView.getRound() == view.getRound() && firstView.getPhase() != Phase.PHASE_OPEN;
+    return firstView != null
+        && firstView.getRound() == view.getRound()
+        && firstView.getPhase() != Phase.PHASE_OPEN;
   }
 
   /** Returns the {@link System#nanoTime} at which the view's round opened, as its leader claims. */
@@ -96,7 +105,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   }
 
   /** Returns the latest view, as soon as it satisfies {@code condition}. */
-  public synchronized RoundView awaitView(Predicate<RoundView> condition) throws InterruptedException {
+  public synchronized RoundView awaitView(Predicate<RoundView> condition)
+      throws InterruptedException {
     while (!condition.test(view)) {
       wait();
     }
@@ -104,7 +114,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   }
 
   /** Returns whether a round after {@code round} has opened within {@code timeout}. */
-  public synchronized boolean awaitRoundAfter(long round, Duration timeout) throws InterruptedException {
+  public synchronized boolean awaitRoundAfter(long round, Duration timeout)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (view.getRound() <= round && deadlineNanos - System.nanoTime() > 0) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
@@ -115,8 +126,12 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   @Override
   public synchronized ChildReport takeReport() {
     hasNewReport = false;
-    long intervalMillis = isSite ? chooseSiteIntervalMillis() : Schedule.REGION_HEARTBEAT_INTERVAL.toMillis();
-    return report.toBuilder().setSoftwareVersion(SoftwareVersion.CURRENT).setIntervalMillis((int) Math.max(1, intervalMillis)).build();
+    long intervalMillis =
+        isSite ? chooseSiteIntervalMillis() : Schedule.REGION_HEARTBEAT_INTERVAL.toMillis();
+    return report.toBuilder()
+        .setSoftwareVersion(SoftwareVersion.CURRENT)
+        .setIntervalMillis((int) Math.max(1, intervalMillis))
+        .build();
   }
 
   @Override
@@ -135,7 +150,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
       return;
     }
     if (next.getRound() > view.getRound()) {
-      openedAtNanos = answeredAtNanos - TimeUnit.MILLISECONDS.toNanos(Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
+      openedAtNanos =
+          answeredAtNanos
+              - TimeUnit.MILLISECONDS.toNanos(
+                  Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
       hasNewReport |= wasIdle;
       view = next;
     } else {
@@ -148,7 +166,9 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   /** The first idle interval is random, so that the leader keeps hearing some site. */
   private long chooseSiteIntervalMillis() {
     boolean wasDue = !wasIdle;
-    wasIdle = view.getRound() <= report.getFinishedRound() || view.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE;
+    wasIdle =
+        view.getRound() <= report.getFinishedRound()
+            || view.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE;
     if (!wasIdle) {
       return config.getRoster().getSettings().schedule().getHeartbeatInterval().toMillis();
     }

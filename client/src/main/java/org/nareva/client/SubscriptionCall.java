@@ -26,7 +26,8 @@ final class SubscriptionCall {
   private long lastRosterProbeNanos = System.nanoTime();
   private OptionalLong unansweredSinceNanos = OptionalLong.empty();
 
-  SubscriptionCall(Target target, Upstream.Subscriber subscriber, RosterFetcher rosters, Runnable onProgress) {
+  SubscriptionCall(
+      Target target, Upstream.Subscriber subscriber, RosterFetcher rosters, Runnable onProgress) {
     this.target = target;
     this.tracker = target.tracker();
     this.subscriber = subscriber;
@@ -36,7 +37,8 @@ final class SubscriptionCall {
 
   /** Returns once the leader or the route to it has changed. */
   void run() throws StatusException, InterruptedException {
-    try (var call = new ReplicaCall<>(target, AggregatorGrpc.getSubscribeMethod(), Operation.NO_TIMEOUT)) {
+    try (var call =
+        new ReplicaCall<>(target, AggregatorGrpc.getSubscribeMethod(), Operation.NO_TIMEOUT)) {
       while (!isSuperseded()) {
         if (call.canReceive()) {
           deliverView(call.receiveResponse());
@@ -45,7 +47,8 @@ final class SubscriptionCall {
         } else {
           tracker.waitUntil(
               () -> call.canReceive() || subscriber.hasNewReport() || isSuperseded(),
-              Comparators.min(checkAcknowledgement(), Duration.ofNanos(nextReportNanos - System.nanoTime())));
+              Comparators.min(
+                  checkAcknowledgement(), Duration.ofNanos(nextReportNanos - System.nanoTime())));
         }
       }
     }
@@ -53,7 +56,9 @@ final class SubscriptionCall {
 
   private boolean isSuperseded() {
     LeaderTracker.Leader leader = tracker.getLeader();
-    return leader != null && leader.term() >= target.term() && !leader.replica().equals(target.replica());
+    return leader != null
+        && leader.term() >= target.term()
+        && !leader.replica().equals(target.replica());
   }
 
   private void sendReport(ReplicaCall<ChildReport, RoundView> call) throws InterruptedException {

@@ -45,8 +45,6 @@ public interface Upstream extends AutoCloseable {
   /** Returns the aggregators' record of the calling site's spend. */
   SpendRecord getSpend() throws InterruptedException;
 
-  
-
   /**
    * Reserves {@code offer}, then uploads {@code payload} from the offset that the group has.
    *

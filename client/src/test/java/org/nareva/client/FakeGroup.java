@@ -46,7 +46,6 @@ final class FakeGroup implements AutoCloseable {
   volatile ByteString uploaded = ByteString.EMPTY;
   volatile Offer offer;
   volatile Receipt receipt;
-  
 
   private final CountDownLatch closed = new CountDownLatch(1);
   private final List<RpcServer> servers = new ArrayList<>();

@@ -60,7 +60,7 @@ class GroupClientTest {
   private BlobRef blob;
   private Offer offer;
   private Path payload;
-private NodeConfig site;
+  private NodeConfig site;
 
   @BeforeEach
   void startGroup() throws IOException {
@@ -74,7 +74,7 @@ private NodeConfig site;
     group = new FakeGroup(federation);
     group.electLeader(0, 1);
     site = federation.loadNode("region-0-site-0");
-client = new GroupClient(site, "region-0", List.of());
+    client = new GroupClient(site, "region-0", List.of());
 
     byte[] bytes = new byte[3 * MEBIBYTE + 17];
     new Random(1).nextBytes(bytes);
@@ -98,7 +98,6 @@ client = new GroupClient(site, "region-0", List.of());
     group.electLeader(2, 5);
 
     assertThat(fetchLeaderTerm()).isEqualTo(5);
-    
   }
 
   @Test

@@ -1,7 +1,6 @@
 package org.nareva.keyholder;
 
 import com.google.protobuf.ByteString;
-import java.security.KeyPair;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -60,7 +60,9 @@ public final class KeyHolderState {
       throw new RefusedException(
           Reason.ROUND_CLOSED, "round " + round + " is before round " + current.getRound());
     }
-    if (current == null || round > current.getRound() || current.predatesRoster(membership.get().roster())) {
+    if (current == null
+        || round > current.getRound()
+        || current.predatesRoster(membership.get().roster())) {
       if (current != null) {
         current.eraseKeyAndShares();
       }
@@ -92,7 +94,8 @@ public final class KeyHolderState {
             .setRosterVersion(membership.get().roster().getVersion());
     if (current != null) {
       status
-          .setRound(current.getRound()).setHasSpec(current.hasSpec())
+          .setRound(current.getRound())
+          .setHasSpec(current.hasSpec())
           .setKeyHash(Hashes.compute(current.getKeyDocument().getBody()))
           .setApproved(current.isApproved())
           .setUnmasked(current.isUnmasked());

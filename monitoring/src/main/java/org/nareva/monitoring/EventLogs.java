@@ -100,7 +100,6 @@ public final class EventLogs {
   private static void logEvent(Logger log, SiteEvent event) {
     long round = event.round();
     switch (event) {
-      
       case SiteEvent.Declined e ->
           log.warn("round {}: declined: {}", round, formatRefusal(e.refusal()));
       case SiteEvent.SpendInDoubt e ->

@@ -180,7 +180,6 @@ final class Group {
     // A replica that has restarted counts the round's time from its replay.
     leader.applyState(
         state, scheduler.random.nextInt(4) == 0 ? scheduler.getNowMillis() : openedAtMillis);
-    
   }
 
   private boolean isLeader(Leader candidate) {

@@ -33,14 +33,13 @@ import org.nareva.protocol.v1.SiteShares;
 /** One term of one replica. Mirrors the aggregator's leader loop, action runner and intake. */
 abstract class Leader {
   private static final int RETRY_DELAY_MILLIS = 100;
-private static final int MAX_WAKE_DELAY_MILLIS = 50;
+  private static final int MAX_WAKE_DELAY_MILLIS = 50;
 
   final String name;
   final World world;
   final Scheduler scheduler;
   final Group group;
   final Task loop;
-  
 
   /** The applied state. It stops advancing when this leader is deposed. */
   GroupState state = GroupTransitions.INITIAL_STATE;
@@ -50,8 +49,8 @@ private static final int MAX_WAKE_DELAY_MILLIS = 50;
 
   private final Map<Action, Task> runningActions = new LinkedHashMap<>();
   private final FailureDetector detector;
-private long clockSkewMillis;
-private long wakeAtMillis = Long.MAX_VALUE;
+  private long clockSkewMillis;
+  private long wakeAtMillis = Long.MAX_VALUE;
 
   Leader(World world, Group group, String name) {
     this.world = world;
@@ -59,12 +58,13 @@ private long wakeAtMillis = Long.MAX_VALUE;
     this.name = name;
     scheduler = world.scheduler;
     loop = new Task(scheduler);
-    detector = new FailureDetector(group.tier, world.roster.getSettings().schedule(), getNowNanos());
+    detector =
+        new FailureDetector(group.tier, world.roster.getSettings().schedule(), getNowNanos());
   }
 
   abstract List<String> getChildIds();
 
-abstract Set<Action> decideActions(Liveness liveness, PolicyClock clock);
+  abstract Set<Action> decideActions(Liveness liveness, PolicyClock clock);
 
   abstract CompletableFuture<?> performAction(Action action, Task task);
 
@@ -84,11 +84,13 @@ abstract Set<Action> decideActions(Liveness liveness, PolicyClock clock);
     long atMillis = scheduler.getNowMillis() + delayMillis;
     if (atMillis < wakeAtMillis) {
       wakeAtMillis = atMillis;
-      loop.runAfter(delayMillis, () -> {
-        if (wakeAtMillis == atMillis) {
-          evaluatePolicy();
-        }
-      });
+      loop.runAfter(
+          delayMillis,
+          () -> {
+            if (wakeAtMillis == atMillis) {
+              evaluatePolicy();
+            }
+          });
     }
   }
 
@@ -101,8 +103,11 @@ abstract Set<Action> decideActions(Liveness liveness, PolicyClock clock);
     }
     var clock = new PolicyClock(getNowNanos() + TimeUnit.MILLISECONDS.toNanos(clockSkewMillis));
     Schedule schedule = world.roster.getSettings().schedule();
-    reconcileActions(decideActions(detector.classifyChildren(getChildIds(), state.getRound(), schedule, clock), clock));
-    scheduleEvaluation(clockSkewMillis == 0 ? clock.getTimeToDeadline().toMillis() + 1 : RETRY_DELAY_MILLIS);
+    reconcileActions(
+        decideActions(
+            detector.classifyChildren(getChildIds(), state.getRound(), schedule, clock), clock));
+    scheduleEvaluation(
+        clockSkewMillis == 0 ? clock.getTimeToDeadline().toMillis() + 1 : RETRY_DELAY_MILLIS);
   }
 
   private void recordActivity(String childId) {
@@ -129,10 +134,8 @@ abstract Set<Action> decideActions(Liveness liveness, PolicyClock clock);
       phaseStartedAtMillis = scheduler.getNowMillis();
     }
     state = next;
-raiseSignal();
+    raiseSignal();
   }
-
-  
 
   final CompletableFuture<GroupState> commitCommand(Command command) {
     return group.proposeCommand(this, command);
@@ -143,7 +146,8 @@ raiseSignal();
     if (detector.recordReport(childId, report, getNowNanos())) {
       raiseSignal();
     }
-    return CompletableFuture.completedFuture(Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId));
+    return CompletableFuture.completedFuture(
+        Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId));
   }
 
   /** Returns whether the offer is already accepted. */

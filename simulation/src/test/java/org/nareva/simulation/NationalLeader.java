@@ -72,7 +72,11 @@ final class NationalLeader extends Leader {
         state,
         new NationalPolicy.Inputs(
             world.roster,
-            keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null, liveness, TimeUnit.MILLISECONDS.toNanos(openedAtMillis), TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis), clock));
+            keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
+            liveness,
+            TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
+            TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),
+            clock));
   }
 
   @Override
@@ -127,7 +131,7 @@ final class NationalLeader extends Leader {
           keyRound = round;
           List<Signed> heldKeys = List.copyOf(keys.values());
           keyReport = new PaidRounds.KeyReport(heldKeys, countLostKeys(keys));
-raiseSignal();
+          raiseSignal();
           return collectKeys(round, task).thenApply(_ -> true);
         });
   }
@@ -135,7 +139,7 @@ raiseSignal();
   /** A holder that has restarted answers with another key than that of the spec. */
   private int countLostKeys(Map<Integer, Signed> keysByHolderIndex) {
     if (state.getRound().getNumber() != keyRound || state.getRound().getSpec().isEmpty()) {
-return 0;
+      return 0;
     }
     RoundSpec spec = world.verifySpec(state.getRound().getSpec());
     return (int)

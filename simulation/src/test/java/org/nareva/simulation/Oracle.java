@@ -82,8 +82,7 @@ final class Oracle {
   }
 
   void recordHighestHeader(String siteId, Signed header) {
-    reportedTotals.put(
-        siteId, parseMessage(Header.parser(), header.getBody()).getTotalSpent());
+    reportedTotals.put(siteId, parseMessage(Header.parser(), header.getBody()).getTotalSpent());
   }
 
   void recordArtifacts(ByteString version, ByteString manifest, int[] aggregate) {

@@ -28,7 +28,7 @@ final class RegionalLeader extends Leader {
   private static final int HEARTBEAT_INTERVAL_MILLIS = 200;
 
   private ChildReport report = ChildReport.getDefaultInstance();
-private RegionalPolicy.Inputs inputs;
+  private RegionalPolicy.Inputs inputs;
   private RoundView nationalView = RoundView.getDefaultInstance();
 
   RegionalLeader(World world, Group group, String name) {
@@ -43,7 +43,9 @@ private RegionalPolicy.Inputs inputs;
 
   @Override
   Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
-    inputs = new RegionalPolicy.Inputs(world.roster, group.id, nationalView, /* isLate= */ false, liveness);
+    inputs =
+        new RegionalPolicy.Inputs(
+            world.roster, group.id, nationalView, /* isLate= */ false, liveness);
     report = RegionalPolicy.createReport(state.getRound(), inputs);
     return RegionalPolicy.decide(state.getRound(), inputs);
   }
@@ -53,7 +55,8 @@ private RegionalPolicy.Inputs inputs;
     return switch ((Action.Regional) action) {
       case Action.CopyVersionFiles _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
-      case Action.FetchModelAndOpen _ -> commitCommand(addBaseVersion(RegionalPolicy.createOpening(inputs)));
+      case Action.FetchModelAndOpen _ ->
+          commitCommand(addBaseVersion(RegionalPolicy.createOpening(inputs)));
       case Action.ForwardShares _ -> CompletableFuture.completedFuture(null); // It commits nothing.
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round(), task);
     };
@@ -104,11 +107,12 @@ private RegionalPolicy.Inputs inputs;
     loop.runOperation(
         () ->
             loop.callWithRetry(
-                name + " Report", () -> world.national.discoverLeader().handleReport(group.id, report)),
+                name + " Report",
+                () -> world.national.discoverLeader().handleReport(group.id, report)),
         view -> {
           if (RoundSubscription.isLater(view, nationalView)) {
-nationalView = view;
-raiseSignal();
+            nationalView = view;
+            raiseSignal();
           }
           loop.runAfter(HEARTBEAT_INTERVAL_MILLIS, this::sendHeartbeats);
         },

@@ -58,7 +58,7 @@ final class SimulatedSite {
   private Task worker;
   private LedgerState ledger;
   private RoundView view;
-private ChildReport outcome;
+  private ChildReport outcome;
   private RoundProgress progress;
   private int drawCount;
 
@@ -80,7 +80,7 @@ private ChildReport outcome;
     heartbeat = new Task(scheduler);
     worker = new Task(scheduler);
     view = RoundView.getDefaultInstance();
-outcome = ChildReport.getDefaultInstance();
+    outcome = ChildReport.getDefaultInstance();
     ledger = LedgerState.EMPTY;
     getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
     if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
@@ -91,21 +91,30 @@ outcome = ChildReport.getDefaultInstance();
 
   private void sendHeartbeats() {
     boolean isWilling = machine.isWilling(ledger, RoundProgress.start(Long.MAX_VALUE));
-    ChildReport report = outcome.toBuilder().setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0)).build();
+    ChildReport report =
+        outcome.toBuilder()
+            .setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0))
+            .build();
     heartbeat.runOperation(
-        () -> heartbeat.callWithRetry(id + " Report", () -> region.discoverLeader().handleReport(id, report)),
+        () ->
+            heartbeat.callWithRetry(
+                id + " Report", () -> region.discoverLeader().handleReport(id, report)),
         answer -> {
           if (RoundSubscription.isLater(answer, view)) {
             adoptView(world.adversary.rewriteView(member, answer));
           }
-          heartbeat.runAfter(scheduler.random.nextInt(HEARTBEAT_INTERVAL_MILLIS), this::sendHeartbeats);
+          heartbeat.runAfter(
+              scheduler.random.nextInt(HEARTBEAT_INTERVAL_MILLIS), this::sendHeartbeats);
         },
         scheduler::reportException);
   }
 
   private void adoptView(RoundView later) {
     boolean newRound = later.getRound() > view.getRound();
-    view = scheduler.injectFault(Fault.HIDE_HIGHEST_HEADER, id) ? later.toBuilder().clearHighestHeader().build() : later;
+    view =
+        scheduler.injectFault(Fault.HIDE_HIGHEST_HEADER, id)
+            ? later.toBuilder().clearHighestHeader().build()
+            : later;
     world.oracle.recordHighestHeader(id, view.getHighestHeader());
     if (scheduler.mutation == Mutation.SKIP_ADOPTION) {
       view = view.toBuilder().clearHighestHeader().build();
@@ -136,7 +145,6 @@ outcome = ChildReport.getDefaultInstance();
           "%s round=%d total=%d %s", id, progress.round(), ledger.totalSpent(), actionName);
     }
     switch (action) {
-      
       case SiteAction.Adopt adopt -> {
         scheduler.incrementCounter("header adopted");
         insertEntry(new LedgerEntry(LedgerEntry.Origin.ADOPTED, adopt.header(), "", null));
@@ -148,10 +156,10 @@ outcome = ChildReport.getDefaultInstance();
       case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
       case SiteAction.Decline decline -> declineRound(new RefusedException(decline.refusal()));
       case SiteAction.Finish _ -> {
- if (!SiteStateMachine.isClosed(progress.round(), view)) {
- outcome = ChildReport.newBuilder().setFinishedRound(progress.round()).build();
- }
-}
+        if (!SiteStateMachine.isClosed(progress.round(), view)) {
+          outcome = ChildReport.newBuilder().setFinishedRound(progress.round()).build();
+        }
+      }
     }
   }
 
@@ -159,8 +167,6 @@ outcome = ChildReport.getDefaultInstance();
     progress = next;
     scheduleAction();
   }
-
-  
 
   private void recordRelease(SiteAction.Draw draw) {
     RoundSpec spec = draw.spec();
@@ -239,11 +245,13 @@ outcome = ChildReport.getDefaultInstance();
     scheduler.traceEvent("%s declines round %d: %s", id, progress.round(), refusal.getReason());
     scheduler.incrementCounter("site declined: " + refusal.getReason());
     if (refusal.getReason() != Reason.ROUND_CLOSED) {
-      outcome = ChildReport.newBuilder().setFinishedRound(progress.round()).setRefusal(refusal.getRefusal()).build();
+      outcome =
+          ChildReport.newBuilder()
+              .setFinishedRound(progress.round())
+              .setRefusal(refusal.getRefusal())
+              .build();
     }
   }
-
-  
 
   private void insertEntry(LedgerEntry entry) {
     ledger = ledger.withEntry(entry);

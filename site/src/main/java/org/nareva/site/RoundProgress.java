@@ -16,20 +16,17 @@ public record RoundProgress(
     RecordsState records,
     boolean mayTrain,
     boolean checksModelFirst,
-    
     @Nullable BlobRef model) {
   public static RoundProgress start(long round) {
-    return new RoundProgress(round, RecordsState.CURRENT, /* mayTrain= */ true, /* checksModelFirst= */ false, null);
+    return new RoundProgress(
+        round, RecordsState.CURRENT, /* mayTrain= */ true, /* checksModelFirst= */ false, null);
   }
 
   RoundProgress withRecords(RecordsState state) {
-    return new RoundProgress(round, state, mayTrain, checksModelFirst,  model);
+    return new RoundProgress(round, state, mayTrain, checksModelFirst, model);
   }
 
-  
-
   public RoundProgress withModel(BlobRef downloadedModel) {
-    return new RoundProgress(
-        round, records, mayTrain, checksModelFirst,  downloadedModel);
+    return new RoundProgress(round, records, mayTrain, checksModelFirst, downloadedModel);
   }
 }

@@ -37,12 +37,10 @@ final class RoundWorker implements Runnable {
     this.site = site;
     NodeConfig config = site.config();
     this.settings = config.getRoster().getSettings();
-    this.stateMachine =
-        site.createStateMachine();
-this.startNanos = site.subscription().getOpenedAtNanos();
+    this.stateMachine = site.createStateMachine();
+    this.startNanos = site.subscription().getOpenedAtNanos();
     this.round = round;
-    this.progress =
-        site.createProgress(round);
+    this.progress = site.createProgress(round);
   }
 
   /** Returns whether a receipt may be in transit. */
@@ -66,7 +64,7 @@ this.startNanos = site.subscription().getOpenedAtNanos();
       // The round has closed or the node is stopping. This thread ends in either case.
     }
     recordNote();
-site.precomputation().startDrawing(round + 1);
+    site.precomputation().startDrawing(round + 1);
     RoundView view = site.subscription().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
@@ -80,34 +78,32 @@ site.precomputation().startDrawing(round + 1);
   private void performActions() throws IOException, InterruptedException {
     emitEvent(new SiteEvent.RoundOpened(round));
     SpendRecovery.reconcileLedger(site, round);
-site.updateCheckIn();
+    site.updateCheckIn();
     while (true) {
       checkInterrupt();
       RoundView view = site.subscription().getView();
       progress = progress.withRecords(site.getRecordsState());
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
-        
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
         case SiteAction.Download download -> downloadModel(download.model());
         case SiteAction.AwaitSpec _ -> {
- site.updateCheckIn();
- site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
-}
+          site.updateCheckIn();
+          site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
+        }
         case SiteAction.Draw draw -> drawRelease(draw);
         case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
         case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
         case SiteAction.Finish _ -> {
           if (!SiteStateMachine.isClosed(round, view)) {
- outcomeReported = true;
- site.subscription().updateReport(report -> report.setFinishedRound(round).clearRefusal());
-}
+            outcomeReported = true;
+            site.subscription()
+                .updateReport(report -> report.setFinishedRound(round).clearRefusal());
+          }
           return;
         }
       }
     }
   }
-
-  
 
   private void adoptHeader(Signed header) throws IOException, InterruptedException {
     PlatformTask.run(() -> site.ledger().adoptHeader(header));

@@ -7,7 +7,6 @@ import org.nareva.protocol.v1.Signed;
 
 /** The next step of a site's round, as {@link SiteStateMachine} decides it. */
 public sealed interface SiteAction {
-  
 
   /** Commit the site's own earlier {@code header} to the ledger. */
   record Adopt(Signed header) implements SiteAction {}

@@ -30,13 +30,21 @@ record SiteContext(
 
   /** Returns the site's present condition, as at the start of {@code round}. */
   RoundProgress createProgress(long round) {
-    return new RoundProgress(round, getRecordsState(), unpaidTrainingLimit.allowsTraining(System.nanoTime()), training.isLastModelRefused(), null);
+    return new RoundProgress(
+        round,
+        getRecordsState(),
+        unpaidTrainingLimit.allowsTraining(System.nanoTime()),
+        training.isLastModelRefused(),
+        null);
   }
 
   /** Tells the region whether the site would draw a release for the next spec. */
   void updateCheckIn() throws IOException {
-    boolean isWilling = ledger.isReconciled() && createStateMachine().isWilling(ledger.getState(), createProgress(Long.MAX_VALUE));
-    subscription.updateReport(report -> report.setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0)));
+    boolean isWilling =
+        ledger.isReconciled()
+            && createStateMachine().isWilling(ledger.getState(), createProgress(Long.MAX_VALUE));
+    subscription.updateReport(
+        report -> report.setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0)));
   }
 
   RecordsState getRecordsState() {

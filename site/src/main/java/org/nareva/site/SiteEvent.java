@@ -19,8 +19,6 @@ public sealed interface SiteEvent {
   /** Work on the round starts, or resumes after a restart. Nothing has been sent for it yet. */
   record RoundOpened(long round) implements SiteEvent {}
 
-  
-
   /** The site sits the round out, and is about to tell its region. */
   record Declined(long round, Refusal refusal) implements SiteEvent {}
 

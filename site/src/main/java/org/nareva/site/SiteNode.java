@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running site. It has three virtual threads: the subscription, a worker for the open round, and a
- * supervisor that ends each worker before it deletes that round's payload and starts the next. A
+ * A running site. It has three virtual threads: the subscription, a worker for the open round, and
+ * a supervisor that ends each worker before it deletes that round's payload and starts the next. A
  * platform thread monitors its records file, if it has one.
  */
 public final class SiteNode implements AutoCloseable {
@@ -42,12 +42,12 @@ public final class SiteNode implements AutoCloseable {
   private static final Duration RECEIPT_GRACE = Duration.ofSeconds(1);
 
   private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(15);
-private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
+  private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
 
   private final SiteContext site;
   private final String siteId;
   private final DirectoryLock lock;
-  
+
   private final Thread supervisorThread;
   private final Optional<Thread> monitorThread;
 
@@ -55,7 +55,7 @@ private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
     this.site = site;
     this.siteId = site.config().getSelf().id();
     this.lock = lock;
-    
+
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
     monitorThread =
         site.recordsMonitor()
@@ -182,7 +182,7 @@ private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
   public void close() {
     stopThread(supervisorThread);
     site.subscription().close();
-site.precomputation().stopDrawing();
+    site.precomputation().stopDrawing();
     monitorThread.ifPresent(SiteNode::stopThread);
     site.training().close();
     try (lock) {
@@ -199,7 +199,7 @@ site.precomputation().stopDrawing();
         site.precomputation().startDrawing(closedRound + 1);
         reconcileBetweenRounds(closedRound);
         awaitRoundAfter(closedRound);
-RoundView view = site.subscription().getView();
+        RoundView view = site.subscription().getView();
         closedRound = view.getRound();
         if (!SiteStateMachine.isClosed(view.getRound(), view)) {
           deletePayloads(view.getRound() - 1);

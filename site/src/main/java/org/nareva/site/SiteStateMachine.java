@@ -21,11 +21,10 @@ import org.nareva.protocol.v1.Version;
 /**
  * A site's decisions, as a pure function of its ledger, its region's view and its progress.
  *
- * <p>The view is untrusted. Whatever it says, {@link SiteAction.Draw} is
- * returned only for an open round above every round in the ledger, after the region's highest
- * header is adopted, for a valid spec within the site's own policy and cap. {@link
- * SiteAction.Deliver} is returned only for a ledger entry, so nothing is sent before its spend is
- * durable.
+ * <p>The view is untrusted. Whatever it says, {@link SiteAction.Draw} is returned only for an open
+ * round above every round in the ledger, after the region's highest header is adopted, for a valid
+ * spec within the site's own policy and cap. {@link SiteAction.Deliver} is returned only for a
+ * ledger entry, so nothing is sent before its spend is durable.
  */
 public final class SiteStateMachine {
 
@@ -79,7 +78,9 @@ public final class SiteStateMachine {
     }
     LedgerEntry lastEntry = ledger.lastEntry();
     if (lastEntry != null && ledger.getLastRound() == progress.round()) {
-      return lastEntry.receipt() == null ? new SiteAction.Deliver(lastEntry) : new SiteAction.Finish();
+      return lastEntry.receipt() == null
+          ? new SiteAction.Deliver(lastEntry)
+          : new SiteAction.Finish();
     }
     try {
       return decideNewRelease(ledger, view, progress);
@@ -88,17 +89,15 @@ public final class SiteStateMachine {
     }
   }
 
-  
-
   private SiteAction decideNewRelease(LedgerState ledger, RoundView view, RoundProgress progress) {
     if (view.hasChildRefusal()) {
-throw new RefusedException(view.getChildRefusal());
-}
-checkEligibility(ledger, progress);
-if (progress.checksModelFirst() && progress.model() == null) {
+      throw new RefusedException(view.getChildRefusal());
+    }
+    checkEligibility(ledger, progress);
+    if (progress.checksModelFirst() && progress.model() == null) {
       return decideDownload(view);
     }
-    
+
     // A header that the ledger covers is not verified: its key may have left the roster.
     if (view.hasHighestHeader() && ledger.isBehind(SiteHeader.parse(view.getHighestHeader()))) {
       verifyOwnHeader(view.getHighestHeader());
@@ -125,7 +124,7 @@ if (progress.checksModelFirst() && progress.model() == null) {
     return new SiteAction.Download(view.getModel());
   }
 
-private void checkEligibility(LedgerState ledger, RoundProgress progress) {
+  private void checkEligibility(LedgerState ledger, RoundProgress progress) {
     SpendDoubt doubt = ledger.getOpenDoubt();
     if (doubt != null) {
       throw new RefusedException(
@@ -143,7 +142,7 @@ private void checkEligibility(LedgerState ledger, RoundProgress progress) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION, "the site's policy does not accept the patient unit");
     }
-// The cost is unknown before the spec. A site that joins must be able to pay any valid one.
+    // The cost is unknown before the spec. A site that joins must be able to pay any valid one.
     if (maxCost > cap - ledger.totalSpent()) {
       throw new RefusedException(
           Reason.BUDGET_EXHAUSTED,
@@ -157,7 +156,7 @@ private void checkEligibility(LedgerState ledger, RoundProgress progress) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION, "too many recent rounds closed while the site was training");
     }
-    }
+  }
 
   private void verifyOwnHeader(Signed signedHeader) {
     Header header = SiteHeader.verifyEarlierSignature(signedHeader, roster);

@@ -50,12 +50,12 @@ final class FakeRegion implements Upstream {
   private SpendRecord spendRecord = SpendRecord.getDefaultInstance();
   private Stall stall = Stall.NONE;
   private boolean stalled;
-private volatile Thread subscriberThread;
+  private volatile Thread subscriberThread;
 
   synchronized void publishView(RoundView nextView, ByteString servedModel) {
     view = nextView;
     model = servedModel;
-LockSupport.unpark(subscriberThread);
+    LockSupport.unpark(subscriberThread);
     notifyAll();
   }
 
@@ -75,12 +75,20 @@ LockSupport.unpark(subscriberThread);
   }
 
   synchronized Reason awaitDecline(long round) throws InterruptedException {
-    waitUntil(() -> !reports.isEmpty() && reports.getLast().getFinishedRound() == round && reports.getLast().hasRefusal());
+    waitUntil(
+        () ->
+            !reports.isEmpty()
+                && reports.getLast().getFinishedRound() == round
+                && reports.getLast().hasRefusal());
     return reports.getLast().getRefusal().getReason();
   }
 
   synchronized void awaitCheckIn(int siteCount) throws InterruptedException {
-    waitUntil(() -> !reports.isEmpty() && reports.getLast().hasCheckIn() && reports.getLast().getCheckIn().getSiteCount() == siteCount);
+    waitUntil(
+        () ->
+            !reports.isEmpty()
+                && reports.getLast().hasCheckIn()
+                && reports.getLast().getCheckIn().getSiteCount() == siteCount);
   }
 
   @Override
@@ -94,7 +102,8 @@ LockSupport.unpark(subscriberThread);
   }
 
   private synchronized void exchangeMessages(Subscriber subscriber) throws InterruptedException {
-    subscriber.handleView(highestHeader == null ? view : view.toBuilder().setHighestHeader(highestHeader).build());
+    subscriber.handleView(
+        highestHeader == null ? view : view.toBuilder().setHighestHeader(highestHeader).build());
     acknowledgedView = view;
     if (subscriber.hasNewReport()) {
       reports.add(subscriber.takeReport());

@@ -88,13 +88,7 @@ class SiteRoundTest {
     assertThat(site.getEvents(SiteEvent.class))
         .extracting(event -> event.getClass().getSimpleName())
         .containsExactly(
-            "RoundOpened",
-            
-            "ModelDownloaded",
-            "Trained",
-            "ReleaseDrawn",
-            "Recorded",
-            "Delivered");
+            "RoundOpened", "ModelDownloaded", "Trained", "ReleaseDrawn", "Recorded", "Delivered");
   }
 
   @Test

@@ -43,7 +43,6 @@ class SiteStateMachineTest {
   private LedgerState ledger = LedgerState.EMPTY;
   private RoundView view = validView;
   private RoundProgress progress = RoundProgress.start(5).withModel(validView.getModel());
-  
 
   @BeforeAll
   static void createFederation(@TempDir Path directory) {
@@ -170,7 +169,10 @@ class SiteStateMachineTest {
 
   @Test
   void declinesWhenBarred() {
-    view = view.toBuilder().setChildRefusal(RefusedException.createRefusal(Reason.SITE_BARRED, "")).build();
+    view =
+        view.toBuilder()
+            .setChildRefusal(RefusedException.createRefusal(Reason.SITE_BARRED, ""))
+            .build();
     assertDeclined(Reason.SITE_BARRED);
   }
 

@@ -11,7 +11,8 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.storage.BlobId;
 
 /**
- * Proposes the commands that arrive during a commit as one log entry, because an entry costs each replica far more than a command does.
+ * Proposes the commands that arrive during a commit as one log entry, because an entry costs each
+ * replica far more than a command does.
  */
 final class CommandBatcher {
   /** A batch of this size admits no further command. */
@@ -27,7 +28,8 @@ final class CommandBatcher {
 
   private final Proposer proposer;
   private final GroupCommit<Proposal, ByteString> commits =
-      new GroupCommit<>(this::commitBatch, proposal -> proposal.command().getSerializedSize(), FULL_BATCH_SIZE);
+      new GroupCommit<>(
+          this::commitBatch, proposal -> proposal.command().getSerializedSize(), FULL_BATCH_SIZE);
 
   CommandBatcher(Proposer proposer) {
     this.proposer = proposer;
@@ -45,7 +47,9 @@ final class CommandBatcher {
       envelope.addBatch(proposal.command());
       payloads.addAll(proposal.payloads());
     }
-    byte[] result = LocalReplica.awaitResult(proposer.propose(envelope.build().toByteArray(), payloads));
-    return Rounds.parseCommitted(BatchResult.parser(), ByteString.copyFrom(result)).getResultsList();
+    byte[] result =
+        LocalReplica.awaitResult(proposer.propose(envelope.build().toByteArray(), payloads));
+    return Rounds.parseCommitted(BatchResult.parser(), ByteString.copyFrom(result))
+        .getResultsList();
   }
 }

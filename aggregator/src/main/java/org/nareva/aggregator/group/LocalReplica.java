@@ -52,8 +52,6 @@ public final class LocalReplica implements AutoCloseable {
   /** National replicas are far apart, and a region's link sends this much again quickly. */
   private static final long NATIONAL_MAJORITY_LAG = 8 << 20;
 
-  
-
   public final NodeConfig config;
   public final Tier tier;
   public final AppliedState applied;
@@ -76,7 +74,7 @@ public final class LocalReplica implements AutoCloseable {
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
-batcher = new CommandBatcher(group::propose);
+    batcher = new CommandBatcher(group::propose);
     confirmation = new TermConfirmation(group::getTerm, applied);
   }
 
@@ -176,15 +174,14 @@ batcher = new CommandBatcher(group::propose);
     Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
     byte[] result =
         awaitResult(
-            command.hasRecordHeaders() || !command.getChildId().isEmpty() ? batcher.propose(stamped, payloads)
+            command.hasRecordHeaders() || !command.getChildId().isEmpty()
+                ? batcher.propose(stamped, payloads)
                 : group.propose(stamped.toByteArray(), payloads));
     if (result.length > 0) {
       throw new RefusedException(
           Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
     }
   }
-
-  
 
   /** Returns a state that reflects every commit before this call. */
   public GroupState readLinearizable() throws InterruptedException {

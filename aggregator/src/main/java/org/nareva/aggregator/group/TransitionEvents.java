@@ -30,7 +30,9 @@ final class TransitionEvents {
         }
         if (!round.getSpec().isEmpty()) {
           Spec spec = Rounds.parseSpec(round);
-          events.add(new AggregatorEvent.SpecCommitted(number, spec.getFloor(), spec.getSigma(), spec.getModulus()));
+          events.add(
+              new AggregatorEvent.SpecCommitted(
+                  number, spec.getFloor(), spec.getSigma(), spec.getModulus()));
         }
       }
       case ACCEPT ->

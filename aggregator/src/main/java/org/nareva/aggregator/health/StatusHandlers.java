@@ -55,7 +55,7 @@ public final class StatusHandlers {
     boolean isMonitor = caller.role() == Role.NATIONAL || caller.role() == Role.OPERATOR;
     if (!isMonitor) {
       var _ = role.getChildId(caller);
-children.recordProbe();
+      children.recordProbe();
     }
     return isMonitor ? createStatus() : createLeaderStatus().build();
   }
@@ -71,7 +71,7 @@ children.recordProbe();
     Round round = state.getRound();
     ReplicaStatus.Builder status = createLeaderStatus();
     Collection<ChildReport> reports = children.getReports().values();
-status.setConnectedChildren(reports.size());
+    status.setConnectedChildren(reports.size());
     if (replica.tier == Tier.NATIONAL) {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
       OpeningPolicy.findDelayCause(state).ifPresent(status::setDelayCause);
@@ -84,7 +84,10 @@ status.setConnectedChildren(reports.size());
     return status
         .setReady(status.getReady() && replica.group.hasAllPayloads())
         .setView(Rounds.createView(round))
-        .setCheckedInSites(round.getSpec().isEmpty() ? reports.stream().mapToInt(report -> report.getCheckIn().getSiteCount()).sum() : Rounds.countCheckedInSites(round))
+        .setCheckedInSites(
+            round.getSpec().isEmpty()
+                ? reports.stream().mapToInt(report -> report.getCheckIn().getSiteCount()).sum()
+                : Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
         .addAllRecentRounds(state.getRecentRoundsList())
         .setLatestVersion(Math.max(0, state.getVersionsCount() - 1))

@@ -35,19 +35,24 @@ public final class LeaderLoop implements AutoCloseable {
   private final Uploads uploads;
   private final WarmUp warmUp;
   private final ChildMonitor children;
-private final Subscriptions subscriptions;
+  private final Subscriptions subscriptions;
   private final ActionRunner runner;
   private final Thread thread;
 
   public LeaderLoop(
-      LocalReplica replica, TierRole role, RunningSum sum, Uploads uploads, ChildMonitor children, Subscriptions subscriptions) {
+      LocalReplica replica,
+      TierRole role,
+      RunningSum sum,
+      Uploads uploads,
+      ChildMonitor children,
+      Subscriptions subscriptions) {
     this.replica = replica;
     this.role = role;
     this.sum = sum;
     this.uploads = uploads;
     warmUp = new WarmUp(replica);
     this.children = children;
-this.subscriptions = subscriptions;
+    this.subscriptions = subscriptions;
     runner = new ActionRunner(this::perform, replica.listener);
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
@@ -74,7 +79,7 @@ this.subscriptions = subscriptions;
     Action startTerm =
         new Action.Propose(Commands.forRound(0).setStartTerm(Commands.MARKER).build());
     long activeSinceNanos = System.nanoTime();
-    
+
     role.setLeading(true);
     try {
       while (replica.group.isLeader() && replica.group.getTerm() == term) {
@@ -83,14 +88,15 @@ this.subscriptions = subscriptions;
         try {
           AppliedState.TimedState timed = replica.applied.getCurrent();
           Liveness liveness = children.classifyChildren(term, timed.state().getRound(), clock);
-          Set<Action> actions = new HashSet<>(role.decide(timed, activeSinceNanos, liveness, clock));
+          Set<Action> actions =
+              new HashSet<>(role.decide(timed, activeSinceNanos, liveness, clock));
           actions.add(startTerm);
           runner.reconcile(actions);
-subscriptions.publishView(timed, clock);
+          subscriptions.publishView(timed, clock);
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Decide", e));
           Thread.sleep(RETRY_DELAY);
-continue;
+          continue;
         }
         uploads.abortStale();
         Duration timeout = Comparators.min(clock.getTimeToDeadline(), MAX_WAIT);
@@ -102,8 +108,8 @@ continue;
     } finally {
       runner.reconcile(Set.of());
       role.setLeading(false);
-subscriptions.endAll();
-children.endTerm();
+      subscriptions.endAll();
+      children.endTerm();
       replica.listener.accept(new AggregatorEvent.LeadershipChanged(false, term));
     }
   }

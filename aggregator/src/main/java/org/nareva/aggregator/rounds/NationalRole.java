@@ -65,10 +65,9 @@ import org.nareva.protocol.v1.SignedVersion;
 
 /** The national tier: its children are regions, and it drives the key holders. */
 public final class NationalRole implements TierRole {
-  
 
   private final LocalReplica replica;
-  
+
   private final ShareRelay shareRelay;
   private final VersionPublisher versionPublisher;
   private final NationalVersions versions;
@@ -84,10 +83,9 @@ public final class NationalRole implements TierRole {
   private final Witnesses witnesses;
   private final ContinuityProbe continuity;
   private final RoundKeyMonitor keys;
-  
 
-  public NationalRole(LocalReplica replica,  RunningSum sum) {
-    
+  public NationalRole(LocalReplica replica, RunningSum sum) {
+
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
     keys = new RoundKeyMonitor(replica, keyHolders);
@@ -130,8 +128,6 @@ public final class NationalRole implements TierRole {
           return ShareBatchReply.getDefaultInstance();
         });
 
-    
-
     binder.bindUnary(
         AggregatorGrpc.getSignVersionMethod(),
         request -> {
@@ -173,16 +169,18 @@ public final class NationalRole implements TierRole {
     return shareRelay.verifyHeaders(childId, offer.getHeadersList(), spec);
   }
 
-  
-
   @Override
   public Optional<RoundView> createView(GroupState state) {
-    boolean needsBase = state.getRound().getNumber() > 0 && !Rounds.isAtLeast(state.getRound().getPhase(), Phase.PHASE_SEALED);
-    if (!replica.confirmation.isConfirmed() || (needsBase && !PaidRounds.isBaseVersionServed(state))) {
+    boolean needsBase =
+        state.getRound().getNumber() > 0
+            && !Rounds.isAtLeast(state.getRound().getPhase(), Phase.PHASE_SEALED);
+    if (!replica.confirmation.isConfirmed()
+        || (needsBase && !PaidRounds.isBaseVersionServed(state))) {
       return Optional.empty();
     }
     SignedVersion base = state.getRecovery().getWitnessed().getHead().getVersion();
-    return Optional.of(Rounds.createView(state.getRound()).toBuilder().setBaseVersion(base).build());
+    return Optional.of(
+        Rounds.createView(state.getRound()).toBuilder().setBaseVersion(base).build());
   }
 
   @Override
@@ -192,9 +190,7 @@ public final class NationalRole implements TierRole {
 
   @Override
   public Set<Action> decide(
-      AppliedState.TimedState timed,
-      long activeSinceNanos,
-      Liveness liveness, PolicyClock clock) {
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     if (!replica.confirmation.isConfirmed()) {
       return replica.confirmation.needsRecovery()
           ? Set.of(new Action.Recover(replica.group.getTerm()))
@@ -228,9 +224,13 @@ public final class NationalRole implements TierRole {
       // RosterUpdates is about to adopt the committed roster, or to commit this one.
       return Set.of();
     }
-    long inPhaseSinceNanos = activeSinceNanos + Math.max(0, timed.phaseStartedAtNanos() - activeSinceNanos);
+    long inPhaseSinceNanos =
+        activeSinceNanos + Math.max(0, timed.phaseStartedAtNanos() - activeSinceNanos);
     PaidRounds.KeyReport keyReport = keys.getReport(NationalPolicy.getKeyRound(timed.state()));
-    return NationalPolicy.decide(timed.state(), new NationalPolicy.Inputs(roster, keyReport, liveness, timed.openedAtNanos(), inPhaseSinceNanos, clock));
+    return NationalPolicy.decide(
+        timed.state(),
+        new NationalPolicy.Inputs(
+            roster, keyReport, liveness, timed.openedAtNanos(), inPhaseSinceNanos, clock));
   }
 
   @Override

@@ -43,7 +43,9 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
@@ -52,32 +54,31 @@ import org.nareva.storage.BlobId;
 /** A region: its children are sites, and it is itself a child of the national tier. */
 public final class RegionalRole implements TierRole {
   /** How long an acknowledgement proves a connection. An upload can delay the next by seconds. */
-private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(4);
 
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
 
-  
-
   private final LocalReplica replica;
-  
+
   private final SummarySender summaries;
   private final RegionalVersions versions;
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
+
   /** Each term starts with no view, so a restarted region offers no spec on its own authority. */
   private volatile RoundSubscription subscription;
 
   private volatile Liveness liveness = new Liveness(Map.of(), Set.of(), Set.of());
 
-  public RegionalRole(LocalReplica replica,  RunningSum sum) {
+  public RegionalRole(LocalReplica replica, RunningSum sum) {
     this.replica = replica;
-    
+
     regionId = replica.config.getSelf().group();
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     subscription = new RoundSubscription(replica.config, national, () -> {});
-headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
+    headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
   }
@@ -143,31 +144,29 @@ headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEO
 
   @Override
   public boolean mayOfferSpec(Round round, long subscribedAtNanos) {
-RoundView view = subscription.getView();
-return view.getPhase() == Phase.PHASE_COLLECTING && view.getSpec().equals(round.getSpec());
+    RoundView view = subscription.getView();
+    return view.getPhase() == Phase.PHASE_COLLECTING && view.getSpec().equals(round.getSpec());
   }
 
   @Override
   public void setLeading(boolean leading) {
     subscription.close();
     if (leading) {
-      subscription = new RoundSubscription(replica.config, national, replica.applied.stateChanged::raise);
+      subscription =
+          new RoundSubscription(replica.config, national, replica.applied.stateChanged::raise);
       subscription.start();
     }
   }
 
   @Override
   public Set<Action> decide(
-      AppliedState.TimedState timed,
-      long activeSinceNanos,
-      Liveness liveness, PolicyClock clock) {
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     Round round = timed.state().getRound();
     this.liveness = liveness;
     RegionalPolicy.Inputs inputs = getInputs();
     ChildReport report = RegionalPolicy.createReport(round, inputs);
     subscription.updateReport(_ -> report.toBuilder());
-    return Sets.union(RegionalPolicy.decide(round, inputs),
-        Set.of(new Action.CopyVersionFiles()));
+    return Sets.union(RegionalPolicy.decide(round, inputs), Set.of(new Action.CopyVersionFiles()));
   }
 
   @Override
@@ -203,10 +202,12 @@ return view.getPhase() == Phase.PHASE_COLLECTING && view.getSpec().equals(round.
   }
 
   private RegionalPolicy.Inputs getInputs() {
-    return new RegionalPolicy.Inputs(replica.getRoster(), regionId, subscription.getView(), subscription.isLate(), liveness);
+    return new RegionalPolicy.Inputs(
+        replica.getRoster(), regionId, subscription.getView(), subscription.isLate(), liveness);
   }
 
-  private void fetchModelAndOpen(Action.FetchModelAndOpen fetch) throws IOException, InterruptedException {
+  private void fetchModelAndOpen(Action.FetchModelAndOpen fetch)
+      throws IOException, InterruptedException {
     BlobRef model = fetch.model();
     BlobId id = Blobs.toId(model);
     try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {

@@ -26,7 +26,8 @@ final class RoundKeyMonitor {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
-  private record TimedReport(long round, long rosterVersion, PaidRounds.KeyReport report, long requestedAtNanos) {}
+  private record TimedReport(
+      long round, long rosterVersion, PaidRounds.KeyReport report, long requestedAtNanos) {}
 
   private final LocalReplica replica;
   private final KeyHolders keyHolders;
@@ -41,7 +42,8 @@ final class RoundKeyMonitor {
   PaidRounds.@Nullable KeyReport getReport(long round) {
     TimedReport timed = latest;
     return timed != null
-            && timed.round() == round && timed.rosterVersion() == replica.getRoster().getVersion()
+            && timed.round() == round
+            && timed.rosterVersion() == replica.getRoster().getVersion()
             && System.nanoTime() - timed.requestedAtNanos() < REPORT_VALIDITY.toNanos()
         ? timed.report()
         : null;
@@ -50,7 +52,9 @@ final class RoundKeyMonitor {
   /** Returns whether a request made since {@code sinceNanos} has confirmed the round's spec. */
   boolean confirmsSpec(Round round, long sinceNanos) {
     TimedReport timed = latest;
-    return timed != null && timed.requestedAtNanos() - sinceNanos >= 0 && PaidRounds.confirmsSpec(round, getReport(round.getNumber()));
+    return timed != null
+        && timed.requestedAtNanos() - sinceNanos >= 0
+        && PaidRounds.confirmsSpec(round, getReport(round.getNumber()));
   }
 
   /** Fetches the keys for the spec of {@code round}, until the thread is interrupted. */
@@ -60,14 +64,15 @@ final class RoundKeyMonitor {
     for (long attempt = 1; ; attempt++) {
       long startNanos = System.nanoTime();
       long rosterVersion = replica.getRoster().getVersion();
-Duration linger = usesShortLinger ? SHORT_LINGER : KeyHolders.KEY_TIMEOUT;
+      Duration linger = usesShortLinger ? SHORT_LINGER : KeyHolders.KEY_TIMEOUT;
       List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
       // A refresh must not drop a holder that has already answered, and is only slow.
       usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
       // Each key missing from the spec is one failure fewer that the round survives, so a holder
       // that was only slow is asked a second time.
       if (attempt > 1 || keys.size() == Roster.KEY_HOLDER_COUNT) {
-        publishReport(new TimedReport(round, rosterVersion, new PaidRounds.KeyReport(keys, 0), startNanos));
+        publishReport(
+            new TimedReport(round, rosterVersion, new PaidRounds.KeyReport(keys, 0), startNanos));
       }
       Thread.sleep(usesShortLinger ? RETRY_DELAY : REFRESH_INTERVAL);
     }
@@ -83,13 +88,14 @@ Duration linger = usesShortLinger ? SHORT_LINGER : KeyHolders.KEY_TIMEOUT;
       Map<Signed, Boolean> isHeldByKey = keyHolders.checkRoundKeys(spec);
       List<Signed> keys = List.copyOf(Maps.filterValues(isHeldByKey, isHeld -> isHeld).keySet());
       var report = new PaidRounds.KeyReport(keys, isHeldByKey.size() - keys.size());
-      publishReport(new TimedReport(spec.getRound(), spec.getMessage().getRosterVersion(), report, startNanos));
+      publishReport(
+          new TimedReport(
+              spec.getRound(), spec.getMessage().getRosterVersion(), report, startNanos));
     }
   }
 
   private void publishReport(TimedReport report) {
     latest = report;
     replica.applied.stateChanged.raise();
-    
   }
 }

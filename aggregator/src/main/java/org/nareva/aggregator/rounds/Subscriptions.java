@@ -49,7 +49,10 @@ public final class Subscriptions {
     binder.bindMethod(
         AggregatorGrpc.getSubscribeMethod(),
         ServerCalls.asyncBidiStreamingCall(
-            response -> openStream(authorizer.requireChildAtLeader(), (ServerCallStreamObserver<RoundView>) response)));
+            response ->
+                openStream(
+                    authorizer.requireChildAtLeader(),
+                    (ServerCallStreamObserver<RoundView>) response)));
   }
 
   /** Sends the view of {@code timed} on each stream that lacks it. */
@@ -57,7 +60,8 @@ public final class Subscriptions {
     Optional<RoundView> view = role.createView(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
     for (Stream stream : streams.values()) {
-      if (stream.rosterVersion != rosterVersion || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
+      if (stream.rosterVersion != rosterVersion
+          || clock.hasElapsed(stream.openedAtNanos, MAX_STREAM_AGE)) {
         // The child then asks every replica, which also shows it a new roster.
         stream.end(Reason.NOT_LEADER, "the subscription must be authorized again");
       } else if (view.isPresent()) {
@@ -130,8 +134,10 @@ public final class Subscriptions {
       boolean sendsSpec =
           sentSpecRound != round.getNumber()
               && !round.getSpec().isEmpty()
-              && (round.getPhase() != Phase.PHASE_COLLECTING || role.mayOfferSpec(round, openedAtNanos));
-      boolean isSent = !sendsSpec && sentRound == round.getNumber() && sentPhase == round.getPhase();
+              && (round.getPhase() != Phase.PHASE_COLLECTING
+                  || role.mayOfferSpec(round, openedAtNanos));
+      boolean isSent =
+          !sendsSpec && sentRound == round.getNumber() && sentPhase == round.getPhase();
       if (isSent || ended || !response.isReady()) {
         return;
       }

@@ -68,9 +68,7 @@ public interface TierRole extends AutoCloseable {
    * @param clock every comparison of times must use it, since it schedules the next call
    */
   Set<Action> decide(
-      AppliedState.TimedState timed,
-      long activeSinceNanos,
-      Liveness liveness, PolicyClock clock);
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock);
 
   /** Returns the gRPC service that only this tier offers. */
   BindableService getService();

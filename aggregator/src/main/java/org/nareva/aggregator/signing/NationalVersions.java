@@ -50,8 +50,6 @@ public final class NationalVersions implements VersionSource {
     return chain.build();
   }
 
-  
-
   private ByteString readRecord(OptionalLong number) throws InterruptedException {
     replica.requireReady();
     GroupState state = replica.getState();

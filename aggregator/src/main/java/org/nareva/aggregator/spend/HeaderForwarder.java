@@ -11,13 +11,9 @@ import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 
-/**
- * Has the national tier record the headers that a region's sites offer, in batches.
- */
+/** Has the national tier record the headers that a region's sites offer, in batches. */
 public final class HeaderForwarder {
   static final int MAX_BATCH_SIZE = 256;
-
-  
 
   /** The call to the national leader. It must have a timeout. */
   @FunctionalInterface
@@ -28,7 +24,7 @@ public final class HeaderForwarder {
   private final Sender sender;
 
   private long round;
-private @Nullable GroupCommit<Offer, HeaderBatchReply> commits;
+  private @Nullable GroupCommit<Offer, HeaderBatchReply> commits;
 
   public HeaderForwarder(Sender sender) {
     this.sender = sender;
@@ -40,14 +36,18 @@ private @Nullable GroupCommit<Offer, HeaderBatchReply> commits;
       round = offer.getRound();
       commits = new GroupCommit<>(this::sendOffers, _ -> 1, MAX_BATCH_SIZE);
     }
-    return commits.submit(offer).thenAccept(reply -> {
-      if (reply.getStaleHeadersList().contains(offer.getHeaders(0))) {
-        throw new RefusedException(Reason.STALE_TOTAL, "the header does not continue the site's highest header at the national tier");
-      }
-    });
+    return commits
+        .submit(offer)
+        .thenAccept(
+            reply -> {
+              if (reply.getStaleHeadersList().contains(offer.getHeaders(0))) {
+                throw new RefusedException(
+                    Reason.STALE_TOTAL,
+                    "the header does not continue the site's highest header at the national tier");
+              }
+            });
   }
 
-  
   private List<HeaderBatchReply> sendOffers(List<Offer> offers) throws InterruptedException {
     HeaderBatch.Builder batch = HeaderBatch.newBuilder().setRound(offers.getFirst().getRound());
     offers.forEach(offer -> batch.addHeaders(offer.getHeaders(0)));
@@ -56,7 +56,8 @@ private @Nullable GroupCommit<Offer, HeaderBatchReply> commits;
     } catch (RefusedException e) {
       throw e;
     } catch (RuntimeException e) {
-      throw new RefusedException(Reason.BUSY, "the national tier has not recorded the header: " + e.getMessage());
+      throw new RefusedException(
+          Reason.BUSY, "the national tier has not recorded the header: " + e.getMessage());
     }
   }
 }

@@ -30,7 +30,10 @@ final class ChildTransitions {
     int count = Math.min(command.getCheckedInSiteCountsCount(), round.getChildrenCount());
     for (int index = 0; index < count; index++) {
       if (command.getCheckedInSiteCounts(index) > 0) {
-        round.getChildrenBuilder(index).setAnswered(true).setCheckedInSiteCount(command.getCheckedInSiteCounts(index));
+        round
+            .getChildrenBuilder(index)
+            .setAnswered(true)
+            .setCheckedInSiteCount(command.getCheckedInSiteCounts(index));
       }
     }
     return state.toBuilder().setRound(round).build();

@@ -58,11 +58,19 @@ public final class Commands {
     List<Command> declines = new ArrayList<>();
     for (Child child : round.getChildrenList()) {
       ChildReport report = liveness.getReport(child.getId());
-      if (report.getFinishedRound() == round.getNumber() && Rounds.isUndecided(child) && !Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+      if (report.getFinishedRound() == round.getNumber()
+          && Rounds.isUndecided(child)
+          && !Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
         // Only a group that was restored from a backup can lack an acceptance that has a receipt.
-        Refusal refusal = report.hasRefusal() ? report.getRefusal()
-            : RefusedException.createRefusal(Reason.PAYLOAD_LOST, "the payload was deleted after its receipt");
-        var answer = ChildAnswer.newBuilder().setRefusal(refusal).setExhaustedSiteCount(report.getCheckIn().getExhaustedSiteCount());
+        Refusal refusal =
+            report.hasRefusal()
+                ? report.getRefusal()
+                : RefusedException.createRefusal(
+                    Reason.PAYLOAD_LOST, "the payload was deleted after its receipt");
+        var answer =
+            ChildAnswer.newBuilder()
+                .setRefusal(refusal)
+                .setExhaustedSiteCount(report.getCheckIn().getExhaustedSiteCount());
         declines.add(forChild(round.getNumber(), child.getId()).setAnswer(answer).build());
       }
     }

@@ -34,7 +34,9 @@ public final class FailureDetector {
    */
   private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
 
-  /** A leader that hears no child at all may be the one that is cut off, and waits this much more. */
+  /**
+   * A leader that hears no child at all may be the one that is cut off, and waits this much more.
+   */
   private static final Duration OUTAGE_MARGIN = Duration.ofSeconds(10);
 
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
@@ -92,11 +94,15 @@ public final class FailureDetector {
   public boolean recordActivity(String childId, long nowNanos) {
     ChildState child = getChild(childId);
     boolean isNews =
-        !child.wasHeard || child.suspectedAtNanos.isPresent() || nowNanos - lastMessageNanos > getTimeout().toNanos() / 2;
+        !child.wasHeard
+            || child.suspectedAtNanos.isPresent()
+            || nowNanos - lastMessageNanos > getTimeout().toNanos() / 2;
     long intervalNanos = getInterval().toNanos();
     long delayNanos = Math.max(0, nowNanos - child.silentSinceNanos - intervalNanos);
     long punctualNanos = Math.max(0, nowNanos - child.heardAtNanos - delayNanos);
-    child.delayNanos = Math.min(Math.max(delayNanos, child.delayNanos - punctualNanos / 2), MAX_COMMON_MARGIN_NANOS);
+    child.delayNanos =
+        Math.min(
+            Math.max(delayNanos, child.delayNanos - punctualNanos / 2), MAX_COMMON_MARGIN_NANOS);
     if (!child.wasHeard) {
       child.wasHeard = true;
       lastArrivalNanos = nowNanos;
@@ -110,9 +116,15 @@ public final class FailureDetector {
   /** Records a heartbeat, and returns whether that may change the classification. */
   public boolean recordReport(String childId, ChildReport report, long nowNanos) {
     ChildState child = getChild(childId);
-    boolean isNews = !isConnected(child, nowNanos) || !report.getCheckIn().equals(child.report.getCheckIn()) || report.hasCheckIn() != child.report.hasCheckIn() || report.getFinishedRound() != child.report.getFinishedRound();
+    boolean isNews =
+        !isConnected(child, nowNanos)
+            || !report.getCheckIn().equals(child.report.getCheckIn())
+            || report.hasCheckIn() != child.report.hasCheckIn()
+            || report.getFinishedRound() != child.report.getFinishedRound();
     isNews |= recordActivity(childId, nowNanos);
-    Duration interval = Comparators.min(Duration.ofMillis(report.getIntervalMillis()), Schedule.IDLE_HEARTBEAT_INTERVAL);
+    Duration interval =
+        Comparators.min(
+            Duration.ofMillis(report.getIntervalMillis()), Schedule.IDLE_HEARTBEAT_INTERVAL);
     child.restartSilence(nowNanos + Math.max(0, interval.minus(getInterval()).toNanos()));
     child.report = report;
     child.isSubscribed = true;
@@ -127,11 +139,12 @@ public final class FailureDetector {
   /** Returns the latest report of each connected child. */
   public Map<String, ChildReport> getReports(long nowNanos) {
     Map<String, ChildReport> reports = new HashMap<>();
-    children.forEach((id, child) -> {
-      if (isConnected(child, nowNanos)) {
-        reports.put(id, child.report);
-      }
-    });
+    children.forEach(
+        (id, child) -> {
+          if (isConnected(child, nowNanos)) {
+            reports.put(id, child.report);
+          }
+        });
     return reports;
   }
 
@@ -139,17 +152,28 @@ public final class FailureDetector {
     return Map.copyOf(
         Maps.transformValues(
             Maps.filterValues(children, child -> child.wasHeard),
-            child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report.getSoftwareVersion())));
+            child ->
+                new Contact(
+                    Duration.ofNanos(nowNanos - child.heardAtNanos),
+                    child.report.getSoftwareVersion())));
   }
 
   /** Returns the silences for a successor, without the time in which no child was heard. */
   public Silences exportSilences(List<String> childIds, long nowNanos) {
-    long endNanos = nowNanos - Math.max(0, nowNanos - lastMessageNanos - CONFIRMATION_DELAY.toNanos());
-    Silences.Builder silences = Silences.newBuilder().setRound(roundNumber).setChildrenHash(childIds.hashCode());
+    long endNanos =
+        nowNanos - Math.max(0, nowNanos - lastMessageNanos - CONFIRMATION_DELAY.toNanos());
+    Silences.Builder silences =
+        Silences.newBuilder().setRound(roundNumber).setChildrenHash(childIds.hashCode());
     for (String childId : childIds) {
       ChildState child = getChild(childId);
-      silences.addUnheardMillis(child.wasHeard ? Math.max(0, TimeUnit.NANOSECONDS.toMillis(endNanos - child.heardAtNanos)) : -1);
-      silences.addSilenceMillis(Math.max(-Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis(), TimeUnit.NANOSECONDS.toMillis(endNanos - child.silentSinceNanos)));
+      silences.addUnheardMillis(
+          child.wasHeard
+              ? Math.max(0, TimeUnit.NANOSECONDS.toMillis(endNanos - child.heardAtNanos))
+              : -1);
+      silences.addSilenceMillis(
+          Math.max(
+              -Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis(),
+              TimeUnit.NANOSECONDS.toMillis(endNanos - child.silentSinceNanos)));
     }
     return silences.build();
   }
@@ -165,13 +189,18 @@ public final class FailureDetector {
     for (int index = 0; index < childIds.size(); index++) {
       ChildState child = getChild(childIds.get(index));
       child.wasHeard = silences.getUnheardMillis(index) >= 0;
-      child.silentSinceNanos = startNanos - TimeUnit.MILLISECONDS.toNanos(silences.getSilenceMillis(index));
-      child.heardAtNanos = startNanos - TimeUnit.MILLISECONDS.toNanos(Math.max(silences.getUnheardMillis(index), silences.getSilenceMillis(index)));
+      child.silentSinceNanos =
+          startNanos - TimeUnit.MILLISECONDS.toNanos(silences.getSilenceMillis(index));
+      child.heardAtNanos =
+          startNanos
+              - TimeUnit.MILLISECONDS.toNanos(
+                  Math.max(silences.getUnheardMillis(index), silences.getSilenceMillis(index)));
     }
   }
 
   /** Classifies {@code childIds}, and registers their next timeout with {@code clock}. */
-  public Liveness classifyChildren(List<String> childIds, Round round, Schedule currentSchedule, PolicyClock clock) {
+  public Liveness classifyChildren(
+      List<String> childIds, Round round, Schedule currentSchedule, PolicyClock clock) {
     schedule = currentSchedule;
     List<ChildState> states = childIds.stream().map(this::getChild).toList();
     if (roundNumber != round.getNumber()) {
@@ -181,19 +210,22 @@ public final class FailureDetector {
     }
     boolean isDerived = schedule.siteTimeout() == null;
     boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
-    long commonMarginNanos = computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
+    long commonMarginNanos =
+        computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
     Set<String> silentIds = new HashSet<>();
     Set<String> absentIds = new HashSet<>();
     for (int index = 0; index < states.size(); index++) {
       ChildState child = states.get(index);
       boolean mayBeStarting = isStartingUp && !child.wasHeard;
-      if (!isSilent(child, commonMarginNanos, clock) || (mayBeStarting && !clock.hasElapsed(lastArrivalNanos, ARRIVAL_TIMEOUT))) {
+      if (!isSilent(child, commonMarginNanos, clock)
+          || (mayBeStarting && !clock.hasElapsed(lastArrivalNanos, ARRIVAL_TIMEOUT))) {
         continue;
       }
       silentIds.add(childIds.get(index));
       if (!isDerived
           || (clock.hasElapsed(child.heardAtNanos, ABSENCE_TIMEOUT)
-              && clock.hasElapsed(roundStartNanos, mayBeStarting ? STARTUP_TIMEOUT : getTimeout()))) {
+              && clock.hasElapsed(
+                  roundStartNanos, mayBeStarting ? STARTUP_TIMEOUT : getTimeout()))) {
         absentIds.add(childIds.get(index));
       }
     }
@@ -203,14 +235,20 @@ public final class FailureDetector {
   /** A subscribed child learns of the opening at once, and any other by its next heartbeat. */
   private void startRound(ChildState child) {
     child.delayNanos = 0;
-    if (schedule.siteTimeout() != null || roundStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
-      long idleNanos = child.isSubscribed ? 0 : Math.max(0, child.silentSinceNanos - roundStartNanos);
+    if (schedule.siteTimeout() != null
+        || roundStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
+      long idleNanos =
+          child.isSubscribed ? 0 : Math.max(0, child.silentSinceNanos - roundStartNanos);
       child.restartSilence(roundStartNanos + idleNanos);
     }
   }
 
   private boolean isSilent(ChildState child, long commonMarginNanos, PolicyClock clock) {
-    Duration timeout = getTimeout().plusNanos(Math.max(commonMarginNanos, computeMarginNanos(child.delayNanos, MAX_OWN_MARGIN_NANOS)));
+    Duration timeout =
+        getTimeout()
+            .plusNanos(
+                Math.max(
+                    commonMarginNanos, computeMarginNanos(child.delayNanos, MAX_OWN_MARGIN_NANOS)));
     if (child.suspectedAtNanos.isEmpty()) {
       if (!clock.hasElapsed(child.silentSinceNanos, timeout.minus(CONFIRMATION_DELAY))) {
         return false;
@@ -219,7 +257,8 @@ public final class FailureDetector {
     }
     boolean hearsOthers = lastMessageNanos - child.silentSinceNanos > CONFIRMATION_DELAY.toNanos();
     return clock.hasElapsed(child.suspectedAtNanos.getAsLong(), CONFIRMATION_DELAY)
-        && clock.hasElapsed(child.silentSinceNanos, hearsOthers ? timeout : timeout.plus(OUTAGE_MARGIN));
+        && clock.hasElapsed(
+            child.silentSinceNanos, hearsOthers ? timeout : timeout.plus(OUTAGE_MARGIN));
   }
 
   /** Returns twice the part of a delay that exceeds one heartbeat interval, up to a limit. */
@@ -229,7 +268,12 @@ public final class FailureDetector {
 
   /** Returns the upper quartile, so that a few slow children extend only their own timeouts. */
   private static long computeCommonDelayNanos(List<ChildState> states) {
-    long[] delays = states.stream().filter(child -> child.isSubscribed).mapToLong(child -> child.delayNanos).sorted().toArray();
+    long[] delays =
+        states.stream()
+            .filter(child -> child.isSubscribed)
+            .mapToLong(child -> child.delayNanos)
+            .sorted()
+            .toArray();
     return delays.length == 0 ? 0 : delays[delays.length * 3 / 4];
   }
 
@@ -238,14 +282,19 @@ public final class FailureDetector {
     return child.isSubscribed && nowNanos - child.heardAtNanos < validity.toNanos();
   }
 
-  /** A child of which nothing is known may be idle, and notice this leader at its next heartbeat. */
+  /**
+   * A child of which nothing is known may be idle, and notice this leader at its next heartbeat.
+   */
   private ChildState getChild(String childId) {
-    return children.computeIfAbsent(childId, _ -> {
-      var child = new ChildState();
-      child.heardAtNanos = startNanos;
-      child.silentSinceNanos = startNanos + (tier == Tier.REGIONAL ? Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos() : 0);
-      return child;
-    });
+    return children.computeIfAbsent(
+        childId,
+        _ -> {
+          var child = new ChildState();
+          child.heardAtNanos = startNanos;
+          child.silentSinceNanos =
+              startNanos + (tier == Tier.REGIONAL ? Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos() : 0);
+          return child;
+        });
   }
 
   private Duration getTimeout() {
@@ -253,6 +302,8 @@ public final class FailureDetector {
   }
 
   private Duration getInterval() {
-    return tier == Tier.NATIONAL ? Schedule.REGION_HEARTBEAT_INTERVAL : schedule.getHeartbeatInterval();
+    return tier == Tier.NATIONAL
+        ? Schedule.REGION_HEARTBEAT_INTERVAL
+        : schedule.getHeartbeatInterval();
   }
 }

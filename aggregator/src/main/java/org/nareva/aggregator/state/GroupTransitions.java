@@ -56,9 +56,12 @@ public final class GroupTransitions {
     return switch (command.getKindCase()) {
       case START_TERM -> SpendTransitions.recordTermStart(tier, state);
       case INITIALIZE -> saveInitialVersion(state, command.getInitialize());
-      case OPEN -> ChildTransitions.recordCheckIns(openRound(tier, state, round, command.getOpen()), command);
+      case OPEN ->
+          ChildTransitions.recordCheckIns(
+              openRound(tier, state, round, command.getOpen()), command);
       case ANSWER -> ChildTransitions.recordAnswer(tier, state, command);
-      case SET_SPEC -> ChildTransitions.recordCheckIns(setSpec(state, round, command.getSetSpec()), command);
+      case SET_SPEC ->
+          ChildTransitions.recordCheckIns(setSpec(state, round, command.getSetSpec()), command);
       case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
       case RECORD_HEADERS -> SpendTransitions.recordHeaders(state, command.getRecordHeaders());
       case ACCEPT -> ChildTransitions.acceptPayload(state, command);
@@ -127,7 +130,8 @@ public final class GroupTransitions {
     Round.Builder round =
         Round.newBuilder()
             .setNumber(number)
-            .setPhase(open.getSpec().isEmpty() ? Phase.PHASE_OPEN : Phase.PHASE_COLLECTING).setSpec(open.getSpec())
+            .setPhase(open.getSpec().isEmpty() ? Phase.PHASE_OPEN : Phase.PHASE_COLLECTING)
+            .setSpec(open.getSpec())
             .setRosterVersion(open.getRosterVersion())
             .setModel(open.getModel())
             .putAllSuspendedSites(

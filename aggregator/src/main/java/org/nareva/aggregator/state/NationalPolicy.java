@@ -42,7 +42,10 @@ public final class NationalPolicy {
   public record Inputs(
       Roster roster,
       PaidRounds.@Nullable KeyReport keyReport,
-      Liveness liveness, long openedAtNanos, long inPhaseSinceNanos, PolicyClock clock) {
+      Liveness liveness,
+      long openedAtNanos,
+      long inPhaseSinceNanos,
+      PolicyClock clock) {
     boolean isOpenFor(Duration duration) {
       return clock.hasElapsed(openedAtNanos, duration);
     }
@@ -82,23 +85,29 @@ public final class NationalPolicy {
       }
       default -> {
         command = Optional.empty();
-        if (OpeningPolicy.isOpeningDue(state, inputs.roster(), inputs.openedAtNanos(), inputs.clock())) {
+        if (OpeningPolicy.isOpeningDue(
+            state, inputs.roster(), inputs.openedAtNanos(), inputs.clock())) {
           actions.add(new Action.CollectKeys(getKeyRound(state)));
           command = Optional.ofNullable(inputs.keyReport()).map(_ -> createOpening(state, inputs));
         }
       }
     }
     command.map(Action.Propose::new).ifPresent(actions::add);
-Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add(new Action.Propose(decline)));
+    Commands.createDeclines(round, inputs.liveness())
+        .forEach(decline -> actions.add(new Action.Propose(decline)));
     return actions;
   }
 
   /** Returns the round in progress, or else the next. */
   public static long getKeyRound(GroupState state) {
-    return Rounds.isInProgress(state.getRound()) ? state.getRound().getNumber() : OpeningPolicy.getPreviousRound(state) + 1;
+    return Rounds.isInProgress(state.getRound())
+        ? state.getRound().getNumber()
+        : OpeningPolicy.getPreviousRound(state) + 1;
   }
 
-  /** The opening has the spec if the check-ins that were made ahead are complete and still apply. */
+  /**
+   * The opening has the spec if the check-ins that were made ahead are complete and still apply.
+   */
   private static Command createOpening(GroupState state, Inputs inputs) {
     Command open =
         Commands.createNationalOpen(
@@ -114,7 +123,9 @@ Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add
             && previous.getBarredSitesList().equals(round.getBarredSitesList())
             && previous.getSuspendedSitesMap().equals(round.getSuspendedSitesMap());
     return hasSameTerms && hasAllCheckIns(round, previous.getNumber(), inputs)
-        ? createSpec(opened, Rounds.parseSpec(previous), inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open)
+        ? createSpec(opened, Rounds.parseSpec(previous), inputs)
+            .map(spec -> Commands.attachSpec(open, spec))
+            .orElse(open)
         : open;
   }
 
@@ -141,26 +152,42 @@ Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add
     Optional<Refusal> obstacle = findObstacle(state, inputs);
     // That roster may replace the missing nodes, and a round without a spec has cost nothing.
     boolean hasPendingRoster = Rosters.getLast(state).getVersion() > round.getRosterVersion();
-    if (obstacle.isPresent() && (deadlinePassed || (hasPendingRoster && inputs.isOpenFor(schedule.getMaxCheckInWindow())))) {
+    if (obstacle.isPresent()
+        && (deadlinePassed
+            || (hasPendingRoster && inputs.isOpenFor(schedule.getMaxCheckInWindow())))) {
       return Optional.of(Commands.forRound(number).setRefuse(obstacle.get()).build());
     }
     if (deadlinePassed) {
-      return Optional.of(Commands.createRefusal(number, Reason.DEADLINE_MISSED, "no spec by the deadline"));
+      return Optional.of(
+          Commands.createRefusal(number, Reason.DEADLINE_MISSED, "no spec by the deadline"));
     }
-    Duration window = schedule.checkInWindow() == null && number > 1 ? CHECK_IN_WINDOW : schedule.getMaxCheckInWindow();
-    return isComplete || inputs.isOpenFor(window) ? createSpec(state, Spec.getDefaultInstance(), inputs) : Optional.empty();
+    Duration window =
+        schedule.checkInWindow() == null && number > 1
+            ? CHECK_IN_WINDOW
+            : schedule.getMaxCheckInWindow();
+    return isComplete || inputs.isOpenFor(window)
+        ? createSpec(state, Spec.getDefaultInstance(), inputs)
+        : Optional.empty();
   }
 
-  /** Sites draw their noise ahead, for the floor of {@code previous}, so a spec keeps it if it can. */
+  /**
+   * Sites draw their noise ahead, for the floor of {@code previous}, so a spec keeps it if it can.
+   */
   private static Optional<Command> createSpec(GroupState state, Spec previous, Inputs inputs) {
     Round round = state.getRound();
-    List<Integer> siteCounts = round.getChildrenList().stream().map(region -> countWillingSites(region, inputs)).toList();
+    List<Integer> siteCounts =
+        round.getChildrenList().stream().map(region -> countWillingSites(region, inputs)).toList();
     int checkedIn = siteCounts.stream().reduce(0, Integer::sum);
     PaidRounds.KeyReport keyReport = inputs.keyReport();
-    if (keyReport == null || !PaidRounds.isBaseVersionServed(state) || findObstacle(state, inputs).isPresent() || checkedIn < computeFloor(checkedIn, inputs)) {
+    if (keyReport == null
+        || !PaidRounds.isBaseVersionServed(state)
+        || findObstacle(state, inputs).isPresent()
+        || checkedIn < computeFloor(checkedIn, inputs)) {
       return Optional.empty();
     }
-    boolean keepsCount = checkedIn >= previous.getFloor() && Math.abs(checkedIn - previous.getCheckedIn()) <= SITE_COUNT_TOLERANCE * checkedIn;
+    boolean keepsCount =
+        checkedIn >= previous.getFloor()
+            && Math.abs(checkedIn - previous.getCheckedIn()) <= SITE_COUNT_TOLERANCE * checkedIn;
     ByteString spec =
         RoundSpec.create(
             inputs.roster(),
@@ -168,7 +195,10 @@ Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add
             Rounds.getLatestVersion(state),
             keepsCount ? previous.getCheckedIn() : checkedIn,
             keyReport.keys());
-    return Optional.of(Commands.createSpec(round.getNumber(), spec).toBuilder().addAllCheckedInSiteCounts(siteCounts).build());
+    return Optional.of(
+        Commands.createSpec(round.getNumber(), spec).toBuilder()
+            .addAllCheckedInSiteCounts(siteCounts)
+            .build());
   }
 
   /** Returns whether each region has a final count, made after it opened round {@code number}. */
@@ -185,13 +215,17 @@ Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add
   }
 
   private static int countWillingSites(Child region, Inputs inputs) {
-    int siteCount = Math.min(inputs.liveness().getReport(region.getId()).getCheckIn().getSiteCount(), region.getRosterSiteCount());
+    int siteCount =
+        Math.min(
+            inputs.liveness().getReport(region.getId()).getCheckIn().getSiteCount(),
+            region.getRosterSiteCount());
     return region.hasRefusal() || siteCount < Roster.MIN_REGION_SITES ? 0 : siteCount;
   }
 
   private static int countExhaustedSites(Round round, Child region, Inputs inputs) {
     CheckIn checkIn = inputs.liveness().getReport(region.getId()).getCheckIn();
-    int reportedCount = checkIn.getRound() == round.getNumber() ? checkIn.getExhaustedSiteCount() : 0;
+    int reportedCount =
+        checkIn.getRound() == round.getNumber() ? checkIn.getExhaustedSiteCount() : 0;
     return Math.clamp(reportedCount, region.getExhaustedSiteCount(), region.getRosterSiteCount());
   }
 
@@ -210,22 +244,23 @@ Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add
               "%d key holders answered; %d are required"
                   .formatted(report.keys().size(), Roster.KEY_THRESHOLD)));
     }
-    return WitnessQuorum.create(state, inputs.roster()).isWriteQuorum(inputs.liveness().reports().keySet())
+    return WitnessQuorum.create(state, inputs.roster())
+            .isWriteQuorum(inputs.liveness().reports().keySet())
         ? Optional.empty()
         : Optional.of(
             RefusedException.createRefusal(
                 Reason.TOO_FEW_REGIONS, "too few regions are connected to store a version"));
   }
 
-  
-
   private static Command refuseCheckIn(Round round, int checkedIn, int floor, Inputs inputs) {
-    int exhaustedSiteCount = Rounds.sumChildren(round, region -> countExhaustedSites(round, region, inputs));
+    int exhaustedSiteCount =
+        Rounds.sumChildren(round, region -> countExhaustedSites(round, region, inputs));
     int payableSiteCount =
         Rounds.sumChildren(
             round,
             region -> {
-              int siteCount = region.getRosterSiteCount() - countExhaustedSites(round, region, inputs);
+              int siteCount =
+                  region.getRosterSiteCount() - countExhaustedSites(round, region, inputs);
               return siteCount >= Roster.MIN_REGION_SITES ? siteCount : 0;
             });
     // An absent site may still be able to pay, so only the declines count towards finishing.
@@ -314,6 +349,4 @@ Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add
               : region.getRosterSiteCount();
         });
   }
-
-  
 }

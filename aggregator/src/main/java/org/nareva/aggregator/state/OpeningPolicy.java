@@ -47,7 +47,8 @@ public final class OpeningPolicy {
   }
 
   /** Returns whether a round should open, if the previous one did at {@code openedAtNanos}. */
-static boolean isOpeningDue(GroupState state, Roster roster, long openedAtNanos, PolicyClock clock) {
+  static boolean isOpeningDue(
+      GroupState state, Roster roster, long openedAtNanos, PolicyClock clock) {
     if (!state.getPauseCause().isEmpty()
         || !PaidRounds.isBaseVersionServed(state)
         || findFinishCause(state, roster).isPresent()) {

@@ -22,9 +22,14 @@ public final class PaidRounds {
 
   private PaidRounds() {}
 
-  /** Returns whether the latest version is signed under the active roster, on a national majority, and witnessed. */
+  /**
+   * Returns whether the latest version is signed under the active roster, on a national majority,
+   * and witnessed.
+   */
   public static boolean isBaseVersionServed(GroupState state) {
-    return WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L) && state.getRecovery().getWitnessed().getRosterVersion() >= Rosters.getActive(state).getVersion();
+    return WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L)
+        && state.getRecovery().getWitnessed().getRosterVersion()
+            >= Rosters.getActive(state).getVersion();
   }
 
   /** Returns whether {@code report} confirms enough keys of the spec of {@code round} to unmask. */

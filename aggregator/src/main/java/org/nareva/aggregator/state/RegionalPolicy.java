@@ -26,9 +26,10 @@ public final class RegionalPolicy {
    * What the leader knows beyond the replicated state.
    *
    * @param nationalView the newest view received from the national tier
- * @param isLate whether that round had its spec before this leader subscribed
+   * @param isLate whether that round had its spec before this leader subscribed
    */
-  public record Inputs(Roster roster, String regionId, RoundView nationalView, boolean isLate, Liveness liveness) {}
+  public record Inputs(
+      Roster roster, String regionId, RoundView nationalView, boolean isLate, Liveness liveness) {}
 
   private RegionalPolicy() {}
 
@@ -55,23 +56,31 @@ public final class RegionalPolicy {
       }
       default -> {}
     }
-    Commands.createDeclines(round, inputs.liveness()).forEach(decline -> actions.add(new Action.Propose(decline)));
+    Commands.createDeclines(round, inputs.liveness())
+        .forEach(decline -> actions.add(new Action.Propose(decline)));
     return actions;
   }
 
   /** Returns the opening of the national view's round, with its spec if 8 sites are willing. */
   public static Command createOpening(Inputs inputs) {
-    Command.Builder builder = Commands.createRegionalOpen(inputs.nationalView(), inputs.roster(), inputs.regionId()).toBuilder();
+    Command.Builder builder =
+        Commands.createRegionalOpen(inputs.nationalView(), inputs.roster(), inputs.regionId())
+            .toBuilder();
     builder.getOpenBuilder().setIsLate(inputs.isLate());
     Command open = builder.build();
-    Round opened = GroupTransitions.apply(Tier.REGIONAL, GroupTransitions.INITIAL_STATE, open).getRound();
+    Round opened =
+        GroupTransitions.apply(Tier.REGIONAL, GroupTransitions.INITIAL_STATE, open).getRound();
     return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
   }
 
   /** Returns what the region tells the national tier with each heartbeat. */
   public static ChildReport createReport(Round round, Inputs inputs) {
     boolean isOpen = round.getPhase() == Phase.PHASE_OPEN;
-    Set<String> refusedIds = round.getChildrenList().stream().filter(site -> isOpen && site.hasRefusal()).map(Child::getId).collect(Collectors.toSet());
+    Set<String> refusedIds =
+        round.getChildrenList().stream()
+            .filter(site -> isOpen && site.hasRefusal())
+            .map(Child::getId)
+            .collect(Collectors.toSet());
     int siteCount = 0;
     boolean isComplete = true;
     for (Member site : inputs.roster().getSites(inputs.regionId())) {
@@ -80,11 +89,15 @@ public final class RegionalPolicy {
         boolean isWilling = report.getCheckIn().getSiteCount() > 0;
         siteCount += isWilling ? 1 : 0;
         // An open round may have new terms, so an unwilling site answers by declining it.
-        isComplete &= isWilling || (report.hasCheckIn() && !isOpen) || inputs.liveness().silentIds().contains(site.id());
+        isComplete &=
+            isWilling
+                || (report.hasCheckIn() && !isOpen)
+                || inputs.liveness().silentIds().contains(site.id());
       }
     }
     ChildReport.Builder report = ChildReport.newBuilder();
-    report.getCheckInBuilder()
+    report
+        .getCheckInBuilder()
         .setRound(round.getNumber())
         .setSiteCount(siteCount)
         .setExhaustedSiteCount(Rounds.sumChildren(round, Child::getExhaustedSiteCount))
@@ -98,7 +111,7 @@ public final class RegionalPolicy {
   /** An ended round needs no model, but sites recover their spend only once it is committed. */
   private static Action decideOpening(Inputs inputs) {
     RoundView national = inputs.nationalView();
-    
+
     if (national.getPhase() != Phase.PHASE_ENDED) {
       return new Action.FetchModelAndOpen(national.getRound(), national.getModel());
     }
@@ -150,12 +163,24 @@ public final class RegionalPolicy {
 
   /** No site must pay in a region that cannot deliver 8. */
   private static Optional<Command> decideSpec(Round round, Inputs inputs) {
-    List<Integer> siteCounts = round.getChildrenList().stream()
-        .map(site -> !site.hasRefusal() && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount() > 0 ? 1 : 0)
-        .toList();
+    List<Integer> siteCounts =
+        round.getChildrenList().stream()
+            .map(
+                site ->
+                    !site.hasRefusal()
+                            && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount()
+                                > 0
+                        ? 1
+                        : 0)
+            .toList();
     ByteString spec = inputs.nationalView().getSpec();
-    return getNationalPhase(round, inputs) == Phase.PHASE_COLLECTING && !spec.isEmpty() && Collections.frequency(siteCounts, 1) >= Roster.MIN_REGION_SITES
-        ? Optional.of(Commands.createSpec(round.getNumber(), spec).toBuilder().addAllCheckedInSiteCounts(siteCounts).build())
+    return getNationalPhase(round, inputs) == Phase.PHASE_COLLECTING
+            && !spec.isEmpty()
+            && Collections.frequency(siteCounts, 1) >= Roster.MIN_REGION_SITES
+        ? Optional.of(
+            Commands.createSpec(round.getNumber(), spec).toBuilder()
+                .addAllCheckedInSiteCounts(siteCounts)
+                .build())
         : Optional.empty();
   }
 
@@ -176,13 +201,9 @@ public final class RegionalPolicy {
         round, site -> Rounds.isUndecided(site) && !excludedIds.contains(site.getId()) ? 1 : 0);
   }
 
-  
-
   /** Returns the national phase of this round, or PHASE_IDLE if the leader has yet to learn it. */
   private static Phase getNationalPhase(Round round, Inputs inputs) {
     RoundView national = inputs.nationalView();
     return national.getRound() == round.getNumber() ? national.getPhase() : Phase.PHASE_IDLE;
   }
-
-  
 }

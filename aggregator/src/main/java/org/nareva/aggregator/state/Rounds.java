@@ -52,7 +52,8 @@ public final class Rounds {
   /** Returns {@code view} with what concerns only the child {@code childId}. */
   public static RoundView addChildFields(RoundView view, GroupState state, String childId) {
     RoundView.Builder result = view.toBuilder();
-    Optional.ofNullable(state.getHighestHeadersMap().get(childId)).ifPresent(result::setHighestHeader);
+    Optional.ofNullable(state.getHighestHeadersMap().get(childId))
+        .ifPresent(result::setHighestHeader);
     for (Child child : state.getRound().getChildrenList()) {
       if (child.hasRefusal() && child.getId().equals(childId)) {
         result.setChildRefusal(child.getRefusal());

@@ -52,7 +52,7 @@ public final class ModelPublisher {
 
   /** Returns whether an operator is waiting for the interval between two rounds. */
   public boolean isWaiting(PolicyClock clock) {
-return !clock.hasElapsed(leaseEndNanos, Duration.ZERO);
+    return !clock.hasElapsed(leaseEndNanos, Duration.ZERO);
   }
 
   public Call openCall(String operatorId) {

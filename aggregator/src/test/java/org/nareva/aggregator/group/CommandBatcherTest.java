@@ -21,16 +21,19 @@ class CommandBatcherTest {
   private static final Command REFUSED = Commands.createSeal(7);
   private static final BlobId PAYLOAD = BlobId.compute(new byte[1]);
 
-  private record LogEntry(ByteString command, List<BlobId> payloads, CompletableFuture<byte[]> result) {}
+  private record LogEntry(
+      ByteString command, List<BlobId> payloads, CompletableFuture<byte[]> result) {}
 
   private final BlockingQueue<LogEntry> entries = new LinkedBlockingQueue<>();
   private final AppliedState state = new AppliedState(Tier.REGIONAL, _ -> {}, () -> true);
   private final CommandBatcher batcher =
-      new CommandBatcher((command, payloads) -> {
-        var entry = new LogEntry(ByteString.copyFrom(command), payloads, new CompletableFuture<>());
-        entries.add(entry);
-        return entry.result();
-      });
+      new CommandBatcher(
+          (command, payloads) -> {
+            var entry =
+                new LogEntry(ByteString.copyFrom(command), payloads, new CompletableFuture<>());
+            entries.add(entry);
+            return entry.result();
+          });
 
   @Test
   void commandsBehindACommitShareOneEntryAndGetTheirOwnResults() throws Exception {
@@ -48,7 +51,8 @@ class CommandBatcherTest {
 
   @Test
   void failedProposalFailsItsFullBatchAndNotTheNext() throws Exception {
-    Command large = Commands.createSpec(7, ByteString.copyFrom(new byte[CommandBatcher.FULL_BATCH_SIZE]));
+    Command large =
+        Commands.createSpec(7, ByteString.copyFrom(new byte[CommandBatcher.FULL_BATCH_SIZE]));
     var failed = batcher.propose(large, List.of());
     var next = batcher.propose(VALID, List.of());
 

@@ -39,7 +39,11 @@ class HeaderForwarderTest {
 
     LocalReplica.awaitResult(CompletableFuture.allOf(firstResult, secondResult));
     assertRefused(staleResult, Reason.STALE_TOTAL);
-    assertThat(batches).filteredOn(batch -> batch.getRound() == 2).flatMap(HeaderBatch::getHeadersList).map(header -> header.getBody().toStringUtf8()).containsExactly("second", "stale");
+    assertThat(batches)
+        .filteredOn(batch -> batch.getRound() == 2)
+        .flatMap(HeaderBatch::getHeadersList)
+        .map(header -> header.getBody().toStringUtf8())
+        .containsExactly("second", "stale");
   }
 
   @Test

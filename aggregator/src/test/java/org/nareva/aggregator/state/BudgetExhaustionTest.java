@@ -37,12 +37,21 @@ class BudgetExhaustionTest {
     TestGroup group = new TestGroup(Tier.NATIONAL);
     group.apply(group.createOpen(1, 2));
     CheckIn.Builder checkIn = CheckIn.newBuilder().setRound(1).setIsComplete(true);
-    Map<String, ChildReport> reports = Map.of(
-      "c0", ChildReport.newBuilder().setCheckIn(checkIn.clone().setSiteCount(firstCheckedInCount)).build(),
-      "c1", ChildReport.newBuilder().setCheckIn(checkIn.setExhaustedSiteCount(secondExhaustedCount)).build());
+    Map<String, ChildReport> reports =
+        Map.of(
+            "c0",
+                ChildReport.newBuilder()
+                    .setCheckIn(checkIn.clone().setSiteCount(firstCheckedInCount))
+                    .build(),
+            "c1",
+                ChildReport.newBuilder()
+                    .setCheckIn(checkIn.setExhaustedSiteCount(secondExhaustedCount))
+                    .build());
 
     var clock = new PolicyClock(FailureDetector.ABSENCE_TIMEOUT.toNanos());
-    var inputs = new NationalPolicy.Inputs(roster, null, new Liveness(reports, Set.of(), Set.of()), 0, 0, clock);
+    var inputs =
+        new NationalPolicy.Inputs(
+            roster, null, new Liveness(reports, Set.of(), Set.of()), 0, 0, clock);
 
     for (Action action : NationalPolicy.decide(group.state, inputs)) {
       if (action instanceof Action.Propose proposal) {

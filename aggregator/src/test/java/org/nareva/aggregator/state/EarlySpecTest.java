@@ -101,11 +101,13 @@ class EarlySpecTest {
     "absent after it joined, 10, true, 40, PHASE_SEALED",
     "absent and needed for the floor, 10, true, 25, PHASE_COLLECTING"
   })
-  void manifestOmitsARegionThatIsDown(String description, int siteCount, boolean isAbsent, int deliveredCount, Phase expected) {
+  void manifestOmitsARegionThatIsDown(
+      String description, int siteCount, boolean isAbsent, int deliveredCount, Phase expected) {
     reportCounts(40, 10, siteCount);
     openNextRound();
     for (int index = 0; index < 2; index++) {
-      Offer offer = TestGroup.createOffer(2, "summary", index == 0 ? deliveredCount : 10, TestGroup.COST);
+      Offer offer =
+          TestGroup.createOffer(2, "summary", index == 0 ? deliveredCount : 10, TestGroup.COST);
       national.apply(Commands.forChild(2, "region-" + index).setReserve(offer));
       national.apply(Commands.forChild(2, "region-" + index).setAccept(offer.getPayload()));
     }
@@ -120,7 +122,11 @@ class EarlySpecTest {
   private void reportCounts(int... siteCounts) {
     reports.clear();
     for (int index = 0; index < siteCounts.length; index++) {
-      var checkIn = CheckIn.newBuilder().setRound(national.getRound().getNumber()).setSiteCount(siteCounts[index]).setIsComplete(true);
+      var checkIn =
+          CheckIn.newBuilder()
+              .setRound(national.getRound().getNumber())
+              .setSiteCount(siteCounts[index])
+              .setIsComplete(true);
       reports.put("region-" + index, ChildReport.newBuilder().setCheckIn(checkIn).build());
     }
   }
@@ -133,13 +139,20 @@ class EarlySpecTest {
   /** Returns the time to the policy's next deadline. */
   private Duration applyProposals(Duration sinceOpening) {
     var clock = new PolicyClock(sinceOpening.toNanos());
-    var keys = new PaidRounds.KeyReport(fixture.createRoundKeys(NationalPolicy.getKeyRound(national.state)), 0);
-    var inputs = new NationalPolicy.Inputs(fixture.roster, keys, new Liveness(reports, silentIds, absentIds), 0, 0, clock);
-    getProposals(NationalPolicy.decide(national.state, inputs)).forEach(command -> national.apply(command.toBuilder()));
+    var keys =
+        new PaidRounds.KeyReport(
+            fixture.createRoundKeys(NationalPolicy.getKeyRound(national.state)), 0);
+    var inputs =
+        new NationalPolicy.Inputs(
+            fixture.roster, keys, new Liveness(reports, silentIds, absentIds), 0, 0, clock);
+    getProposals(NationalPolicy.decide(national.state, inputs))
+        .forEach(command -> national.apply(command.toBuilder()));
     return clock.getTimeToDeadline();
   }
 
   private int getCheckedInCount() {
-    return RoundSpec.verify(national.getRound().getSpec(), fixture.roster).getMessage().getCheckedIn();
+    return RoundSpec.verify(national.getRound().getSpec(), fixture.roster)
+        .getMessage()
+        .getCheckedIn();
   }
 }

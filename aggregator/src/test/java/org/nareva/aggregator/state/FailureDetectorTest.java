@@ -49,10 +49,13 @@ class FailureDetectorTest {
     "needed for 8 sites, 8, 12, 2000, 32000",
     "offline and needed for 8 sites, 8, 12, -40000, 3250"
   })
-  void regionWaitsLongOnlyForANeededSite(String description, int siteCount, int floor, int lastHeardMillis, int expectedMillis) {
+  void regionWaitsLongOnlyForANeededSite(
+      String description, int siteCount, int floor, int lastHeardMillis, int expectedMillis) {
     deliverAllButSiteZero(siteCount, floor);
 
-    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= lastHeardMillis)).as(description).isEqualTo(expectedMillis);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= lastHeardMillis))
+        .as(description)
+        .isEqualTo(expectedMillis);
   }
 
   @Test
@@ -69,7 +72,8 @@ class FailureDetectorTest {
   void siteIsAwaitedThroughAnOutageOfTwoSecondsAndAReconnection() {
     deliverAllButSiteZero(10, 14);
 
-    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 4250)).isEqualTo(NEVER);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 4250))
+        .isEqualTo(NEVER);
   }
 
   @Test
@@ -84,7 +88,11 @@ class FailureDetectorTest {
     deliverAllButSiteZero(10, 14);
     Set<Integer> overloadedTimes = Set.of(2000, 7000, 15_000, 23_000);
 
-    assertThat(findDecisionTime((site, millis) -> millis <= 0 || (site > 0 ? millis % 3000 == 0 : overloadedTimes.contains(millis))))
+    assertThat(
+            findDecisionTime(
+                (site, millis) ->
+                    millis <= 0
+                        || (site > 0 ? millis % 3000 == 0 : overloadedTimes.contains(millis))))
         .isEqualTo(23_000 + 3250 + 5000);
   }
 
@@ -92,19 +100,25 @@ class FailureDetectorTest {
   void ownDelayExtendsTheTimeoutByAtMostTwoSecondsAndIsForgotten() {
     deliverAllButSiteZero(10, 14);
 
-    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 0 || millis == 3000)).isEqualTo(3000 + 3250 + 2000);
-    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 0 || (millis >= 3000 && millis <= 9000))).isEqualTo(9000 + 3250);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 0 || millis == 3000))
+        .isEqualTo(3000 + 3250 + 2000);
+    assertThat(
+            findDecisionTime(
+                (site, millis) -> site > 0 || millis <= 0 || (millis >= 3000 && millis <= 9000)))
+        .isEqualTo(9000 + 3250);
   }
 
   @ParameterizedTest
   @CsvSource({"1000, 2000, 2500, 4750", "1000, 4000, 9000, 10000"})
-  void newLeaderOmitsOnlyTheTimeWithoutALeaderAndWaitsAtLeastOneSecond(int lastHeardMillis, int failure, int election, int expectedMillis) {
+  void newLeaderOmitsOnlyTheTimeWithoutALeaderAndWaitsAtLeastOneSecond(
+      int lastHeardMillis, int failure, int election, int expectedMillis) {
     deliverAllButSiteZero(10, 14);
     failureMillis = failure;
     recoveryMillis = election;
     changesLeader = true;
 
-    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= lastHeardMillis)).isEqualTo(expectedMillis);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= lastHeardMillis))
+        .isEqualTo(expectedMillis);
   }
 
   @Test
@@ -113,7 +127,8 @@ class FailureDetectorTest {
     failureMillis = 1000;
     recoveryMillis = 60_000;
 
-    assertThat(findDecisionTime((site, millis) -> site > 0 || millis < 1000 || millis > 60_500)).isEqualTo(NEVER);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis < 1000 || millis > 60_500))
+        .isEqualTo(NEVER);
   }
 
   @Test
@@ -136,7 +151,10 @@ class FailureDetectorTest {
     do {
       millis += 250;
       successor.recordActivity("other", millis * 1_000_000);
-    } while (successor.classifyChildren(ids, round, schedule, new PolicyClock(millis * 1_000_000)).silentIds().isEmpty());
+    } while (successor
+        .classifyChildren(ids, round, schedule, new PolicyClock(millis * 1_000_000))
+        .silentIds()
+        .isEmpty());
 
     assertThat(millis).isEqualTo(7000);
   }
@@ -170,13 +188,18 @@ class FailureDetectorTest {
       }
       boolean isWoken = millis == 0 || millis >= wakeAtMillis;
       for (int index = 0; index < ids.size(); index++) {
-        isWoken |= isHeard.test(index, millis) && detector.recordReport(ids.get(index), report, nowNanos);
+        isWoken |=
+            isHeard.test(index, millis) && detector.recordReport(ids.get(index), report, nowNanos);
       }
       if (isWoken) {
         var clock = new PolicyClock(nowNanos);
-        Liveness liveness = detector.classifyChildren(ids, millis < 0 ? previous : round, schedule, clock);
-        var inputs = new RegionalPolicy.Inputs(roster, "region-0", Rounds.createView(round), false, liveness);
-        if (millis >= 0 && !TestRoster.getProposals(RegionalPolicy.decide(round, inputs)).isEmpty()) {
+        Liveness liveness =
+            detector.classifyChildren(ids, millis < 0 ? previous : round, schedule, clock);
+        var inputs =
+            new RegionalPolicy.Inputs(
+                roster, "region-0", Rounds.createView(round), false, liveness);
+        if (millis >= 0
+            && !TestRoster.getProposals(RegionalPolicy.decide(round, inputs)).isEmpty()) {
           return millis;
         }
         wakeAtMillis = millis + clock.getTimeToDeadline().toMillis();

@@ -155,8 +155,7 @@ class GroupTransitionsTest {
   void barredSiteCannotJoinUntilReadmitted() {
     region.apply(region.createOpen(1, 9, "c0"));
     region.assertRefused(
-        Commands.forChild(1, "c0").setAnswer(ChildAnswer.getDefaultInstance()),
-        Reason.SITE_BARRED);
+        Commands.forChild(1, "c0").setAnswer(ChildAnswer.getDefaultInstance()), Reason.SITE_BARRED);
     national.apply(Commands.forRound(1).setBarSite("c0"));
     assertThat(national.state.getBarredSitesList()).containsExactly("c0");
     national.apply(

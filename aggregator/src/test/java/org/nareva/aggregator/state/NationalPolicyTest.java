@@ -280,7 +280,11 @@ class NationalPolicyTest {
     open.getOpenBuilder().setModel(MODEL);
     national.apply(open);
     for (int index = 0; index < siteCounts.length; index++) {
-      var checkIn = CheckIn.newBuilder().setRound(1).setSiteCount(siteCounts[index]).setIsComplete(allAnswered);
+      var checkIn =
+          CheckIn.newBuilder()
+              .setRound(1)
+              .setSiteCount(siteCounts[index])
+              .setIsComplete(allAnswered);
       reports.put("c" + index, ChildReport.newBuilder().setCheckIn(checkIn).build());
     }
     roster.getRegionIds().forEach(id -> reports.put(id, ChildReport.getDefaultInstance()));
@@ -298,7 +302,10 @@ class NationalPolicyTest {
             hasKeyReport
                 ? new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), lostKeyCount)
                 : null,
-            new Liveness(reports, Set.of(), Set.of()), -sinceOpening.toNanos(), -inPhase.toNanos(), new PolicyClock(0)));
+            new Liveness(reports, Set.of(), Set.of()),
+            -sinceOpening.toNanos(),
+            -inPhase.toNanos(),
+            new PolicyClock(0)));
   }
 
   private static Command getOnlyProposal(Set<Action> actions) {

@@ -108,6 +108,7 @@ class OpeningPolicyTest {
   }
 
   private boolean opensRound(Duration sinceOpening) {
-    return OpeningPolicy.isOpeningDue(national.state, roster, 0, new PolicyClock(sinceOpening.toNanos()));
+    return OpeningPolicy.isOpeningDue(
+        national.state, roster, 0, new PolicyClock(sinceOpening.toNanos()));
   }
 }

@@ -97,7 +97,10 @@ class PaidRoundsTest {
         .filter(
             count ->
                 OpeningPolicy.isOpeningDue(
-                    national.state, roster, 0, new PolicyClock(Schedule.DEFAULT.period().toNanos() * count)))
+                    national.state,
+                    roster,
+                    0,
+                    new PolicyClock(Schedule.DEFAULT.period().toNanos() * count)))
         .findFirst();
   }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.ChildAnswer;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
@@ -30,7 +31,7 @@ class RegionalPolicyTest {
   private static Roster roster;
 
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
-private final Map<String, ChildReport> reports = new HashMap<>();
+  private final Map<String, ChildReport> reports = new HashMap<>();
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
@@ -47,10 +48,13 @@ private final Map<String, ChildReport> reports = new HashMap<>();
     region.openWithSpec(1, 9, 8);
     RoundView.Builder view = createView(Phase.PHASE_OPEN).setRound(3).addBarredSites("barred");
 
-    assertThat(decideActions(view)).containsExactly(new Action.FetchModelAndOpen(3, view.getModel()));
+    assertThat(decideActions(view))
+        .containsExactly(new Action.FetchModelAndOpen(3, view.getModel()));
     Open open = RegionalPolicy.createOpening(createInputs(view)).getOpen();
     assertThat(open.getBarredSitesList()).containsExactly("barred");
-    assertThat(open.getChildrenList()).hasSize(10).allMatch(site -> site.getId().startsWith("region-0-site-"));
+    assertThat(open.getChildrenList())
+        .hasSize(10)
+        .allMatch(site -> site.getId().startsWith("region-0-site-"));
   }
 
   @Test
@@ -74,7 +78,8 @@ private final Map<String, ChildReport> reports = new HashMap<>();
     reports.put("c8", ChildReport.newBuilder().setFinishedRound(1).build());
 
     assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING))))
-        .extracting(command -> command.getChildId() + " " + command.getAnswer().getRefusal().getReason())
+        .extracting(
+            command -> command.getChildId() + " " + command.getAnswer().getRefusal().getReason())
         .containsExactly("c8 PAYLOAD_LOST");
   }
 
@@ -92,8 +97,12 @@ private final Map<String, ChildReport> reports = new HashMap<>();
     RoundView.Builder view = RoundView.newBuilder();
     CheckIn.Builder expected = CheckIn.newBuilder().setSiteCount(8);
 
-    assertThat(RegionalPolicy.createReport(region.getRound(), createInputs(view)).getCheckIn()).isEqualTo(expected.build());
-    assertThat(RegionalPolicy.createReport(region.getRound(), createInputs(view, "region-0-site-9")).getCheckIn()).isEqualTo(expected.setIsComplete(true).build());
+    assertThat(RegionalPolicy.createReport(region.getRound(), createInputs(view)).getCheckIn())
+        .isEqualTo(expected.build());
+    assertThat(
+            RegionalPolicy.createReport(region.getRound(), createInputs(view, "region-0-site-9"))
+                .getCheckIn())
+        .isEqualTo(expected.setIsComplete(true).build());
   }
 
   @Test
@@ -104,7 +113,8 @@ private final Map<String, ChildReport> reports = new HashMap<>();
     checkIn("c7", 1);
 
     assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING))))
-        .extracting(Command::getSetSpec).containsExactly(SPEC);
+        .extracting(Command::getSetSpec)
+        .containsExactly(SPEC);
   }
 
   @Test
@@ -173,8 +183,10 @@ private final Map<String, ChildReport> reports = new HashMap<>();
   void refusalIsReported() {
     region.openWithSpec(1, 9, 8);
     region.apply(Commands.createRefusal(1, Reason.REGION_TOO_SMALL, "").toBuilder());
-    
-    ChildReport report = RegionalPolicy.createReport(region.getRound(), createInputs(createView(Phase.PHASE_COLLECTING)));
+
+    ChildReport report =
+        RegionalPolicy.createReport(
+            region.getRound(), createInputs(createView(Phase.PHASE_COLLECTING)));
 
     assertThat(report.getFinishedRound()).isOne();
     assertThat(report.getRefusal().getReason()).isEqualTo(Reason.REGION_TOO_SMALL);
@@ -198,13 +210,16 @@ private final Map<String, ChildReport> reports = new HashMap<>();
     return RegionalPolicy.decide(region.getRound(), createInputs(nationalView, silentSites));
   }
 
-  private RegionalPolicy.Inputs createInputs(RoundView.Builder nationalView, String... silentSites) {
+  private RegionalPolicy.Inputs createInputs(
+      RoundView.Builder nationalView, String... silentSites) {
     var liveness = new Liveness(reports, Set.of(silentSites), Set.of(silentSites));
     return new RegionalPolicy.Inputs(roster, "region-0", nationalView.build(), false, liveness);
   }
 
   private void checkIn(String siteId, int siteCount) {
-    reports.put(siteId, ChildReport.newBuilder().setCheckIn(CheckIn.newBuilder().setSiteCount(siteCount)).build());
+    reports.put(
+        siteId,
+        ChildReport.newBuilder().setCheckIn(CheckIn.newBuilder().setSiteCount(siteCount)).build());
   }
 
   private static RoundView.Builder createView(Phase phase) {

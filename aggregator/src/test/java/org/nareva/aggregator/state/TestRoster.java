@@ -27,13 +27,12 @@ final class TestRoster {
   private final FederationDirectory directory;
 
   TestRoster(Path path, Schedule schedule) {
-this(path, schedule, List.of(10, 10));
-}
+    this(path, schedule, List.of(10, 10));
+  }
 
-TestRoster(Path path, Schedule schedule, List<Integer> regionSizes) {
+  TestRoster(Path path, Schedule schedule, List<Integer> regionSizes) {
     Settings settings = Settings.create(16, new Budget(8, 1e-6, 5), MIN_SITES, schedule);
-    directory =
-        Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
+    directory = Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
     roster = directory.loadNode("national-0").getRoster();
   }
 

@@ -57,7 +57,9 @@ final class DropoutUpstream implements Upstream {
             silencer.awaitSilenceEnd();
             withholdsCheckIn = isOfflineForNextSpec();
             ChildReport report = site.takeReport();
-            return withholdsCheckIn ? report.toBuilder().setCheckIn(CheckIn.getDefaultInstance()).build() : report;
+            return withholdsCheckIn
+                ? report.toBuilder().setCheckIn(CheckIn.getDefaultInstance()).build()
+                : report;
           }
 
           @Override
@@ -75,7 +77,9 @@ final class DropoutUpstream implements Upstream {
             if (allowsLateUpload(view)) {
               lateUpload.await();
             }
-            boolean isMissed = silencer.hasDroppedOut(view.getRound()) && !SiteStateMachine.isClosed(view.getRound(), view);
+            boolean isMissed =
+                silencer.hasDroppedOut(view.getRound())
+                    && !SiteStateMachine.isClosed(view.getRound(), view);
             if (!isMissed && lateUpload.getCount() == 0) {
               site.handleView(view);
             }
@@ -127,7 +131,7 @@ final class DropoutUpstream implements Upstream {
     long round = offer.getRound();
     var finished = new CountDownLatch(1);
     lateRound = round;
-lateUpload = finished;
+    lateUpload = finished;
     reporter.accept(Kind.LATE_UPLOAD_PENDING, round);
     try {
       dropOut(round);
@@ -151,7 +155,8 @@ lateUpload = finished;
   }
 
   private boolean allowsLateUpload(RoundView view) {
-    return view.getRound() > lateRound || (view.getRound() == lastRound && view.getPhaseValue() >= Phase.PHASE_SEALED_VALUE);
+    return view.getRound() > lateRound
+        || (view.getRound() == lastRound && view.getPhaseValue() >= Phase.PHASE_SEALED_VALUE);
   }
 
   /** A site checks in ahead, so one that will be offline must not be counted before it is. */

@@ -57,7 +57,7 @@ class AuthorizationTest {
     Set<String> operatorMethods = new TreeSet<>(READ_METHODS);
     operatorMethods.addAll(List.of("Control", "PublishModel"));
     Set<String> regionMethods = new TreeSet<>(CHILD_METHODS);
-    regionMethods.addAll(List.of("ForwardShares",  "RecordHeaders"));
+    regionMethods.addAll(List.of("ForwardShares", "RecordHeaders"));
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,

@@ -111,8 +111,7 @@ class DashboardTest {
   void browserShowsLiveRoundAndKeepsRefusalAsText() throws Exception {
     ChromeDriver browser = startBrowser();
     try (var federation = createFederation(1);
-        var site =
-            new ScriptedSite(federation, DECLINING_SITE)) {
+        var site = new ScriptedSite(federation, DECLINING_SITE)) {
       federation.startNodes(DECLINING_SITE, "keyholder-6");
       browser.get(
           "http://user:" + TOKEN + "@" + federation.getHttpUri("national-0").getAuthority());

@@ -247,8 +247,11 @@ final class InProcessFederation implements AutoCloseable {
       public <Q, R> ServerCall.Listener<Q> interceptCall(
           ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
         Member caller = Callers.getCaller();
-        BooleanSupplier isBlocked = () -> isLinkCut.test(server, caller) || isLinkCut.test(caller, server)
-            || isMethodBlocked.test(call.getMethodDescriptor().getBareMethodName());
+        BooleanSupplier isBlocked =
+            () ->
+                isLinkCut.test(server, caller)
+                    || isLinkCut.test(caller, server)
+                    || isMethodBlocked.test(call.getMethodDescriptor().getBareMethodName());
         if (isBlocked.getAsBoolean()) {
           call.close(Status.UNAVAILABLE, new Metadata());
           return new ServerCall.Listener<>() {};
@@ -258,15 +261,16 @@ final class InProcessFederation implements AutoCloseable {
         }
         // A subscription outlives the start of a fault: it loses its views, and then ends.
         var isBroken = new AtomicBoolean();
-        var filteredCall = new SimpleForwardingServerCall<Q, R>(call) {
-          @Override
-          public void sendMessage(R message) {
-            isBroken.compareAndSet(false, isBlocked.getAsBoolean());
-            if (!isBroken.get()) {
-              super.sendMessage(message);
-            }
-          }
-        };
+        var filteredCall =
+            new SimpleForwardingServerCall<Q, R>(call) {
+              @Override
+              public void sendMessage(R message) {
+                isBroken.compareAndSet(false, isBlocked.getAsBoolean());
+                if (!isBroken.get()) {
+                  super.sendMessage(message);
+                }
+              }
+            };
         return new SimpleForwardingServerCallListener<>(next.startCall(filteredCall, headers)) {
           @Override
           public void onMessage(Q message) {

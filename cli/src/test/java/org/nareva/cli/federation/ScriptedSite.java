@@ -15,6 +15,7 @@ import org.nareva.masking.Keystream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.PayloadKind;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.SiteHeader;
@@ -52,14 +53,14 @@ final class ScriptedSite implements AutoCloseable {
   final NodeConfig config;
   final GroupClient region;
   final Path payloadFile;
-private final RoundSubscription subscription;
-private boolean isSubscribed;
+  private final RoundSubscription subscription;
+  private boolean isSubscribed;
 
   ScriptedSite(InProcessFederation federation, String id) {
     config = federation.directory.loadNode(id);
     region = new GroupClient(config, config.getSelf().group(), List.of());
     subscription = new RoundSubscription(config, region, () -> {});
-payloadFile = config.getFile().resolveSibling("payload");
+    payloadFile = config.getFile().resolveSibling("payload");
   }
 
   RoundView awaitPhase(long round, Phase phase) throws InterruptedException {
@@ -67,7 +68,8 @@ payloadFile = config.getFile().resolveSibling("payload");
       isSubscribed = true;
       subscription.start();
     }
-    return subscription.awaitView(view -> view.getRound() >= round && view.getPhaseValue() >= phase.getNumber());
+    return subscription.awaitView(
+        view -> view.getRound() >= round && view.getPhaseValue() >= phase.getNumber());
   }
 
   void checkIn() {
@@ -80,7 +82,10 @@ payloadFile = config.getFile().resolveSibling("payload");
   }
 
   Draft joinRound(long round) throws InterruptedException {
-    awaitPhase(round, Phase.PHASE_OPEN);
+    RoundView opened = awaitPhase(round, Phase.PHASE_OPEN);
+    if (opened.hasChildRefusal()) {
+      throw new RefusedException(opened.getChildRefusal());
+    }
     checkIn();
     ByteString spec = subscription.awaitView(view -> !view.getSpec().isEmpty()).getSpec();
     // The next spec waits for this site again.
@@ -131,6 +136,7 @@ payloadFile = config.getFile().resolveSibling("payload");
 
   @Override
   public void close() {
+    subscription.close();
     region.close();
   }
 }

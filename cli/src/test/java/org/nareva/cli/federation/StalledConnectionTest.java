@@ -58,7 +58,7 @@ class StalledConnectionTest {
   private volatile Duration reservationDelay = Duration.ZERO;
   private volatile Offer offer;
   private NodeConfig site;
-private GroupClient client;
+  private GroupClient client;
 
   @BeforeEach
   void startGroup() throws Exception {
@@ -75,7 +75,7 @@ private GroupClient client;
               List.of()));
     }
     site = federation.loadNode(SITE_ID);
-client = new GroupClient(site, "region-0", List.of());
+    client = new GroupClient(site, "region-0", List.of());
     var _ = client.getStatuses(VIEW_TIMEOUT);
     receiveView();
   }

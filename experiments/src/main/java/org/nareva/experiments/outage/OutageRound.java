@@ -82,8 +82,14 @@ final class OutageRound {
       for (int index = 0; index < SITE_COUNT; index++) {
         Site site = sites.get(index);
         if (time >= site.nextHeartbeat && (time < site.outageStart || time >= site.outageEnd)) {
-          long intervalMillis = time < site.receiptTime ? schedule.getHeartbeatInterval().toMillis() : random.nextLong(Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis());
-          detector.recordReport(siteIds.get(index), ChildReport.newBuilder().setIntervalMillis((int) intervalMillis).build(), nanos);
+          long intervalMillis =
+              time < site.receiptTime
+                  ? schedule.getHeartbeatInterval().toMillis()
+                  : random.nextLong(Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis());
+          detector.recordReport(
+              siteIds.get(index),
+              ChildReport.newBuilder().setIntervalMillis((int) intervalMillis).build(),
+              nanos);
           site.nextHeartbeat = time + intervalMillis / 1e3 - 1e-9;
         }
         if (time >= site.receiptTime && !round.getChildren(index).getAccepted()) {
@@ -95,8 +101,10 @@ final class OutageRound {
         }
       }
       Round state = round.build();
-      Liveness liveness = detector.classifyChildren(siteIds, state, schedule, new PolicyClock(nanos));
-      var inputs = new RegionalPolicy.Inputs(roster, "region-0", view, /* isLate= */ false, liveness);
+      Liveness liveness =
+          detector.classifyChildren(siteIds, state, schedule, new PolicyClock(nanos));
+      var inputs =
+          new RegionalPolicy.Inputs(roster, "region-0", view, /* isLate= */ false, liveness);
       if (RegionalPolicy.decide(state, inputs).contains(seal)) {
         return new Result(time, !state.getChildren(0).getAccepted());
       }

@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param period time between openings; zero runs rounds back to back
  * @param deadline time from an opening until regions seal
  * @param grace time after the deadline for regions to deliver their summaries
- * @param checkInWindow longest wait for check-ins before the spec is made; null for the
- *     default
+ * @param checkInWindow longest wait for check-ins before the spec is made; null for the default
  * @param siteTimeout silence after which a region stops waiting for a site; null to derive it from
  *     the heartbeats
  * @param maxRounds the last round to open; 0 for no limit
@@ -60,7 +59,8 @@ public record Schedule(
 
   /** Returns the heartbeat interval of a site from which a release is due: 250 ms by default. */
   public Duration getHeartbeatInterval() {
-    return Comparators.min(getMinSiteTimeout().dividedBy(HEARTBEATS_PER_TIMEOUT), Duration.ofSeconds(1));
+    return Comparators.min(
+        getMinSiteTimeout().dividedBy(HEARTBEATS_PER_TIMEOUT), Duration.ofSeconds(1));
   }
 
   /** Returns the site timeout that applies while heartbeats are punctual. */

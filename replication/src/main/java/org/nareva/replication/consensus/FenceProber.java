@@ -88,7 +88,8 @@ public final class FenceProber {
     calls.forEach(
         (peerId, call) -> {
           try {
-            probe.recordAnswer(peerId, FenceProbe.ChildAnswer.decode(Futures.await(call, CALL_TIMEOUT)));
+            probe.recordAnswer(
+                peerId, FenceProbe.ChildAnswer.decode(Futures.await(call, CALL_TIMEOUT)));
           } catch (IOException e) {
             logUnanswered(e);
           }
