@@ -185,11 +185,12 @@ final class LocalChecks {
     String detail =
         String.format(
             Locale.ROOT,
-            "%d ms; the trial took %d ms and the cutoff is at %d ms, a margin of %.1f times",
+            "%d ms; the trial took %d ms and the cutoff is at %d ms, a margin of %.1f times; the spec and model must arrive within %d ms of an opening",
             trial.plan().duration().toMillis(),
             trial.trialTime().toMillis(),
             trial.trainerCutoff().toMillis(),
-            (double) trial.trainerCutoff().toNanos() / trial.trialTime().toNanos());
+            (double) trial.trainerCutoff().toNanos() / trial.trialTime().toNanos(),
+            trial.latestStart().toMillis());
     return trial.hasFullMargin()
         ? Diagnosis.pass("training duration", detail)
         : Diagnosis.warn(

@@ -39,6 +39,13 @@ final class SiteCommand extends NodeCommand {
         configs.parallelStream()
             .map(config -> runTrial(config, sharedCores || configs.size() > 1))
             .toList();
+    if (configs.size() > 1
+        && !sharedCores
+        && configs.stream().anyMatch(TrainerTrial::hasRealRecords)) {
+      EventLogs.getLogger(configs.getFirst().getSelf().id())
+          .warn(
+              "sites that compete for a core send at times that depend on their records; give each its own process and cores");
+    }
     var process =
         new SiteProcess(configs.size(), configs.getFirst().getRoster().getSettings().dimension());
     for (int index = 0; index < configs.size(); index++) {

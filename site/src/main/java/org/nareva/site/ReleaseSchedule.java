@@ -35,8 +35,12 @@ record ReleaseSchedule(
     return deadline.minus(deadline.dividedBy(4));
   }
 
-  /** Returns whether a start at {@code roundAge} leaves an eighth of {@code deadline} to upload. */
+  /** Returns the round's age at a start that leaves an eighth of {@code deadline} to upload. */
+  Duration getLatestStart(Duration deadline) {
+    return deadline.minus(deadline.dividedBy(8)).minus(duration);
+  }
+
   boolean fitsRound(Duration roundAge, Duration deadline) {
-    return roundAge.plus(duration).plus(deadline.dividedBy(8)).compareTo(deadline) <= 0;
+    return roundAge.compareTo(getLatestStart(deadline)) <= 0;
   }
 }

@@ -1,5 +1,9 @@
 package org.nareva.site;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.Keystream;
@@ -12,18 +16,34 @@ import org.nareva.protocol.ShareSealing.MaskKey;
 record ReleaseSecrets(NoiseVector noise, MaskKey key, ExpandedMask mask) {
   /** Draws secrets into arrays that it reuses. They never reach a disk. Not thread-safe. */
   static final class Generator {
+    /** A machine that resumes from a memory snapshot steps its wall clock by more than this. */
+    private static final Duration MAX_CLOCK_STEP = Duration.ofSeconds(1);
+
+    private final InstantSource wallClock;
+    private Instant clockOriginAtDraw = Instant.EPOCH;
     private int[] noiseStorage = {};
     private byte[] maskStorage = {};
     private @Nullable ReleaseSecrets unusedSecrets;
     private @Nullable MaskTerms unusedTerms;
 
-    /** Draws the secrets for these terms, unless it already holds them. */
-    void prepareSecrets(MaskTerms terms, int sigma) {
-      unusedSecrets = takeSecrets(terms, sigma);
-      unusedTerms = terms;
+    Generator() {
+      this(InstantSource.system());
     }
 
-    /** Returns secrets that no other call returns. The next call overwrites their arrays. */
+    Generator(InstantSource wallClock) {
+      this.wallClock = wallClock;
+    }
+
+    /** Draws the secrets for these terms, unless it already holds them. */
+    @CanIgnoreReturnValue
+    ReleaseSecrets prepareSecrets(MaskTerms terms, int sigma) {
+      ReleaseSecrets secrets = takeSecrets(terms, sigma);
+      unusedSecrets = secrets;
+      unusedTerms = terms;
+      return secrets;
+    }
+
+    /** Returns secrets that no later call returns. The next call overwrites their arrays. */
     ReleaseSecrets takeSecrets(RoundSpec spec) {
       return takeSecrets(spec.getMaskTerms(), spec.getCalibration().sigma());
     }
@@ -31,7 +51,11 @@ record ReleaseSecrets(NoiseVector noise, MaskKey key, ExpandedMask mask) {
     private ReleaseSecrets takeSecrets(MaskTerms terms, int sigma) {
       ReleaseSecrets secrets = unusedSecrets;
       unusedSecrets = null;
-      if (secrets == null || !terms.equals(unusedTerms)) {
+      Instant clockOrigin = wallClock.instant().minusNanos(System.nanoTime());
+      boolean mayBeRestored =
+          Duration.between(clockOriginAtDraw, clockOrigin).abs().compareTo(MAX_CLOCK_STEP) > 0;
+      if (secrets == null || !terms.equals(unusedTerms) || mayBeRestored) {
+        clockOriginAtDraw = clockOrigin;
         var key = new MaskKey(terms, Keystream.createSecret());
         return new ReleaseSecrets(drawNoise(terms.length(), sigma), key, expandMask(terms, key));
       }

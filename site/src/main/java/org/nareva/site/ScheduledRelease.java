@@ -17,7 +17,8 @@ import org.nareva.protocol.v1.Signed;
  *
  * <p>The schedule starts before any record is read. Building starts at a fixed offset, whenever and
  * however training ended, so a machine that builds too slowly sends late by a time that does not
- * include the trainer's. The wait for the schedule's end hides what varies in building itself.
+ * include the trainer's. The wait for the schedule's end hides what varies in building itself. That
+ * does not hold for a site that had to wait for a shared core.
  */
 final class ScheduledRelease {
   private final SiteContext site;

@@ -30,8 +30,10 @@ public final class TrainerTrial {
    * A passed trial.
    *
    * @param trainerCutoff the time that the trainer gets in a round
+   * @param latestStart the highest age of a round at which the site still trains
    */
-  public record Result(TrainingPlan plan, Duration trialTime, Duration trainerCutoff) {
+  public record Result(
+      TrainingPlan plan, Duration trialTime, Duration trainerCutoff, Duration latestStart) {
     /** Returns whether the duration has the safety factor of a derived one. */
     public boolean hasFullMargin() {
       return trialTime.multipliedBy(SAFETY_FACTOR).compareTo(plan.duration()) <= 0;
@@ -65,11 +67,9 @@ public final class TrainerTrial {
   public static TrainingPlan runAtStartUp(NodeConfig config, boolean sharesCores)
       throws IOException {
     long startNanos = System.nanoTime();
-    boolean hasRealRecords =
-        config.getTrainer().isPresent() || config.getRecords() instanceof RecordsConfig.Csv;
     try {
       TrainingPlan plan = runWithRetries(config, SiteNode.createTrainer(config), sharesCores);
-      if (hasRealRecords && !sharesCores) {
+      if (hasRealRecords(config) && !sharesCores) {
         TimeBuckets.sleepUntilBucketEnd(
             startNanos, Comparators.max(MIN_START_UP_TIME, plan.duration()));
       }
@@ -77,6 +77,10 @@ public final class TrainerTrial {
     } catch (InterruptedException _) {
       throw convertInterrupt();
     }
+  }
+
+  public static boolean hasRealRecords(NodeConfig config) {
+    return config.getTrainer().isPresent() || config.getRecords() instanceof RecordsConfig.Csv;
   }
 
   /** Returns the plan of {@link #measureTrial}. */
@@ -123,7 +127,8 @@ public final class TrainerTrial {
     return new Result(
         new TrainingPlan(trainer, model.layout(), duration, sharesCores),
         trialTime,
-        schedule.trainerCutoff());
+        schedule.trainerCutoff(),
+        schedule.getLatestStart(settings.schedule().deadline()));
   }
 
   /** Returns the smallest {@code minimum * 4^k} that is at least 3 times {@code trialTime}. */

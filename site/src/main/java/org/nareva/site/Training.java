@@ -159,7 +159,7 @@ final class Training implements AutoCloseable {
     Task task =
         trainer.isPresent()
             ? _ -> trainer.get().runTrial(model)
-            : budget -> computeTrustedSum(model, TrainerTrial.ROUND, budget);
+            : _ -> computeTrustedSum(model, TrainerTrial.ROUND);
     return runTask(task, schedule, schedule.trainingTimeout());
   }
 
@@ -174,12 +174,12 @@ final class Training implements AutoCloseable {
     Duration deadline = config.getRoster().getSettings().schedule().deadline();
     var quotients = new AtomicReference<int[]>();
     Task task =
-        budget -> {
+        _ -> {
           Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
           SiteSum sum =
               trainer.isPresent()
                   ? trainer.get().computeSum(model, calibration)
-                  : computeTrustedSum(model, spec.getRound(), budget);
+                  : computeTrustedSum(model, spec.getRound());
           quotients.set(sum.splitValues(calibration, remainders));
         };
     try {
@@ -212,15 +212,16 @@ final class Training implements AutoCloseable {
         minDuration.toSeconds());
   }
 
-  private SiteSum computeTrustedSum(FloatTensors model, long round, TimeBudget budget)
-      throws Exception {
+  /** Sets no cutoff, since one patient's work would then decide whether others are summed. */
+  private SiteSum computeTrustedSum(FloatTensors model, long round) throws Exception {
     Settings settings = config.getRoster().getSettings();
     if (!config.getPolicy().trustsTrainerClipping()
         || settings.optimizer() != Optimizer.AVERAGING) {
       throw new ConfigException(
           "under the patient unit, an own trainer needs model.optimizer \"averaging\", and trust_trainer_clipping = true in policy.toml");
     }
-    return SiteSum.fromTrustedUpdate(computeUpdate(model, round, budget), settings.clipNorm());
+    return SiteSum.fromTrustedUpdate(
+        computeUpdate(model, round, TimeBudget.createUnlimited()), settings.clipNorm());
   }
 
   private Duration runTask(Task task, ReleaseSchedule schedule, Duration timeout)

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Modulus;
@@ -71,6 +74,21 @@ class ReleaseSecretsTest {
     ReleaseSecrets second = generator.takeSecrets(spec);
     assertThat(addNoise(second)).isNotEqualTo(firstNoise);
     assertThat(second.key().getEntries()).isNotEqualTo(first.key().getEntries());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "60, false", "-60, false"})
+  void keepsPreparedSecretsUnlessTheWallClockSteps(long stepSeconds, boolean expectedKept) {
+    var offsetSeconds = new AtomicLong();
+    var resumable =
+        new ReleaseSecrets.Generator(() -> Instant.now().plusSeconds(offsetSeconds.get()));
+    ReleaseSecrets prepared =
+        resumable.prepareSecrets(spec.getMaskTerms(), spec.getCalibration().sigma());
+    offsetSeconds.set(stepSeconds);
+
+    ReleaseSecrets taken = resumable.takeSecrets(spec);
+    assertThat(taken.noise() == prepared.noise()).isEqualTo(expectedKept);
+    assertThat(taken.key() == prepared.key()).isEqualTo(expectedKept);
   }
 
   private static int[] addNoise(ReleaseSecrets secrets) {
