@@ -1,7 +1,7 @@
 package org.nareva.aggregator;
 
 import java.util.Set;
-import org.nareva.protocol.v1.Reachability;
+import org.nareva.aggregator.health.LeaderStep;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Version;
 
@@ -16,11 +16,8 @@ public sealed interface AggregatorEvent {
   /** This replica gained or lost the leadership of its group. */
   record LeadershipChanged(boolean leader, long term) implements AggregatorEvent {}
 
-  /** This leader steps down, because {@code betterPeerId} reaches nodes that it does not. */
-  record SteppingDown(String betterPeerId, Reachability reachability) implements AggregatorEvent {}
-
-  /** This leader steps down, because its disk or link is much slower than those of its peers. */
-  record SlowLeaderSteppingDown(long latencyMillis) implements AggregatorEvent {}
+  /** This leader transfers the leadership to a peer that does {@code step} much better. */
+  record SteppingDown(String betterPeerId, LeaderStep step) implements AggregatorEvent {}
 
   /** This replica applied a committed command. A new leader commits one at once. */
   record Committed(long round, String command, boolean leader) implements AggregatorEvent {}

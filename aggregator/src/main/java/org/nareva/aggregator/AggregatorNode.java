@@ -7,12 +7,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
-import org.nareva.aggregator.health.Handover;
-import org.nareva.aggregator.health.SlowLeaderMonitor;
+import org.nareva.aggregator.health.HealthMonitor;
+import org.nareva.aggregator.health.LeaderStep;
 import org.nareva.aggregator.health.StatusHandlers;
 import org.nareva.aggregator.http.BatchedVersions;
 import org.nareva.aggregator.http.Dashboard;
@@ -48,7 +48,7 @@ public final class AggregatorNode implements AutoCloseable {
 
   private final LocalReplica replica;
   private Supplier<ReplicaStatus> status = ReplicaStatus::getDefaultInstance;
-  private BooleanSupplier reachesUpstream = () -> false;
+  private Predicate<LeaderStep> stepChecker = _ -> false;
 
   private AggregatorNode(LocalReplica replica) {
     this.replica = replica;
@@ -87,7 +87,12 @@ public final class AggregatorNode implements AutoCloseable {
 
   /** Returns whether this replica leads, and reaches the national leader or else 5 key holders. */
   public boolean reachesUpstream() {
-    return reachesUpstream.getAsBoolean();
+    return replica.group.isLeader() && stepChecker.test(LeaderStep.UPSTREAM);
+  }
+
+  /** Returns, within 2 s, whether this replica has caught up and its disk works. */
+  public boolean checkReadiness() {
+    return stepChecker.test(LeaderStep.DISK) && getStatus().getReady();
   }
 
   @Override
@@ -109,10 +114,8 @@ public final class AggregatorNode implements AutoCloseable {
     Uploads uploads = new Uploads(replica, validator, children);
     RosterUpdates rosters = new RosterUpdates(replica, role);
     closers.push(rosters::close);
-    Handover handover = new Handover(replica, role, children);
-    closers.push(handover::close);
-    SlowLeaderMonitor slowLeaderMonitor = new SlowLeaderMonitor(replica);
-    closers.push(slowLeaderMonitor::close);
+    HealthMonitor health = new HealthMonitor(replica, role, children);
+    closers.push(health::close);
     FileSource files = role.openFileSource();
     closers.push(files::close);
     // Members have their own queues, apart from those of the read API.
@@ -125,7 +128,7 @@ public final class AggregatorNode implements AutoCloseable {
     subscriptions.bindMethods(binder, authorizer);
     new VersionHandlers(authorizer, versions).bindMethods(binder);
     new OperatorHandlers(replica, authorizer, rosters).bindMethods(binder);
-    var statusHandlers = new StatusHandlers(replica, authorizer, role, children, handover);
+    var statusHandlers = new StatusHandlers(replica, role, children, health);
     statusHandlers.bindMethods(binder);
     var marshaller = new UploadChunkMarshaller();
     new TransferHandlers(
@@ -134,11 +137,9 @@ public final class AggregatorNode implements AutoCloseable {
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
     closers.push(
-        RpcServer.start(
-                replica.config, List.of(binder, role.getService(), slowLeaderMonitor), interceptors)
-            ::close);
+        RpcServer.start(replica.config, List.of(binder, role.getService()), interceptors)::close);
     status = statusHandlers::createStatus;
-    reachesUpstream = handover::probeUpstream;
+    stepChecker = health::checkStep;
     Dashboard dashboard =
         replica.tier == Tier.NATIONAL
             ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))

@@ -90,7 +90,7 @@ record FederationStatus(
 
   record Holder(String id, String state, long round, boolean safeToRestart) {}
 
-  /** Why the server {@code id} gave no status. */
+  /** Why the server {@code id} gave no status, or what it cannot do. */
   record Failure(String id, String cause) {}
 
   record Certificate(String id, String kind, String expiry, boolean expired, String warning) {
@@ -126,13 +126,24 @@ record FederationStatus(
         roster.getKeyHolders().stream()
             .map(member -> createHolder(member.id(), replies, newest))
             .toList(),
-        replies.failures().keySet().stream()
-            .sorted()
-            .map(id -> new Failure(id, replies.getFailure(id).cause()))
-            .toList(),
+        listFailures(replies),
         replies.expiringCertificates().stream()
             .map(expiry -> new Certificate(expiry, now))
             .toList());
+  }
+
+  private static List<Failure> listFailures(NodeStatuses replies) {
+    Map<String, String> causes = new TreeMap<>();
+    replies.failures().keySet().forEach(id -> causes.put(id, replies.getFailure(id).cause()));
+    for (ReplicaStatus status : replies.replicas().values()) {
+      if (status.getFailedStepsCount() > 0) {
+        causes.put(
+            status.getNodeId(), "cannot " + String.join("; cannot ", status.getFailedStepsList()));
+      }
+    }
+    return causes.entrySet().stream()
+        .map(each -> new Failure(each.getKey(), each.getValue()))
+        .toList();
   }
 
   Group getNationalGroup() {

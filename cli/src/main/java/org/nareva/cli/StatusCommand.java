@@ -99,7 +99,8 @@ final class StatusCommand implements Callable<Integer> {
     rows.add(List.of("GROUP", "LEADER", "ROUND", "PHASE", "CONNECTED", "CHECKED IN", "ACCEPTED"));
     Set<String> failedIds = status.failures().stream().map(Failure::id).collect(Collectors.toSet());
     for (Group group : status.groups()) {
-      if (group.replicas().stream().map(Replica::id).allMatch(failedIds::contains)) {
+      if (group.replicas().stream()
+          .allMatch(each -> each.term() == 0 && failedIds.contains(each.id()))) {
         rows.add(createRow(group.id(), "unknown", "-", "-", "-", "-", "-"));
         continue;
       }

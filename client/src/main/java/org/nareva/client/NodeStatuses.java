@@ -39,6 +39,9 @@ public record NodeStatuses(
   }
 
   public static String describeState(ReplicaStatus status) {
+    if (status.getDiskFailed()) {
+      return "disk failed";
+    }
     return status.getLeader() ? "leader" : status.getReady() ? "follower" : "starting";
   }
 }

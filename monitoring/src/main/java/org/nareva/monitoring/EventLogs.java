@@ -44,14 +44,9 @@ public final class EventLogs {
           log.info("{} in term {}", e.leader() ? "leader" : "not leader", e.term());
       case AggregatorEvent.SteppingDown e ->
           log.warn(
-              "stepping down, since {} reaches more nodes: reaches_upstream={}, reaches_witnesses={}",
+              "stepping down for {}, which is better able to {}",
               e.betterPeerId(),
-              e.reachability().getReachesUpstream(),
-              e.reachability().getReachesWitnesses());
-      case AggregatorEvent.SlowLeaderSteppingDown e ->
-          log.warn(
-              "stepping down, since the peers' disks or links are much faster: latency_ms={}",
-              e.latencyMillis());
+              e.step().description);
       case AggregatorEvent.RoundOpened e -> log.info("round {}: opened", e.round());
       case AggregatorEvent.SpecCommitted e ->
           log.info(

@@ -83,7 +83,7 @@ public final class PrometheusMonitor implements Monitor, AutoCloseable {
 
   @Override
   public void addAggregator(NodeConfig config, AggregatorNode node) {
-    NodeMeters meters = addNode(config, () -> node.getStatus().getReady());
+    NodeMeters meters = addNode(config, node::checkReadiness);
     meters.addGauge("upstream.reachable", () -> node.reachesUpstream() ? 1 : 0);
     AggregatorMetrics.addGauges(meters, node::getStatus);
     addProcessMetrics();

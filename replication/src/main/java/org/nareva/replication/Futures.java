@@ -3,12 +3,18 @@ package org.nareva.replication;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.Lock;
+import org.apache.ratis.util.function.CheckedFunction;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bounded waits that report every failure as an {@link IOException}. */
@@ -59,12 +65,48 @@ public final class Futures {
     }
   }
 
+  public static <T> T runLocked(Lock lock, Duration timeout, CheckedSupplier<T, IOException> task)
+      throws IOException {
+    try {
+      if (!lock.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new IOException("an earlier call is still in progress after " + timeout);
+      }
+    } catch (InterruptedException e) {
+      throw restoreInterrupt(e);
+    }
+    try {
+      return task.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
   /** Sets the thread's interrupt status again, and returns the exception to throw. */
   public static InterruptedIOException restoreInterrupt(InterruptedException cause) {
     Thread.currentThread().interrupt();
     InterruptedIOException exception = new InterruptedIOException("interrupted");
     exception.initCause(cause);
     return exception;
+  }
+
+  /**
+   * Calls all {@code targets} at once, and returns whether {@code requiredCount} calls succeed. A
+   * call fails if it throws or returns false.
+   */
+  public static <T> boolean awaitSuccesses(
+      Collection<T> targets, int requiredCount, CheckedFunction<T, ?, Exception> call)
+      throws InterruptedException {
+    BlockingQueue<Boolean> results = new LinkedBlockingQueue<>();
+    for (T target : targets) {
+      var _ =
+          startTask(() -> call.apply(target))
+              .handle((result, failure) -> results.add(failure == null && !result.equals(false)));
+    }
+    int missingCount = requiredCount;
+    for (int count = targets.size(); missingCount > 0 && count >= missingCount; count--) {
+      missingCount -= results.take() ? 1 : 0;
+    }
+    return missingCount == 0;
   }
 
   /** Runs {@code task} on a virtual thread, which also runs the future's callbacks. */

@@ -1,37 +1,25 @@
 package org.nareva.replication;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.consensus.EntryFormat;
-import org.nareva.replication.consensus.FailoverMonitor;
-import org.nareva.replication.consensus.FenceProber;
-import org.nareva.replication.consensus.MetadataRecovery;
-import org.nareva.replication.consensus.QuorumTracker;
-import org.nareva.replication.consensus.RaftClientCalls;
-import org.nareva.replication.consensus.RaftReceiver;
+import org.nareva.replication.consensus.PayloadHooks;
+import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.RaftSettings;
-import org.nareva.replication.consensus.RatisTransport;
-import org.nareva.replication.consensus.StaleMarker;
-import org.nareva.replication.consensus.StateAdapter;
 import org.nareva.replication.payloads.AppendAdmission;
 import org.nareva.replication.payloads.BlobStore;
 import org.nareva.replication.payloads.PayloadBacklog;
@@ -43,18 +31,14 @@ import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DirectoryLock;
-import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Wires one replica together, and owns its threads and its life cycle. */
-final class RaftReplica implements ReplicaGroup {
+/** Wires consensus, the payload store and the network together, and owns their life cycle. */
+final class RaftReplica implements ReplicaGroup, PayloadHooks {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-  private static final Duration MONITOR_INTERVAL = Duration.ofMillis(200);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration ABSTENTION_AFTER_STEP_DOWN = Duration.ofSeconds(10);
-  private static final int MAX_SILENT_CANDIDATE_CHECKS = 150;
   private static final int ENTRY_OVERHEAD = 1024;
   private static final int MAX_PARALLEL_FETCHES = 8;
 
@@ -62,33 +46,18 @@ final class RaftReplica implements ReplicaGroup {
   private static final int MAX_UNCOMMITTED_PAYLOAD_BYTES = 32 << 20;
 
   private final GroupConfig config;
-  private final ReplicatedState application;
   private final Deque<AutoCloseable> resources;
-  private final StaleMarker staleMarker;
   private final BlobStore store;
   private final PeerNetwork network;
-  private final FenceProber prober;
-  private final RatisTransport transport;
   private final ReplicatedPayloads payloads;
-  private final StateAdapter state;
   private final PayloadBacklog backlog;
-  private final RaftServer server;
-  private final RaftServer.Division division;
-  private final RaftClientCalls calls;
+  private final AppendAdmission admission;
+  private final HealthProbes health;
+  private final RaftNode node;
 
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final AtomicBoolean stopping = new AtomicBoolean();
-  private final AtomicBoolean payloadWriteFailed = new AtomicBoolean();
-  private final AtomicBoolean stepDownRequested = new AtomicBoolean();
   private final Semaphore uncommittedBytes = new Semaphore(MAX_UNCOMMITTED_PAYLOAD_BYTES, true);
-  private final Semaphore changeSignals = new Semaphore(0);
-  private volatile boolean ready;
-
-  // Used by the monitor thread alone.
-  private long reportedLeaderTerm = -1;
-  private boolean reportedReady;
-  private long seenVoteRequestCount;
-  private int silentCandidateChecks;
 
   @FunctionalInterface
   private interface Step {
@@ -113,92 +82,46 @@ final class RaftReplica implements ReplicaGroup {
       GroupConfig config, ReplicatedState application, Deque<AutoCloseable> resources)
       throws IOException {
     this.config = config;
-    this.application = application;
     this.resources = resources;
     resources.push(DirectoryLock.acquire(config.dataDirectory()));
     DataDirectory.checkFormat(config);
-    Path raftDirectory = config.dataDirectory().resolve("raft");
-    DurableFiles.createDirectories(raftDirectory);
-    staleMarker = new StaleMarker(config.dataDirectory());
     store = new BlobStore(config.dataDirectory(), this::handlePayloadWriteFailure);
     network = new PeerNetwork(config);
     resources.push(network);
-    prober = new FenceProber(config, network.getPeers());
-    QuorumTracker quorum = new QuorumTracker(config.getMajority());
-    transport = new RatisTransport(config, network, this::allowsVote, quorum);
+    health = new HealthProbes(config, network);
     payloads = new ReplicatedPayloads(store, network.getPeers(), config, this::isLeader);
     resources.push(payloads::close);
-    state =
-        new StateAdapter(
-            application, store, staleMarker, this::handleFatalError, changeSignals::release);
+    node = new RaftNode(config, network, application, this, this::handleFatalError);
+    resources.push(node);
+    resources.push(network); // Again, so that no call reaches Ratis while it closes.
     backlog =
         new PayloadBacklog(
-            store, network.getPeers(), config.getMajority(), state, application.getArchive());
-    RaftGroup group = RaftSettings.createGroup(config);
-    MetadataRecovery.repairEmptyFiles(raftDirectory, config.selfId(), staleMarker);
-    server =
-        RaftServer.newBuilder()
-            .setServerId(RaftPeerId.valueOf(config.selfId()))
-            .setGroup(group)
-            .setStateMachine(state)
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(RaftSettings.createProperties(raftDirectory.toAbsolutePath()))
-            .setParameters(transport.createParameters())
-            .build();
-    resources.push(server);
-    resources.push(network); // Again, so that no call reaches Ratis while it closes.
-    division = server.getDivision(group.getGroupId());
-    calls = new RaftClientCalls(division, state, quorum, network);
+            store,
+            network.getPeers(),
+            config.getMajority(),
+            node.getState(),
+            application.getArchive());
+    admission = new AppendAdmission(store, network.getPeers());
   }
 
   private void startServices() throws IOException {
-    server.start();
-    if (config.overrideFence()) {
-      staleMarker.requireAbsent();
-    }
-    RaftReceiver receiver =
-        new RaftReceiver(
-            transport.getElectionGate(),
-            division,
-            state,
-            prober::getFence,
-            this::allowsVote,
-            new AppendAdmission(store, network.getPeers()),
-            this::handleFatalError);
+    Map<PeerMethod, PeerNetwork.Handler> handlers = node.start();
     PayloadService payloadService =
         new PayloadService(store, network, new PayloadRelays(store, this::getTerm));
-    FailoverMonitor failover =
-        new FailoverMonitor(
-            config, network.getPeers(), division, receiver, transport, backlog, this::isReady);
-    Map<PeerMethod, PeerNetwork.Handler> handlers = new EnumMap<>(PeerMethod.class);
-    handlers.put(PeerMethod.REQUEST_VOTE, receiver::handleVote);
-    handlers.put(PeerMethod.APPEND_ENTRIES, receiver::handleAppend);
-    handlers.put(PeerMethod.INSTALL_SNAPSHOT, receiver::handleSnapshot);
-    handlers.put(
-        PeerMethod.GET_LOG_POSITION,
-        request -> prober.answerRequest(request, receiver::getLogPosition));
-    handlers.put(
-        PeerMethod.COMMIT_START_ENTRY,
-        request -> prober.answerRequest(request, calls::commitStartEntry));
-    handlers.put(PeerMethod.GET_READ_INDEX, request -> calls.handleReadIndex());
-    handlers.put(PeerMethod.GET_FAILOVER_STATUS, request -> failover.getStatus().encode());
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
     handlers.put(PeerMethod.PUSH_PAYLOAD, payloadService);
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
-    handlers.put(PeerMethod.DISCARD_PROBE, _ -> new byte[0]);
+    health.addHandlers(handlers);
     network.startServer(handlers);
     if (config.overrideFence()) {
       LOGGER.warn(
           "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
     }
-    startThread(Thread.ofPlatform().daemon(), "fence", this::runFence);
-    startThread(Thread.ofPlatform().daemon(), "monitor", this::runMonitor);
     startThread(Thread.ofVirtual(), "catch-up", this::runCatchUp);
-    startThread(Thread.ofPlatform().daemon(), "failover", () -> runFailover(failover));
     PayloadMaintenance maintenance =
-        new PayloadMaintenance(store, payloads, backlog, division.getRaftLog());
+        new PayloadMaintenance(store, payloads, backlog, node.getLog());
     // A full disk must be able to free space for the catch-up.
-    startMaintenance("deletion", this::hasAppliedMark, maintenance::deleteUnused);
+    startMaintenance("deletion", node::hasAppliedMark, maintenance::deleteUnused);
     // A follower's backlog delays no commit, so it leaves the bandwidth to the pushes.
     startMaintenance(
         "repair",
@@ -207,27 +130,10 @@ final class RaftReplica implements ReplicaGroup {
     startMaintenance("scrub", this::isReady, maintenance::scrubPayloads);
   }
 
-  /** Probes until this replica has applied its mark. From then on, its own log enforces it. */
-  private void runFence() throws IOException, InterruptedException {
-    while (!hasAppliedMark()) {
-      prober.runStep(division.getInfo().getLeaderId() != null);
-      Thread.sleep(PROBE_INTERVAL);
-    }
-    // Only a leader of at least the mark's term makes this replica store that term.
-    while (!ready || division.getInfo().getLeaderId() == null) {
-      Thread.sleep(PROBE_INTERVAL);
-    }
-    staleMarker.deleteMarker();
-  }
-
-  private boolean hasAppliedMark() {
-    return prober.getFence().isAtOrAfterMark(state.getLastAppliedTermIndex());
-  }
-
   /** Fetches before the mark is applied too, since a leader may need this replica's vote first. */
   private void runCatchUp() throws InterruptedException {
-    while (!ready) {
-      boolean markApplied = hasAppliedMark();
+    while (!node.isReady()) {
+      boolean markApplied = node.hasAppliedMark();
       try {
         long absentCount = backlog.fetchMissing(MAX_PARALLEL_FETCHES);
         if (markApplied) {
@@ -235,8 +141,7 @@ final class RaftReplica implements ReplicaGroup {
             LOGGER.warn(
                 "{}: {} payloads in use are on no answering peer", config.selfId(), absentCount);
           }
-          ready = true;
-          changeSignals.release();
+          node.markReady();
         }
         Thread.sleep(PROBE_INTERVAL);
       } catch (IOException e) {
@@ -246,50 +151,29 @@ final class RaftReplica implements ReplicaGroup {
     }
   }
 
-  private boolean allowsVote(RequestVoteRequestProto request) {
-    return prober.getFence().allowsVote(request) && (ready || backlog.isFetched());
+  @Override
+  public boolean allowsEarlyVote() {
+    return backlog.isFetched();
   }
 
-  private void runFailover(FailoverMonitor failover) throws IOException, InterruptedException {
-    while (!stopping.get()) {
-      Thread.sleep(failover.runStep());
-    }
+  @Override
+  public int countMissing() {
+    return backlog.findMissing().size();
   }
 
-  private void runMonitor() throws IOException, InterruptedException {
-    while (!stopping.get()) {
-      if (changeSignals.tryAcquire(MONITOR_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
-        changeSignals.drainPermits();
-      }
-      checkRatisHealth();
-      if (payloadWriteFailed.getAndSet(false)) {
-        stepDown(); // A peer's disk may still work.
-      }
-      if (stepDownRequested.getAndSet(false) && calls.isLeading() && config.peerIds().size() > 1) {
-        // A deposed leader times out first, so it would win again.
-        transport.abstainFromCandidacy(ABSTENTION_AFTER_STEP_DOWN);
-        calls.requestStepDown();
-      }
-      long leaderTerm = isLeader() ? getTerm() : -1;
-      if (leaderTerm != reportedLeaderTerm || isReady() != reportedReady) {
-        reportedLeaderTerm = leaderTerm;
-        reportedReady = isReady();
-        application.handleLeadershipChange();
-      }
-    }
+  @Override
+  public void handleApplied(List<BlobId> ids) {
+    ids.forEach(store::endLease);
   }
 
-  /** After some failures, Ratis closes a component without a notification. */
-  private void checkRatisHealth() throws IOException {
-    if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
-      throw new IOException("the Raft server has closed itself after an error");
-    }
-    long voteRequestCount = transport.getVoteRequestCount();
-    boolean silent = division.getInfo().isCandidate() && voteRequestCount == seenVoteRequestCount;
-    seenVoteRequestCount = voteRequestCount;
-    silentCandidateChecks = silent ? silentCandidateChecks + 1 : 0;
-    if (silentCandidateChecks > MAX_SILENT_CANDIDATE_CHECKS) {
-      throw new IOException("the election has stopped, because the term cannot be written");
+  @Override
+  public AppendEntriesReplyProto admitEntries(
+      AppendEntriesRequestProto request,
+      CheckedFunction<AppendEntriesRequestProto, AppendEntriesReplyProto, IOException> append)
+      throws IOException {
+    try (BlobStore.Pins _ = admission.acquirePins(request)) {
+      var entries = request.getEntriesList().subList(0, admission.countAdmissible(request));
+      return append.apply(request.toBuilder().clearEntries().addAllEntries(entries).build());
     }
   }
 
@@ -355,7 +239,11 @@ final class RaftReplica implements ReplicaGroup {
               uncommittedBytes.acquire(permits);
             }
             try {
-              return calls.commitEntry(data, term).getMessage().getContent().toByteArray();
+              return node.getCalls()
+                  .commitEntry(data, term, health::reportSlowStep)
+                  .getMessage()
+                  .getContent()
+                  .toByteArray();
             } finally {
               uncommittedBytes.release(permits);
             }
@@ -370,25 +258,24 @@ final class RaftReplica implements ReplicaGroup {
           if (!isReady()) {
             throw new NotLeaderException(config.selfId() + " has not caught up with its group");
           }
-          calls.awaitLinearizable();
+          node.getCalls().awaitLinearizable();
         },
         Thread::startVirtualThread);
   }
 
   @Override
   public boolean isLeader() {
-    return isReady() && calls.isLeading();
+    return isReady() && node.isLeader();
   }
 
   @Override
   public Optional<String> findLeaderId() {
-    return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    return node.findLeaderId();
   }
 
   @Override
-  public void stepDown() {
-    stepDownRequested.set(true);
-    changeSignals.release();
+  public void transferLeadership(String peerId) {
+    var _ = Futures.startTask(() -> node.getCalls().transferLeadership(peerId));
   }
 
   @Override
@@ -398,22 +285,22 @@ final class RaftReplica implements ReplicaGroup {
 
   @Override
   public boolean isReady() {
-    return ready && !stopping.get();
+    return node.isReady() && !stopping.get();
   }
 
   @Override
-  public Duration measureLatency() throws IOException {
-    return LatencyProbe.measureLatency(config, network.getPeers());
+  public HealthProbes getHealthProbes() {
+    return health;
   }
 
   @Override
   public long getTerm() {
-    return division.getInfo().getCurrentTerm();
+    return node.getTerm();
   }
 
   @Override
   public long getAppliedIndex() {
-    return state.getAppliedIndex();
+    return node.getState().getAppliedIndex();
   }
 
   @Override
@@ -428,7 +315,7 @@ final class RaftReplica implements ReplicaGroup {
 
   private void handlePayloadWriteFailure(IOException failure) {
     // An interrupt closes a file channel, and says nothing about the disk.
-    if (!Thread.currentThread().isInterrupted() && !payloadWriteFailed.getAndSet(true)) {
+    if (!Thread.currentThread().isInterrupted() && health.reportWriteFailure()) {
       LOGGER.error("{}: cannot store a payload: {}", config.selfId(), failure.toString());
     }
   }

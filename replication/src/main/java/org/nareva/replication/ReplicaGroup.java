@@ -1,7 +1,6 @@
 package org.nareva.replication;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,11 +31,8 @@ public interface ReplicaGroup extends AutoCloseable {
   /** Returns the leader that this replica last heard from, or empty during an election. */
   Optional<String> findLeaderId();
 
-  /**
-   * Gives up leadership, and stands for no election for 10 s. Does not wait. Has no effect on a
-   * follower, or in a group of one replica.
-   */
-  void stepDown();
+  /** Makes {@code peerId} the leader, if this replica leads. Does not wait, and needs no disk. */
+  void transferLeadership(String peerId);
 
   /**
    * Returns whether this replica has applied its start-up fence's mark and fetched its payloads.
@@ -49,11 +45,7 @@ public interface ReplicaGroup extends AutoCloseable {
    */
   boolean hasAllPayloads();
 
-  /**
-   * Returns the time of two fsyncs, plus that of sending 2 MiB to the slowest peer that this
-   * replica would need for a majority. Blocks. Any replica.
-   */
-  Duration measureLatency() throws IOException;
+  HealthProbes getHealthProbes();
 
   long getTerm();
 

@@ -1,11 +1,13 @@
 package org.nareva.replication;
 
+import java.time.Duration;
 import java.util.Set;
 import org.nareva.storage.BlobId;
 
 /**
  * The deterministic state machine that a {@link ReplicaGroup} replicates. The group never calls two
- * of these methods at once, except {@link #handleLeadershipChange}. None may wait for the group.
+ * of these methods at once, except those from {@link #handleLeadershipChange} on. None may wait for
+ * the group.
  */
 public interface ReplicatedState {
   /** Applies a committed command. An exception terminates the replica. */
@@ -35,6 +37,33 @@ public interface ReplicatedState {
     return new PayloadArchive();
   }
 
-  /** Reports that {@link ReplicaGroup#isLeader} or {@link ReplicaGroup#isReady} has changed. */
+  /**
+   * Follows every change of the term, {@link ReplicaGroup#isLeader} or {@link
+   * ReplicaGroup#isReady}.
+   */
   void handleLeadershipChange();
+
+  /**
+   * Returns whether the leader may slow its heartbeats from 200 ms to 1.5 s, once the log has not
+   * grown for 2 s. The next proposal speeds them up again. This and the following must not block.
+   */
+  default boolean isIdle() {
+    return false;
+  }
+
+  /** Returns the least interval between two heartbeats that only tell a follower of a commit. */
+  default Duration getCommitNoticeInterval() {
+    return Duration.ZERO;
+  }
+
+  /**
+   * Returns a few bytes of soft state for the followers, or none. The leader calls it for each of
+   * them with every heartbeat or append, at most every 100 ms.
+   */
+  default byte[] createHeartbeatAttachment() {
+    return new byte[0];
+  }
+
+  /** Receives the current leader's attachment. Some are lost, and they can arrive out of order. */
+  default void handleHeartbeatAttachment(byte[] attachment) {}
 }

@@ -3,7 +3,6 @@ package org.nareva.replication;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.nareva.replication.TestCluster.waitUntil;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,27 +45,15 @@ class FailureTest {
   }
 
   @Test
-  void leaderThatCannotStorePayloadsStepsDown() throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+  void failedPayloadWriteFailsTheDiskProbe() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
       Node leader = cluster.awaitLeader();
-      long term = leader.group.getTerm();
+      assertThat(leader.group.getHealthProbes().writeToDisk()).isTrue();
       Files.delete(leader.getDirectory().resolve("uploads"));
+
       assertThatThrownBy(() -> leader.getPayloads().put(output -> output.write(1)))
           .isInstanceOf(IOException.class);
-      waitUntil(() -> leader.group.getTerm() > term);
-      assertThat(cluster.awaitLeader()).isNotSameAs(leader);
-      assertThat(leader.group.getTermination()).isNotDone();
-    }
-  }
-
-  @Test
-  void stepDownPassesLeadershipToAnotherReplica() throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      Node leader = cluster.awaitLeader();
-      leader.group.stepDown();
-      cluster.awaitLeader(leader);
-      cluster.commit("later");
-      leader.awaitCommand("later");
+      assertThat(leader.group.getHealthProbes().writeToDisk()).isFalse();
       assertThat(leader.group.getTermination()).isNotDone();
     }
   }

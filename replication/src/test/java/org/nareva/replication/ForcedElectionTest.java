@@ -18,9 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.nareva.replication.TestCluster.Node;
-import org.nareva.replication.consensus.FailoverMonitor;
 
-/** The elections that {@link FailoverMonitor} starts, which bypass the checks of Ratis's timer. */
+/** The elections that {@code FailoverMonitor} starts, which bypass the checks of Ratis's timer. */
 @Isolated("Ratis's injection points are global")
 class ForcedElectionTest {
   private static final String BEFORE_APPEND = "RaftServerImpl.appendEntries";

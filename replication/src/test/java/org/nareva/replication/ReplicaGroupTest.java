@@ -31,7 +31,6 @@ class ReplicaGroupTest {
       cluster.awaitLeader().group.awaitLinearizable().get();
       assertThat(node.state.getCommands()).isEqualTo(expected);
       assertThat(node.getPayloads().getVerified(id)).hasBinaryContent(content);
-      waitUntil(() -> node.state.leadershipChangeCount.get() > 0);
     }
   }
 

@@ -46,6 +46,10 @@ public final class TestCluster implements AutoCloseable {
     final Map<String, TestLink> links = new HashMap<>();
     volatile ReplicaGroup group;
     volatile TestState state;
+
+    /** The term and whether this replica led, at the last notification. */
+    volatile List<Object> reportedLeadership = List.of();
+
     TestCredentials credentials = CREDENTIALS;
     private volatile int port;
 
@@ -94,6 +98,9 @@ public final class TestCluster implements AutoCloseable {
                   512 << 10,
                   overrideFence),
               state);
+      state.attachment = id;
+      state.leadershipListener =
+          () -> reportedLeadership = List.of(group.getTerm(), group.isLeader());
       port = freePort;
     }
 

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.storage.BlobId;
 
@@ -15,7 +17,10 @@ import org.nareva.storage.BlobId;
  */
 final class TestState implements ReplicatedState {
   final AtomicInteger restoreCount = new AtomicInteger();
-  final AtomicInteger leadershipChangeCount = new AtomicInteger();
+  final Queue<byte[]> attachments = new ConcurrentLinkedQueue<>();
+  volatile boolean isIdle;
+  volatile String attachment = "";
+  volatile Runnable leadershipListener = () -> {};
   private final List<String> commands = new ArrayList<>();
   private final Set<BlobId> inUse = new HashSet<>();
   private final Set<BlobId> reserved = new HashSet<>();
@@ -83,6 +88,21 @@ final class TestState implements ReplicatedState {
 
   @Override
   public void handleLeadershipChange() {
-    leadershipChangeCount.incrementAndGet();
+    leadershipListener.run();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return isIdle;
+  }
+
+  @Override
+  public byte[] createHeartbeatAttachment() {
+    return attachment.getBytes(UTF_8);
+  }
+
+  @Override
+  public void handleHeartbeatAttachment(byte[] received) {
+    attachments.add(received);
   }
 }

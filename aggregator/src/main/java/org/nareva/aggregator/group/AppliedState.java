@@ -1,6 +1,7 @@
 package org.nareva.aggregator.group;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -146,6 +147,17 @@ public final class AppliedState implements ReplicatedState {
   public void handleLeadershipChange() {
     stateChanged.raise();
     viewChanged.raise();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return !Rounds.isInProgress(current.state().getRound());
+  }
+
+  /** National followers derive and sign what they apply. Nothing waits for a regional one. */
+  @Override
+  public Duration getCommitNoticeInterval() {
+    return tier == Tier.NATIONAL ? Duration.ZERO : Duration.ofMillis(100);
   }
 
   private void publishState(GroupState next) {

@@ -1,6 +1,8 @@
 package org.nareva.aggregator.group;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,6 +19,13 @@ public final class Signal {
 
   private final AtomicReference<CountDownLatch> latch =
       new AtomicReference<>(new CountDownLatch(1));
+
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+
+  /** {@code listener} runs on the thread that raises the signal, and must not block. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
 
   public Subscription subscribe() {
     CountDownLatch current = latch.get();
@@ -42,5 +51,6 @@ public final class Signal {
 
   public void raise() {
     latch.getAndSet(new CountDownLatch(1)).countDown();
+    listeners.forEach(Runnable::run);
   }
 }

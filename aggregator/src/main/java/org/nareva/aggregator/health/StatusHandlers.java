@@ -2,10 +2,10 @@ package org.nareva.aggregator.health;
 
 import java.time.Instant;
 import java.util.Collection;
+import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
-import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
@@ -18,52 +18,43 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
-import org.nareva.protocol.v1.Reachability;
-import org.nareva.protocol.v1.ReachabilityRequest;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.transport.Callers;
 
-/** Reports this replica's status and reachability. */
+/** Reports this replica's status. */
 public final class StatusHandlers {
+  private static final List<LeaderStep> LEADER_STEPS =
+      List.of(LeaderStep.UPSTREAM, LeaderStep.WITNESSES, LeaderStep.SIGNERS, LeaderStep.DISK);
+
   private final LocalReplica replica;
-  private final Authorizer authorizer;
   private final TierRole role;
   private final ChildMonitor children;
-  private final Handover handover;
+  private final HealthMonitor health;
 
   public StatusHandlers(
-      LocalReplica replica,
-      Authorizer authorizer,
-      TierRole role,
-      ChildMonitor children,
-      Handover handover) {
+      LocalReplica replica, TierRole role, ChildMonitor children, HealthMonitor health) {
     this.replica = replica;
-    this.authorizer = authorizer;
     this.role = role;
     this.children = children;
-    this.handover = handover;
+    this.health = health;
   }
 
   public void bindMethods(MethodBinder binder) {
     binder.bindUnary(AggregatorGrpc.getGetStatusMethod(), _ -> getStatus());
-    binder.bindUnary(AggregatorGrpc.getGetReachabilityMethod(), this::getReachability);
   }
 
   private ReplicaStatus getStatus() {
     // National replicas show the status on their dashboard.
     Member caller = Callers.getCaller();
     boolean isMonitor = caller.role() == Role.NATIONAL || caller.role() == Role.OPERATOR;
+    if (caller.role() == Role.OPERATOR) {
+      health.refreshSteps(getReportedSteps());
+    }
     if (!isMonitor) {
       var _ = role.getChildId(caller);
       children.recordProbe();
     }
     return isMonitor ? createStatus() : createLeaderStatus().build();
-  }
-
-  private Reachability getReachability(ReachabilityRequest request) throws InterruptedException {
-    Member leader = authorizer.requirePeer();
-    replica.requireReady();
-    return handover.measureReachability(leader.id(), request);
   }
 
   public ReplicaStatus createStatus() {
@@ -81,8 +72,14 @@ public final class StatusHandlers {
         status.setRecoveryProgress(replica.confirmation.getDetail());
       }
     }
+    for (LeaderStep step : getReportedSteps()) {
+      if (health.hasFailed(step)) {
+        status.addFailedSteps(step.description);
+      }
+    }
     return status
-        .setReady(status.getReady() && replica.group.hasAllPayloads())
+        .setDiskFailed(health.hasFailed(LeaderStep.DISK))
+        .setReady(status.getReady() && !status.getDiskFailed() && replica.group.hasAllPayloads())
         .setView(Rounds.createView(round))
         .setCheckedInSites(
             round.getSpec().isEmpty()
@@ -97,6 +94,10 @@ public final class StatusHandlers {
         .addAllExpiringCertificates(
             new ExpiringCertificates(replica.config, Instant.now()).createReport())
         .build();
+  }
+
+  private List<LeaderStep> getReportedSteps() {
+    return replica.group.isLeader() ? LEADER_STEPS : List.of(LeaderStep.DISK);
   }
 
   /** Returns the few fields that leader discovery needs, since children ask often. */

@@ -62,6 +62,7 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBatchReply;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.replication.Futures;
 
 /** The national tier: its children are regions, and it drives the key holders. */
 public final class NationalRole implements TierRole {
@@ -272,6 +273,13 @@ public final class NationalRole implements TierRole {
           },
           timeout);
     }
+  }
+
+  @Override
+  public boolean reachesEveryRegion(Duration timeout) throws InterruptedException {
+    var regionIds = replica.getRoster().getRegionIds();
+    return Futures.awaitSuccesses(
+        regionIds, regionIds.size(), id -> regions.getClient(id).reachesLeader(timeout));
   }
 
   @Override

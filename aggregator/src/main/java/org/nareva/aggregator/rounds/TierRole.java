@@ -88,6 +88,10 @@ public interface TierRole extends AutoCloseable {
     return true;
   }
 
+  default boolean reachesEveryRegion(Duration timeout) throws InterruptedException {
+    return true;
+  }
+
   /** Fetches the national tier's roster, or updates the key holders. Runs on followers too. */
   void exchangeRosters(Duration timeout) throws InterruptedException;
 

@@ -26,7 +26,6 @@ import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ContinuityGrpc;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.DownloadRequest;
-import org.nareva.protocol.v1.LatencyGrpc;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.UploadChunk;
@@ -61,7 +60,7 @@ class AuthorizationTest {
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
-            List.of(REGION_ID, REGION_ID), Set.of("GetRoster", "GetReachability", "MeasureLatency"),
+            List.of(REGION_ID, REGION_ID), Set.of("GetRoster"),
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID),
                 Set.of(
@@ -72,13 +71,7 @@ class AuthorizationTest {
                     "ClaimGeneration",
                     "StoreChain"),
             List.of("national-0", "national-0"),
-                Set.of(
-                    "GetStatus",
-                    "GetRoster",
-                    "GetReachability",
-                    "GetConfirmedTerm",
-                    "SignVersion",
-                    "MeasureLatency"),
+                Set.of("GetStatus", "GetRoster", "GetConfirmedTerm", "SignVersion"),
             List.of(REGION_ID, "national-0"), regionMethods,
             List.of("region-1-replica-0", "national-0"), regionMethods,
             List.of("operator", "national-0"), operatorMethods);
@@ -170,9 +163,7 @@ class AuthorizationTest {
               : ContinuityGrpc.getServiceDescriptor();
       for (MethodDescriptor<?, ?> method :
           Iterables.concat(
-              AggregatorGrpc.getServiceDescriptor().getMethods(),
-              LatencyGrpc.getServiceDescriptor().getMethods(),
-              tierService.getMethods())) {
+              AggregatorGrpc.getServiceDescriptor().getMethods(), tierService.getMethods())) {
         if (callWithEmptyRequest(channel, method) != Reason.UNAUTHORIZED) {
           methods.add(method.getBareMethodName());
         }

@@ -2,65 +2,47 @@ package org.nareva.replication.consensus;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.nareva.replication.Futures;
 
 /**
- * Keeps the start of this replica's election apart from the calls that can change its term or vote.
+ * Runs one call at a time that can change this replica's term or vote, and none during its own
+ * election.
  *
- * <p>Ratis 3.3.1 starts an election under the monitor of a wrapper, not under the server's own, so
- * both can write {@code raft-meta} at once. That start lies between a granted pre-vote and the
- * first real vote request, which are the two moments that the transport sees.
+ * <p>Ratis 3.3.1 raises a candidate's term under the monitor of a wrapper, not under the server's
+ * own, so two threads could write {@code raft-meta} at once. It does so only after a granted
+ * pre-vote or a forced start, and only while it is a candidate: the gate is closed for that span.
  */
-public final class ElectionGate {
-  private final Duration maxClosure;
-  private long reopeningNanos = System.nanoTime();
-  private int activeCallCount;
+final class ElectionGate {
+  /** Keeps calls from piling up behind one that waits for a hung disk. */
+  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(2);
 
-  /** {@code maxClosure} bounds the wait if a granted pre-vote leads to no election. */
-  ElectionGate(Duration maxClosure) {
-    this.maxClosure = maxClosure;
+  private final BooleanSupplier isCandidate;
+  private final Lock lock = new ReentrantLock();
+  private boolean closed;
+
+  ElectionGate(BooleanSupplier isCandidate) {
+    this.isCandidate = isCandidate;
   }
 
-  /** Holds back later calls. Returns false if one is running; the pre-vote must then not count. */
-  synchronized boolean tryClose() {
-    if (activeCallCount > 0) {
-      return false;
-    }
-    reopeningNanos = System.nanoTime() + maxClosure.toNanos();
-    return true;
-  }
-
-  synchronized void reopen() {
-    reopeningNanos = System.nanoTime();
-    notifyAll();
+  /** Waits for a running call, and refuses later ones until this replica is no candidate. */
+  void close() throws IOException {
+    Futures.runLocked(lock, LOCK_TIMEOUT, () -> closed = true);
   }
 
   <T> T runCall(CheckedSupplier<T, IOException> call) throws IOException {
-    enterCall();
-    try {
-      return call.get();
-    } finally {
-      leaveCall();
-    }
-  }
-
-  private synchronized void enterCall() throws IOException {
-    try {
-      for (long nanos = getRemainingNanos(); nanos > 0; nanos = getRemainingNanos()) {
-        wait(Duration.ofNanos(nanos).toMillis() + 1);
-      }
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
-    }
-    activeCallCount++;
-  }
-
-  private synchronized void leaveCall() {
-    activeCallCount--;
-  }
-
-  private long getRemainingNanos() {
-    return reopeningNanos - System.nanoTime();
+    return Futures.runLocked(
+        lock,
+        LOCK_TIMEOUT,
+        () -> {
+          closed &= isCandidate.getAsBoolean();
+          if (closed) {
+            throw new IOException("this replica is standing for election");
+          }
+          return call.get();
+        });
   }
 }

@@ -3,167 +3,176 @@ package org.nareva.replication.consensus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.Future;
-import java.util.function.BooleanSupplier;
-import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.RaftServer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.nareva.replication.GroupConfig;
-import org.nareva.replication.payloads.PayloadBacklog;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls the peers after a missed heartbeat, and starts an election if {@link
- * FailoverStatus#isSuccessor} selects this replica. Ratis's own timer, which takes up to two
- * election timeouts and can split the vote, remains as the fallback. One thread calls {@link
- * #runStep}.
+ * Polls the peers after a missed heartbeat or a closed connection, and starts an election if {@link
+ * FailoverStatus#isSuccessor} selects this replica. Ratis's own timer, which takes seconds and can
+ * split the vote, remains as the fallback. One thread calls {@link #runStep}.
  */
-public final class FailoverMonitor {
+final class FailoverMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailoverMonitor.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(25);
+  private static final long HEARTBEAT_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MIN_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A leader that answers no poll within this time is lost. */
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(600);
 
   private final GroupConfig config;
   private final List<PeerClient> peers;
-  private final RaftServer.Division division;
+  private final RaftNode node;
   private final RaftReceiver receiver;
-  private final RatisTransport transport;
-  private final PayloadBacklog backlog;
-  private final BooleanSupplier isReady;
-  private final Map<String, Future<byte[]>> calls = new HashMap<>();
-  private final Map<String, FailoverStatus> statuses = new HashMap<>();
-  private final Set<String> failedPeerIds = new HashSet<>();
+  private final PayloadHooks payloads;
+  private final Runnable stepTrigger;
+  private volatile long contactDeadlineNanos = System.nanoTime();
+  private volatile @Nullable Poll poll;
 
-  // Guarded by this object's monitor.
-  private long countedContactNanos;
-  private int missingPayloadCount;
+  /** The state of one silence, which began at {@code deadlineNanos}. */
+  private final class Poll {
+    final long deadlineNanos;
+    final Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
+    final Map<String, FailoverStatus> statuses = new HashMap<>();
 
-  public FailoverMonitor(
+    /** Counted once: a rank that changed between two polls could split the vote. */
+    final int missingPayloadCount = payloads.countMissing();
+
+    long nextCallNanos = System.nanoTime();
+    volatile boolean isLeaderLost;
+
+    Poll(long deadlineNanos) {
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  FailoverMonitor(
       GroupConfig config,
       List<PeerClient> peers,
-      RaftServer.Division division,
+      RaftNode node,
       RaftReceiver receiver,
-      RatisTransport transport,
-      PayloadBacklog backlog,
-      BooleanSupplier isReady) {
+      PayloadHooks payloads,
+      Runnable stepTrigger) {
     this.config = config;
     this.peers = peers;
-    this.division = division;
+    this.node = node;
     this.receiver = receiver;
-    this.transport = transport;
-    this.backlog = backlog;
-    this.isReady = isReady;
+    this.payloads = payloads;
+    this.stepTrigger = stepTrigger;
   }
 
-  public FailoverStatus getStatus() {
+  /** Records a leader's call, which announces the next within {@code heartbeatInterval}. */
+  void recordContact(Duration heartbeatInterval) {
+    long oldDeadlineNanos = contactDeadlineNanos;
+    contactDeadlineNanos = System.nanoTime() + heartbeatInterval.toNanos() + HEARTBEAT_MARGIN_NANOS;
+    if (contactDeadlineNanos - oldDeadlineNanos < 0) {
+      stepTrigger.run();
+    }
+  }
+
+  /** Polls at once, since the peer that has closed a connection may be the leader. */
+  void handleDisconnect() {
+    long now = System.nanoTime();
+    if (contactDeadlineNanos - now > 0) {
+      contactDeadlineNanos = now;
+      stepTrigger.run();
+    }
+  }
+
+  FailoverStatus getStatus() {
     LogPosition position = receiver.getLogPosition();
-    long contactNanos = receiver.getLastContactNanos();
-    return new FailoverStatus(
-        getRole(position),
-        Duration.ofNanos(System.nanoTime() - contactNanos),
-        position,
-        countMissingPayloads(contactNanos));
+    FailoverStatus.Role role = node.getFailoverRole(position);
+    Poll current = poll;
+    // Without a poll of its own, a replica ranks as high as it could, so that its peers wait.
+    return current == null || current.deadlineNanos != contactDeadlineNanos
+        ? new FailoverStatus(role, false, position, 0)
+        : new FailoverStatus(role, current.isLeaderLost, position, current.missingPayloadCount);
   }
 
-  private FailoverStatus.Role getRole(LogPosition position) {
-    if (division.getInfo().isLeader()) {
-      return FailoverStatus.Role.LEADER;
+  /** Returns the nanoseconds until the next step is due. */
+  long runStep() {
+    long deadlineNanos = contactDeadlineNanos;
+    long now = System.nanoTime();
+    boolean hasQuorum = node.hasQuorum();
+    if (hasQuorum || deadlineNanos - now > 0) {
+      poll = null;
+      return hasQuorum ? Long.MAX_VALUE : deadlineNanos - now;
     }
-    if (!isReady.getAsBoolean()) {
-      return FailoverStatus.Role.STARTING;
+    Poll current = poll;
+    if (current == null || current.deadlineNanos != deadlineNanos) {
+      current = new Poll(deadlineNanos);
+      poll = current;
     }
-    // Ratis starts an election on request only if the last entry is of the current term.
-    boolean canStand =
-        division.getInfo().getLeaderId() != null
-            && position.lastEntry().getTerm() == position.term();
-    return canStand && !transport.isAbstaining()
-        ? FailoverStatus.Role.ELIGIBLE
-        : FailoverStatus.Role.VOTER;
-  }
-
-  /** Counts once for each silence: a rank that changed between two polls could split the vote. */
-  private synchronized int countMissingPayloads(long contactNanos) {
-    if (contactNanos != countedContactNanos) {
-      countedContactNanos = contactNanos;
-      missingPayloadCount = backlog.findMissing().size();
-    }
-    return missingPayloadCount;
-  }
-
-  /** Returns the time until the next step is due. */
-  public Duration runStep() throws IOException {
-    RaftPeerId leaderId = division.getInfo().getLeaderId();
-    Duration remaining =
-        leaderId == null || !division.getInfo().isFollower()
-            ? FailoverStatus.MISSED_HEARTBEAT
-            : FailoverStatus.MISSED_HEARTBEAT.minusNanos(
-                System.nanoTime() - receiver.getLastContactNanos());
-    if (remaining.isPositive()) {
-      calls.clear();
-      statuses.clear();
-      failedPeerIds.clear();
-      return remaining;
-    }
-    peers.forEach(this::pollPeer);
+    collectReplies(current);
     FailoverStatus self = getStatus();
-    statuses.put(config.selfId(), self);
-    boolean leaderGone =
-        failedPeerIds.contains(leaderId.toString()) || statuses.containsKey(leaderId.toString());
-    if (FailoverStatus.isSuccessor(config.selfId(), statuses, leaderGone, config.getMajority())) {
-      // Ratis appends outside its role lock, so a late append could truncate a new leader's log.
-      // Its own timer waits for appends, but its call for an election does not.
-      receiver.runIfLogIdle(() -> startElection(leaderId, self));
+    current.statuses.put(config.selfId(), self);
+    // When a whole group starts, a peer without its mark is about to get it, and may outrank this
+    // one.
+    boolean isRankingFinal =
+        node.isReady()
+            || current.statuses.values().stream()
+                .noneMatch(status -> status.role() == FailoverStatus.Role.STARTING);
+    if (isRankingFinal
+        && FailoverStatus.isSuccessor(config.selfId(), current.statuses, config.getMajority())) {
+      startElection(self.position());
     }
-    return POLL_INTERVAL;
-  }
-
-  private void pollPeer(PeerClient peer) {
-    Future<byte[]> call = calls.get(peer.getId());
-    if (call != null) {
-      if (!call.isDone()) {
-        return;
-      }
-      if (call.state() == Future.State.SUCCESS) {
-        statuses.put(peer.getId(), FailoverStatus.decode(call.resultNow()));
-      } else {
-        statuses.remove(peer.getId());
-        failedPeerIds.add(peer.getId());
+    if (now - current.nextCallNanos >= 0) {
+      current.nextCallNanos =
+          now
+              + Math.clamp(
+                  (now - deadlineNanos) / 32, MIN_POLL_INTERVAL_NANOS, MAX_POLL_INTERVAL_NANOS);
+      for (PeerClient peer : peers) {
+        current.calls.computeIfAbsent(peer.getId(), _ -> startCall(peer));
       }
     }
-    calls.put(
-        peer.getId(),
-        peer.startCall(PeerMethod.GET_FAILOVER_STATUS, new byte[0], RaftSettings.ELECTION_TIMEOUT));
+    return current.nextCallNanos - now;
   }
 
-  /**
-   * Uses Ratis's call for a leadership transfer, which skips the pre-vote that the poll replaces.
-   */
-  private void startElection(RaftPeerId leaderId, FailoverStatus self) throws IOException {
-    LOGGER.info(
-        "{}: standing for election, {} ms after the last call from {}",
-        config.selfId(),
-        self.silence().toMillis(),
-        leaderId);
-    division
-        .getRaftServer()
-        .startLeaderElection(
-            StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(
-                    RaftRpcRequestProto.newBuilder()
-                        .setRequestorId(leaderId.toByteString())
-                        .setReplyId(division.getId().toByteString())
-                        .setRaftGroupId(
-                            RaftGroupIdProto.newBuilder()
-                                .setId(division.getGroup().getGroupId().toByteString())))
-                .setLeaderLastEntry(self.position().lastEntry().toProto())
-                .build());
+  private CompletableFuture<byte[]> startCall(PeerClient peer) {
+    var call = peer.startCall(PeerMethod.GET_FAILOVER_STATUS, new byte[0], POLL_TIMEOUT);
+    var _ = call.whenComplete((_, _) -> stepTrigger.run());
+    return call;
+  }
+
+  private void collectReplies(Poll current) {
+    Optional<String> leaderId = node.findLeaderId();
+    if (leaderId.isEmpty()) {
+      current.isLeaderLost = true;
+    }
+    for (PeerClient peer : peers) {
+      CompletableFuture<byte[]> call = current.calls.get(peer.getId());
+      if (call != null && call.isDone()) {
+        var _ = current.calls.remove(peer.getId());
+        FailoverStatus status =
+            current.statuses.compute(
+                peer.getId(),
+                (_, _) ->
+                    call.isCompletedExceptionally()
+                        ? null
+                        : FailoverStatus.decode(call.resultNow()));
+        if (leaderId.equals(Optional.of(peer.getId()))) {
+          current.isLeaderLost = status == null || status.role() != FailoverStatus.Role.LEADER;
+        }
+      }
+    }
+  }
+
+  private void startElection(LogPosition position) {
+    try {
+      if (receiver.startElection(position)) {
+        LOGGER.info("{}: standing for election after term {}", config.selfId(), position.term());
+      }
+    } catch (IOException e) {
+      LOGGER.debug("{}: cannot stand for election yet", config.selfId(), e);
+    }
   }
 }

@@ -1,31 +1,26 @@
 package org.nareva.replication.consensus;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.nareva.replication.payloads.PayloadBacklog;
 
 /**
  * What a replica tells a peer that has missed a heartbeat, and the rule that selects the successor
  * from those answers. Pure. The rule affects only the speed of an election, never its safety.
  *
- * @param silence the time since this replica last accepted a leader's call or granted a vote
- * @param missingPayloadCount the size of this replica's {@link PayloadBacklog}
+ * @param isLeaderLost whether this replica knows no leader, or its leader has failed a poll
+ * @param missingPayloadCount the number of payloads in use that this replica lacks
  */
-public record FailoverStatus(
-    Role role, Duration silence, LogPosition position, int missingPayloadCount) {
-  /** The silence that suffices if the leader refuses connections or has stepped down. */
-  static final Duration MISSED_HEARTBEAT = RaftSettings.HEARTBEAT_INTERVAL.plusMillis(100);
-
+record FailoverStatus(
+    Role role, boolean isLeaderLost, LogPosition position, int missingPayloadCount) {
   enum Role {
     LEADER,
     /** May vote and stand for election. */
     ELIGIBLE,
     /** May only vote. */
     VOTER,
-    /** Has not caught up since its start. */
+    /** May not vote yet. */
     STARTING
   }
 
@@ -37,21 +32,17 @@ public record FailoverStatus(
    * would vote for it, and no eligible peer has a longer log or, with the same log, more payloads.
    *
    * @param statuses by replica id, of {@code selfId} and of the peers that have answered
-   * @param leaderGone whether the leader has failed the call or answered that it no longer leads
    */
-  static boolean isSuccessor(
-      String selfId, Map<String, FailoverStatus> statuses, boolean leaderGone, int majority) {
+  static boolean isSuccessor(String selfId, Map<String, FailoverStatus> statuses, int majority) {
     if (statuses.values().stream().anyMatch(status -> status.role == Role.LEADER)) {
       return false;
     }
-    Duration timeout = leaderGone ? MISSED_HEARTBEAT : RaftSettings.ELECTION_TIMEOUT;
     List<Map.Entry<String, FailoverStatus>> voters =
         statuses.entrySet().stream()
             .filter(entry -> entry.getValue().role != Role.STARTING)
-            .filter(entry -> entry.getValue().silence.compareTo(timeout) >= 0)
+            .filter(entry -> entry.getValue().isLeaderLost)
             .toList();
-    // A peer whose timeout has not expired yet still ranks, or two replicas could select
-    // themselves.
+    // A peer that has not lost the leader yet still ranks, or two could select themselves.
     return statuses.entrySet().stream()
         .filter(entry -> entry.getValue().role == Role.ELIGIBLE)
         .max(
@@ -68,9 +59,9 @@ public record FailoverStatus(
         .isPresent();
   }
 
-  public byte[] encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(1 + Long.BYTES + LogPosition.SIZE + Integer.BYTES);
-    buffer.put((byte) List.of(Role.values()).indexOf(role)).putLong(silence.toNanos());
+  byte[] encode() {
+    ByteBuffer buffer = ByteBuffer.allocate(2 + LogPosition.SIZE + Integer.BYTES);
+    buffer.put((byte) List.of(Role.values()).indexOf(role)).put((byte) (isLeaderLost ? 1 : 0));
     return position.writeTo(buffer).putInt(missingPayloadCount).array();
   }
 
@@ -78,7 +69,7 @@ public record FailoverStatus(
     ByteBuffer buffer = ByteBuffer.wrap(message);
     return new FailoverStatus(
         Role.values()[buffer.get()],
-        Duration.ofNanos(buffer.getLong()),
+        buffer.get() != 0,
         LogPosition.readFrom(buffer),
         buffer.getInt());
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mark null until {@link FenceProber} has obtained one; until then, nothing is allowed
  */
-public record Fence(@Nullable LogPosition mark) {
+record Fence(@Nullable LogPosition mark) {
   static final Fence CLOSED = new Fence(null);
 
   /**
@@ -26,7 +26,7 @@ public record Fence(@Nullable LogPosition mark) {
     return new Fence(new LogPosition(Math.max(getTerm(), next.term()), entry));
   }
 
-  public long getTerm() {
+  long getTerm() {
     return mark == null ? 0 : mark.term();
   }
 
@@ -36,7 +36,7 @@ public record Fence(@Nullable LogPosition mark) {
   }
 
   /** Returns whether this replica may vote for a candidate, which may be itself. */
-  public boolean allowsVote(RequestVoteRequestProto request) {
+  boolean allowsVote(RequestVoteRequestProto request) {
     if (mark == null) {
       return false;
     }
@@ -46,7 +46,7 @@ public record Fence(@Nullable LogPosition mark) {
   }
 
   /** Compares by term first, so a later leader's entry passes a mark whose entry was lost. */
-  public boolean isAtOrAfterMark(TermIndex entry) {
+  boolean isAtOrAfterMark(TermIndex entry) {
     return mark != null && entry.compareTo(mark.lastEntry()) >= 0;
   }
 }

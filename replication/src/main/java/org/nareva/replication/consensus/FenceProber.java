@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * the leader appends and commits on request while this replica still acknowledges nothing. One
  * thread calls {@link #runStep}; the other methods are thread-safe.
  */
-public final class FenceProber {
+final class FenceProber {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceProber.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -36,19 +36,18 @@ public final class FenceProber {
   private FenceProbe probe;
   private long lastWarningNanos = System.nanoTime();
 
-  public FenceProber(GroupConfig config, List<PeerClient> peers) {
+  FenceProber(GroupConfig config, List<PeerClient> peers) {
     this.config = config;
     this.peers = peers;
     probe = createProbe(config);
   }
 
-  public Fence getFence() {
+  Fence getFence() {
     return fence;
   }
 
   /** Answers a peer's request with {@code position}, whatever this replica's own fence says. */
-  public byte[] answerRequest(ByteBuffer request, Supplier<LogPosition> position)
-      throws IOException {
+  byte[] answerRequest(ByteBuffer request, Supplier<LogPosition> position) throws IOException {
     if (!request.equals(ByteBuffer.wrap(createRequest(config.selfId())))) {
       throw new IOException("the request is not addressed to " + config.selfId());
     }
@@ -59,7 +58,7 @@ public final class FenceProber {
    * Advances the probe if the fence has no mark, or if there is no leader: the mark may then name
    * an uncommitted entry that has since been lost.
    */
-  public void runStep(boolean hasLeader) {
+  void runStep(boolean hasLeader) {
     if (fence.mark() != null && hasLeader) {
       probe = createProbe(config);
       return;

@@ -8,15 +8,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -25,217 +27,282 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
-import org.nareva.replication.payloads.AppendAdmission;
+import org.nareva.replication.ReplicatedState;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's thread for one follower. It keeps at most one append and one heartbeat in flight, so
- * a follower that is busy with its disk still confirms the leader. A follower that lacks a payload
- * acknowledges only the entries before it; see {@link AppendAdmission}.
+ * Replicates the log to one follower. It keeps at most one append and one heartbeat in flight, so a
+ * follower that is busy with its disk still confirms the leader.
  *
- * <p>Unlike Ratis's appenders, it lowers the match index when the follower no longer has that
- * entry, which happens after the follower's disk was wiped or rolled back.
+ * <p>A step runs on whichever thread has appended an entry or received a reply, one at a time and
+ * without blocking. The appender's own thread is only the timer of heartbeats.
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long PAYLOAD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-  private static final long METADATA_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long ATTACHMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_BATCH_SIZE = 256 * 1024;
   private static final long NO_INDEX = RaftLog.INVALID_LOG_INDEX;
 
-  /** A call in flight. {@code lastIndex} is that of its last entry, or else of the previous one. */
-  private record Call(CompletableFuture<byte[]> reply, long lastIndex, long sentNanos) {}
+  private record Call(CompletableFuture<byte[]> reply, long sentNanos) {}
 
+  final long term;
   private final PeerClient peer;
   private final QuorumTracker quorum;
-  private final long term;
-  private final Semaphore wakeUps = new Semaphore(0);
+  private final ReplicatedState application;
+  private final RaftRpcRequestProto header;
+  private final AtomicInteger requestedStepCount = new AtomicInteger();
   private final AtomicBoolean heartbeatRequested = new AtomicBoolean(true);
+  private volatile @Nullable Thread timer;
+  private volatile long timerNanos = System.nanoTime();
+  private volatile long confirmedNanos = timerNanos - HEARTBEAT_TIMEOUT.toNanos();
+  private volatile long expiryNanos = timerNanos + HEARTBEAT_TIMEOUT.toNanos();
 
+  // Used only within a step.
   private @Nullable Call heartbeat;
   private @Nullable Call append;
   private @Nullable CompletableFuture<Long> snapshotTransfer;
-  private long nextHeartbeatNanos = System.nanoTime();
-  private long nextAppendNanos = System.nanoTime();
-  private long nextMetadataNanos = System.nanoTime();
+  private long nextHeartbeatNanos = timerNanos;
+  private long nextCommitNoticeNanos = timerNanos;
+  private long nextAttachmentNanos = timerNanos;
+  private long lastGrowthNanos = timerNanos;
+  private long lastLogIndex = NO_INDEX;
   private long announcedCommitIndex = NO_INDEX;
 
-  /** The entry whose payload the follower lacks. Its commit ends the delay of the next append. */
-  private long blockedIndex = Long.MAX_VALUE;
+  /** After a failure, appends wait for the next successful heartbeat. */
+  private boolean isPaused;
+
+  /**
+   * Falls when the follower's disk was wiped or rolled back. Ratis's own never does, which is safe:
+   * the fence makes that follower vote as if it still had what it acknowledged.
+   */
+  private long matchIndex = NO_INDEX;
 
   FollowerAppender(
       RaftServer.Division division,
       LeaderState leader,
       FollowerInfo follower,
       PeerClient peer,
-      QuorumTracker quorum) {
+      QuorumTracker quorum,
+      ReplicatedState application) {
     super(division, leader, follower);
     this.peer = peer;
     this.quorum = quorum;
+    this.application = application;
     term = division.getInfo().getCurrentTerm();
+    header = RaftSettings.createHeader(division, division.getId(), follower.getId());
+  }
+
+  /** Returns when the last request that the follower has accepted was sent. */
+  long getConfirmedNanos() {
+    return confirmedNanos;
+  }
+
+  /** Returns until when the follower counts toward the quorum without a further reply. */
+  long getExpiryNanos() {
+    return expiryNanos;
   }
 
   @Override
-  public void run() throws InterruptedException {
-    Runnable trigger = this::triggerHeartbeat;
-    quorum.addHeartbeatTrigger(trigger);
+  public void run() {
+    timer = Thread.currentThread();
+    quorum.addAppender(this);
     try {
-      while (isRunning()) {
-        long stepNanos = System.nanoTime();
-        try {
-          runStep();
-        } catch (IOException | RuntimeException e) {
-          // Ratis would restart a failed appender as a follower that counts toward no commit.
-          LOGGER.debug("{}: replication step failed", this, e);
-          nextAppendNanos = System.nanoTime() + RETRY_DELAY_NANOS;
-        }
-        if (wakeUps.tryAcquire(getIdleNanos(stepNanos), TimeUnit.NANOSECONDS)) {
-          wakeUps.drainPermits();
-        }
+      while (isRunning() && !Thread.interrupted()) {
+        notifyLogAppender();
+        LockSupport.parkNanos(Math.max(timerNanos - System.nanoTime(), 1_000_000));
       }
     } finally {
-      quorum.removeHeartbeatTrigger(trigger);
+      timer = null;
+      quorum.removeAppender(this);
     }
   }
 
-  private long getIdleNanos(long now) {
-    long untilHeartbeat = nextHeartbeatNanos - now;
-    long untilAppend = (nextAppendNanos - now > 0 ? nextAppendNanos : nextMetadataNanos) - now;
-    return Math.min(
-        untilHeartbeat > 0 ? untilHeartbeat : RETRY_DELAY_NANOS,
-        untilAppend > 0 ? untilAppend : Long.MAX_VALUE);
+  /** Runs a step, or leaves it to the thread that is running one. */
+  @Override
+  public void notifyLogAppender() {
+    if (timer == null || requestedStepCount.getAndIncrement() > 0) {
+      return;
+    }
+    for (int count = 1; count > 0; count = requestedStepCount.addAndGet(-count)) {
+      runGuarded(this::collectReplies);
+      runGuarded(this::startAppendIfDue);
+      runGuarded(this::startHeartbeatIfDue);
+      scheduleTimer();
+    }
   }
 
-  private void runStep() throws IOException {
+  /** Ratis would restart a failed appender as a follower that counts toward no commit. */
+  private void runGuarded(CheckedRunnable<IOException> action) {
+    try {
+      action.run();
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("{}: replication step failed", this, e);
+      isPaused = true;
+    }
+  }
+
+  private void collectReplies() throws IOException {
     if (heartbeat != null && heartbeat.reply.isDone()) {
-      Call finished = heartbeat;
+      Call call = heartbeat;
       heartbeat = null;
-      handleReply(finished, false);
-    }
-    if (heartbeat == null && isHeartbeatDue()) {
-      nextHeartbeatNanos = System.nanoTime() + RaftSettings.HEARTBEAT_INTERVAL.toNanos();
-      TermIndex matched = getPrevious(getFollower().getMatchIndex() + 1);
-      heartbeat = startCall(matched, List.of(), HEARTBEAT_TIMEOUT);
+      runGuarded(() -> handleReply(call, false));
     }
     if (append != null && append.reply.isDone()) {
-      Call finished = append;
+      Call call = append;
       append = null;
-      handleReply(finished, true);
-      wakeUps.release();
+      handleReply(call, true);
     }
     if (snapshotTransfer != null && snapshotTransfer.isDone()) {
-      CompletableFuture<Long> finished = snapshotTransfer;
+      CompletableFuture<Long> transfer = snapshotTransfer;
       snapshotTransfer = null;
-      recordMatch(Futures.await(finished, Duration.ZERO));
-    }
-    if (getRaftLog().getLastCommittedIndex() >= blockedIndex) {
-      blockedIndex = Long.MAX_VALUE;
-      nextAppendNanos = System.nanoTime();
-    }
-    if (append == null
-        && snapshotTransfer == null
-        && System.nanoTime() - nextAppendNanos >= 0
-        && getFollower().getMatchIndex() < getRaftLog().getNextIndex() - 1) {
-      startAppend();
+      recordMatch(Futures.await(transfer));
     }
   }
 
-  private boolean isHeartbeatDue() {
-    long commitIndex =
-        Math.min(getRaftLog().getLastCommittedIndex(), getFollower().getMatchIndex());
-    return heartbeatRequested.getAndSet(false)
-        || System.nanoTime() - nextHeartbeatNanos >= 0
-        || (commitIndex > announcedCommitIndex && !hasAppendEntries());
+  private void scheduleTimer() {
+    long now = System.nanoTime();
+    long dueNanos = getHeartbeatDueNanos();
+    if (dueNanos - now <= 0) {
+      dueNanos = now + (heartbeat == null ? 0 : HEARTBEAT_TIMEOUT.toNanos());
+    }
+    boolean isEarlier = dueNanos - timerNanos < 0;
+    timerNanos = dueNanos;
+    if (isEarlier) {
+      LockSupport.unpark(timer);
+    }
   }
 
-  private void startAppend() throws IOException {
+  private boolean hasUnannouncedCommit() {
+    return Math.min(getRaftLog().getLastCommittedIndex(), matchIndex) > announcedCommitIndex;
+  }
+
+  private long getHeartbeatDueNanos() {
+    return hasUnannouncedCommit() && nextCommitNoticeNanos - nextHeartbeatNanos < 0
+        ? nextCommitNoticeNanos
+        : nextHeartbeatNanos;
+  }
+
+  private void startHeartbeatIfDue() throws IOException {
+    long now = System.nanoTime();
+    if (heartbeat == null
+        && (heartbeatRequested.getAndSet(false) || now - getHeartbeatDueNanos() >= 0)) {
+      if (hasUnannouncedCommit()) {
+        nextCommitNoticeNanos = now + application.getCommitNoticeInterval().toNanos();
+      }
+      heartbeat = startCall(getPrevious(matchIndex + 1), List.of(), HEARTBEAT_TIMEOUT);
+    }
+  }
+
+  private void startAppendIfDue() throws IOException {
+    RaftLog log = getRaftLog();
+    if (lastLogIndex != log.getNextIndex() - 1) {
+      lastLogIndex = log.getNextIndex() - 1;
+      lastGrowthNanos = System.nanoTime();
+    }
+    if (append != null || snapshotTransfer != null || isPaused || matchIndex >= lastLogIndex) {
+      return;
+    }
     long nextIndex = getFollower().getNextIndex();
     TermIndex previous = getPrevious(nextIndex);
-    if (nextIndex < getRaftLog().getStartIndex() || (previous == null && nextIndex > 0)) {
-      snapshotTransfer = wakeOnCompletion(Futures.startTask(this::sendSnapshot));
+    if (nextIndex < log.getStartIndex() || (previous == null && nextIndex > 0)) {
+      snapshotTransfer = stepOnCompletion(Futures.startTask(this::sendSnapshot));
       return;
     }
     List<LogEntryProto> entries = new ArrayList<>();
     long batchSize = 0;
     while (batchSize < MAX_BATCH_SIZE) {
-      LogEntryProto entry = getRaftLog().get(nextIndex + entries.size());
+      LogEntryProto entry = log.get(nextIndex + entries.size());
       if (entry == null) {
         break;
       }
       entries.add(entry);
       batchSize += entry.getSerializedSize();
     }
-    long now = System.nanoTime();
-    // Ratis logs each commit index. No client waits for that entry, so it joins the next append.
-    if (now - nextMetadataNanos < 0 && entries.stream().allMatch(LogEntryProto::hasMetadataEntry)) {
-      return;
-    }
-    nextMetadataNanos = now + METADATA_DELAY_NANOS;
     append = startCall(previous, entries, APPEND_TIMEOUT);
   }
 
   private Call startCall(
-      @Nullable TermIndex previous, List<LogEntryProto> entries, Duration timeout) {
-    long sentNanos = System.nanoTime();
+      @Nullable TermIndex previous, List<LogEntryProto> entries, Duration timeout)
+      throws IOException {
+    long now = System.nanoTime();
+    boolean isIdle = now - lastGrowthNanos > IDLE_DELAY_NANOS && application.isIdle();
+    nextHeartbeatNanos = now + RaftSettings.getHeartbeatInterval(isIdle).toNanos();
     long lastIndex = (previous == null ? NO_INDEX : previous.getIndex()) + entries.size();
     long commitIndex = getRaftLog().getLastCommittedIndex();
-    // This throws if the term has changed, so the entries and commit index are this term's.
-    AppendEntriesRequestProto request =
-        getLeaderState()
-            .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getDefault())
-            .toBuilder()
+    // Checked last, so that the entries and the commit index are this term's.
+    if (getServer().getInfo().getCurrentTerm() != term || !getServer().getInfo().isLeader()) {
+      throw new IOException("term " + term + " has ended");
+    }
+    announcedCommitIndex =
+        Math.max(announcedCommitIndex, Math.min(commitIndex, Math.max(lastIndex, matchIndex)));
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderTerm(term)
             .setLeaderCommit(Math.min(commitIndex, lastIndex))
-            .build();
-    announcedCommitIndex = Math.max(announcedCommitIndex, request.getLeaderCommit());
-    getFollower().updateLastRpcSendTime(entries.isEmpty());
-    CompletableFuture<byte[]> reply =
-        peer.startCall(PeerMethod.APPEND_ENTRIES, request.toByteArray(), timeout);
-    return new Call(wakeOnCompletion(reply), lastIndex, sentNanos);
+            .addAllEntries(entries);
+    if (previous != null) {
+      request.setPreviousLog(previous.toProto());
+    }
+    ByteString attachment = ByteString.EMPTY;
+    if (now - nextAttachmentNanos >= 0) {
+      nextAttachmentNanos = now + ATTACHMENT_INTERVAL_NANOS;
+      attachment = ByteString.copyFrom(application.createHeartbeatAttachment());
+    }
+    byte[] message = new AppendMessage(request.build(), isIdle, attachment).encode();
+    return new Call(
+        stepOnCompletion(peer.startCall(PeerMethod.APPEND_ENTRIES, message, timeout)), now);
   }
 
   private void handleReply(Call call, boolean isAppend) throws IOException {
-    AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(Futures.await(call.reply, Duration.ZERO));
+    AppendEntriesReplyProto reply = AppendEntriesReplyProto.parseFrom(Futures.await(call.reply));
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
-      // Not the inherited method, which takes the lock that a step-down holds while it waits for
-      // this thread to end.
+      // Not the inherited method, which takes the lock that a step-down holds.
       getLeaderState().onFollowerTerm(getFollower(), reply.getTerm());
       throw new IOException(peer.getId() + " is in term " + reply.getTerm());
     }
-    FollowerInfo follower = getFollower();
-    follower.updateLastRpcResponseTime();
-    quorum.recordConfirmation(peer.getId(), term, call.sentNanos);
-    getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
+    recordConfirmation(call);
+    isPaused = false;
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       if (isAppend) {
+        isPaused = reply.getMatchIndex() <= matchIndex;
         recordMatch(reply.getMatchIndex());
-        if (reply.getMatchIndex() < call.lastIndex) {
-          blockedIndex = reply.getMatchIndex() + 1;
-          nextAppendNanos = System.nanoTime() + PAYLOAD_POLL_NANOS;
-        }
       }
       return;
     }
-    if (reply.getNextIndex() <= follower.getMatchIndex()) {
-      follower.setSnapshotIndex(NO_INDEX); // The only way to lower Ratis's match index.
+    if (reply.getNextIndex() <= matchIndex) {
+      matchIndex = NO_INDEX;
       announcedCommitIndex = NO_INDEX;
     } else if (!isAppend) {
       return;
     }
-    follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+    getFollower().setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+  }
+
+  private void recordConfirmation(Call call) {
+    getFollower().updateLastRpcResponseTime();
+    if (call.sentNanos - confirmedNanos > 0) {
+      confirmedNanos = call.sentNanos;
+    }
+    long oldExpiryNanos = expiryNanos;
+    expiryNanos = nextHeartbeatNanos + HEARTBEAT_TIMEOUT.toNanos();
+    quorum.handleConfirmation(System.nanoTime() - oldExpiryNanos >= 0);
   }
 
   private void recordMatch(long index) {
+    matchIndex = index;
     getFollower().updateMatchIndex(index);
-    getFollower().setNextIndex(index + 1);
+    getFollower().updateNextIndex(index + 1);
     getLeaderState().onFollowerSuccessAppendEntries(getFollower());
   }
 
@@ -277,20 +344,15 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  private <T> CompletableFuture<T> wakeOnCompletion(CompletableFuture<T> future) {
-    var _ = future.whenComplete((_, _) -> wakeUps.release());
+  private <T> CompletableFuture<T> stepOnCompletion(CompletableFuture<T> future) {
+    var _ = future.whenComplete((_, _) -> notifyLogAppender());
     return future;
-  }
-
-  @Override
-  public void notifyLogAppender() {
-    wakeUps.release();
   }
 
   @Override
   public void triggerHeartbeat() {
     heartbeatRequested.set(true);
-    wakeUps.release();
+    notifyLogAppender();
   }
 
   @Override

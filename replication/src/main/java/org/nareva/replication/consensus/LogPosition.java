@@ -8,7 +8,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param lastEntry {@link TermIndex#INITIAL_VALUE} for an empty log
  */
-public record LogPosition(long term, TermIndex lastEntry) {
+record LogPosition(long term, TermIndex lastEntry) {
   static final int SIZE = 3 * Long.BYTES;
   static final LogPosition EMPTY = new LogPosition(0, TermIndex.INITIAL_VALUE);
 

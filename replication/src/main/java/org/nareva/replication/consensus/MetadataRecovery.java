@@ -20,11 +20,11 @@ import org.nareva.storage.DurableFiles;
  * Repairs the files that Ratis empties on a full disk and then cannot start from. Its {@code
  * AtomicFileOutputStream} renames the temporary file over the old one even if the write failed.
  */
-public final class MetadataRecovery {
+final class MetadataRecovery {
   private MetadataRecovery() {}
 
   /** Runs before Ratis opens {@code raftDirectory}. */
-  public static void repairEmptyFiles(Path raftDirectory, String selfId, StaleMarker staleMarker)
+  static void repairEmptyFiles(Path raftDirectory, String selfId, StaleMarker staleMarker)
       throws IOException {
     for (Path group : LogRecovery.listFiles(raftDirectory, "*")) {
       if (!Files.isDirectory(group.resolve("current"))) {

@@ -1,58 +1,73 @@
 package org.nareva.replication.consensus;
 
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import org.nareva.replication.Monitors;
 
-/**
- * Records when each follower last confirmed this replica's leadership. A confirmation counts from
- * the moment its request was sent, so it can prove leadership after the start of a read.
- */
-public final class QuorumTracker {
-  private record Confirmation(long term, long sentNanos) {}
-
+/** Tells from the followers' replies whether a majority still follows this leader. */
+final class QuorumTracker {
   private final int requiredFollowerCount;
-  private final Map<String, Confirmation> confirmations = new ConcurrentHashMap<>();
-  private final Set<Runnable> heartbeatTriggers = ConcurrentHashMap.newKeySet();
+  private final Runnable renewalListener;
+  private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
 
-  public QuorumTracker(int majority) {
+  /** {@code renewalListener} runs when a follower answers after its confirmation has expired. */
+  QuorumTracker(int majority, Runnable renewalListener) {
     requiredFollowerCount = majority - 1;
+    this.renewalListener = renewalListener;
   }
 
-  void addHeartbeatTrigger(Runnable trigger) {
-    heartbeatTriggers.add(trigger);
+  void addAppender(FollowerAppender appender) {
+    appenders.add(appender);
+    renewalListener.run();
   }
 
-  void removeHeartbeatTrigger(Runnable trigger) {
-    heartbeatTriggers.remove(trigger);
+  void removeAppender(FollowerAppender appender) {
+    appenders.remove(appender);
   }
 
-  synchronized void recordConfirmation(String followerId, long term, long sentNanos) {
-    Confirmation old = confirmations.get(followerId);
-    if (old == null || term > old.term || (term == old.term && sentNanos - old.sentNanos > 0)) {
-      confirmations.put(followerId, new Confirmation(term, sentNanos));
-      notifyAll();
+  synchronized void handleConfirmation(boolean wasExpired) {
+    notifyAll();
+    if (wasExpired) {
+      renewalListener.run();
     }
+  }
+
+  void triggerHeartbeats() {
+    appenders.forEach(FollowerAppender::triggerHeartbeat);
+  }
+
+  /** Returns the time until the quorum of {@code term} expires; not positive if it has. */
+  long getRemainingNanos(long term) {
+    long now = System.nanoTime();
+    return getMajorityValue(term, appender -> appender.getExpiryNanos() - now);
   }
 
   /**
-   * Returns whether a majority confirmed {@code term} in requests sent after {@code sinceNanos}.
+   * Sends heartbeats, and returns whether a majority confirms {@code term} in time. Only requests
+   * that were sent after this call count.
    */
-  boolean isConfirmedSince(long term, long sinceNanos) {
-    return confirmations.values().stream()
-            .filter(entry -> entry.term == term && entry.sentNanos - sinceNanos > 0)
-            .count()
-        >= requiredFollowerCount;
-  }
-
-  /** Sends heartbeats, and returns whether a majority confirms {@code term} in time. */
   boolean confirmLeadership(long term, Duration timeout) throws InterruptedException {
     long startNanos = System.nanoTime();
-    heartbeatTriggers.forEach(Runnable::run);
+    triggerHeartbeats();
     synchronized (this) {
-      return Monitors.waitUntil(this, () -> isConfirmedSince(term, startNanos), timeout);
+      return Monitors.waitUntil(
+          this,
+          () -> getMajorityValue(term, appender -> appender.getConfirmedNanos() - startNanos) > 0,
+          timeout);
     }
+  }
+
+  /** Returns the highest value that enough followers for a majority reach, or else 0. */
+  private long getMajorityValue(long term, ToLongFunction<FollowerAppender> getValue) {
+    if (requiredFollowerCount == 0) {
+      return Long.MAX_VALUE;
+    }
+    long[] values =
+        appenders.stream().filter(each -> each.term == term).mapToLong(getValue).sorted().toArray();
+    return values.length < requiredFollowerCount
+        ? 0
+        : values[values.length - requiredFollowerCount];
   }
 }

@@ -3,9 +3,7 @@ package org.nareva.replication.consensus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -26,7 +24,8 @@ import org.nareva.replication.peers.PeerNetwork;
 public final class RaftClientCalls {
   private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration QUORUM_VALIDITY = Duration.ofSeconds(2);
+  private static final Duration SLOW_COMMIT_THRESHOLD = Duration.ofMillis(250);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(5);
 
   private final RaftServer.Division division;
@@ -35,7 +34,7 @@ public final class RaftClientCalls {
   private final PeerNetwork network;
   private final ClientId clientId = ClientId.randomId();
 
-  public RaftClientCalls(
+  RaftClientCalls(
       RaftServer.Division division, StateAdapter state, QuorumTracker quorum, PeerNetwork network) {
     this.division = division;
     this.state = state;
@@ -43,32 +42,26 @@ public final class RaftClientCalls {
     this.network = network;
   }
 
-  /** Returns whether this replica leads, has applied earlier terms, and has a recent quorum. */
-  public boolean isLeading() {
-    DivisionInfo info = division.getInfo();
-    long sinceNanos = System.nanoTime() - QUORUM_VALIDITY.toNanos();
-    return info.isLeader()
-        && info.isLeaderReady()
-        && quorum.isConfirmedSince(info.getCurrentTerm(), sinceNanos);
-  }
-
-  /** Appends {@code data} in {@code term} or not at all, and waits until it is applied. */
-  public RaftClientReply commitEntry(ByteString data, long term) {
+  /**
+   * Appends {@code data} in {@code term} or not at all, and waits until it is applied. Meanwhile it
+   * runs {@code slowCommitListener} if the commit is overdue.
+   */
+  public RaftClientReply commitEntry(ByteString data, long term, Runnable slowCommitListener) {
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
             .setServerId(division.getId())
             .setGroupId(division.getMemberId().getGroupId())
             .setCallId(CallId.getAndIncrement())
-            .setMessage(Message.valueOf(data))
+            .setMessage(new StateAdapter.Proposal(data, term))
             .setType(RaftClientRequest.writeRequestType())
             .build();
     try {
-      CompletableFuture<RaftClientReply> pending;
-      synchronized (division) {
-        checkLeaderInTerm(term);
-        // The division appends on this thread; its server would pass the request to another.
-        pending = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+      checkLeaderInTerm(term);
+      // The division appends on this thread; its server would pass the request to another.
+      var pending = ((RaftClientAsynchronousProtocol) division).submitClientRequestAsync(request);
+      if (!Futures.awaitCompletion(pending, SLOW_COMMIT_THRESHOLD)) {
+        slowCommitListener.run();
       }
       RaftClientReply reply = Futures.await(pending, COMMIT_TIMEOUT);
       if (!reply.isSuccess()) {
@@ -81,9 +74,9 @@ public final class RaftClientCalls {
   }
 
   /** Commits an entry for a peer's start, and returns its position as that peer's mark. */
-  public LogPosition commitStartEntry() {
+  LogPosition commitStartEntry() {
     long term = division.getInfo().getCurrentTerm();
-    long index = commitEntry(ByteString.EMPTY, term).getLogIndex();
+    long index = commitEntry(ByteString.EMPTY, term, () -> {}).getLogIndex();
     return new LogPosition(term, TermIndex.valueOf(term, index));
   }
 
@@ -93,13 +86,9 @@ public final class RaftClientCalls {
    * a deposed leader would answer from its old state.
    */
   long confirmReadIndex() throws IOException {
-    long term;
-    long readIndex;
-    synchronized (division) {
-      term = division.getInfo().getCurrentTerm();
-      checkLeaderInTerm(term);
-      readIndex = division.getRaftLog().getLastCommittedIndex();
-    }
+    long term = division.getInfo().getCurrentTerm();
+    checkLeaderInTerm(term);
+    long readIndex = division.getRaftLog().getLastCommittedIndex();
     try {
       if (!quorum.confirmLeadership(term, QUORUM_TIMEOUT)) {
         throw new NotLeaderException("no majority confirms term " + term);
@@ -132,23 +121,22 @@ public final class RaftClientCalls {
         .getLong();
   }
 
-  public byte[] handleReadIndex() throws IOException {
+  byte[] handleReadIndex() throws IOException {
     return ByteBuffer.allocate(Long.BYTES).putLong(confirmReadIndex()).array();
   }
 
-  /** Gives up leadership, if this replica has it. Does not wait. */
-  public void requestStepDown() throws IOException {
-    var _ =
-        division
-            .getRaftServer()
-            .transferLeadershipAsync(
-                new TransferLeadershipRequest(
-                    clientId,
-                    division.getId(),
-                    division.getMemberId().getGroupId(),
-                    CallId.getAndIncrement(),
-                    null,
-                    COMMIT_TIMEOUT.toMillis()));
+  /** Refuses proposals until {@code peerId} has the whole log and is elected, or for 3 s. */
+  public RaftClientReply transferLeadership(String peerId) throws IOException {
+    return division
+        .getRaftServer()
+        .transferLeadership(
+            new TransferLeadershipRequest(
+                clientId,
+                division.getId(),
+                division.getMemberId().getGroupId(),
+                CallId.getAndIncrement(),
+                RaftPeerId.valueOf(peerId),
+                TRANSFER_TIMEOUT.toMillis()));
   }
 
   private void checkLeaderInTerm(long term) {

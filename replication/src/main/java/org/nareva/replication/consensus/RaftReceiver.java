@@ -3,7 +3,7 @@ package org.nareva.replication.consensus;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -18,22 +18,22 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.util.function.CheckedRunnable;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.nareva.replication.Futures;
-import org.nareva.replication.payloads.AppendAdmission;
-import org.nareva.replication.payloads.BlobStore;
 
 /**
  * Decides which votes, appends and snapshots reach Ratis, and which of its replies leave. An entry
- * is acknowledged only if the fence allows its leader, {@link AppendAdmission} admits it, it is
- * fsynced, and this replica has not entered a later term in the meantime.
+ * is acknowledged only if the fence allows its leader, it is fsynced, and this replica has not
+ * entered a later term in the meantime.
  */
-public final class RaftReceiver {
+final class RaftReceiver {
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(4);
   private static final Duration RELOAD_TIMEOUT = Duration.ofSeconds(60);
 
@@ -43,7 +43,6 @@ public final class RaftReceiver {
   private final StateAdapter state;
   private final Supplier<Fence> fence;
   private final Predicate<RequestVoteRequestProto> voteRule;
-  private final AppendAdmission admission;
   private final Consumer<Throwable> fatalErrorHandler;
 
   /** Admits one append or snapshot chunk at a time. Heartbeats do not take it. */
@@ -52,15 +51,12 @@ public final class RaftReceiver {
   /** While Ratis replaces the log by a snapshot, it reports too low a last entry. */
   private final Object snapshotMonitor = new Object();
 
-  private volatile long lastContactNanos = System.nanoTime();
-
-  public RaftReceiver(
+  RaftReceiver(
       ElectionGate electionGate,
       RaftServer.Division division,
       StateAdapter state,
       Supplier<Fence> fence,
       Predicate<RequestVoteRequestProto> voteRule,
-      AppendAdmission admission,
       Consumer<Throwable> fatalErrorHandler) {
     this.electionGate = electionGate;
     this.server = division.getRaftServer();
@@ -68,43 +64,58 @@ public final class RaftReceiver {
     this.state = state;
     this.fence = fence;
     this.voteRule = voteRule;
-    this.admission = admission;
     this.fatalErrorHandler = fatalErrorHandler;
   }
 
-  /** Returns when this replica last accepted a leader's call or granted a vote. */
-  long getLastContactNanos() {
-    return lastContactNanos;
-  }
-
-  public LogPosition getLogPosition() {
+  LogPosition getLogPosition() {
     synchronized (snapshotMonitor) {
-      synchronized (division) {
-        TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
-        if (lastEntry == null) {
-          SnapshotInfo snapshot = state.getLatestSnapshot();
-          lastEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
-        }
-        return new LogPosition(Math.max(getTerm(), lastEntry.getTerm()), lastEntry);
+      TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+      if (lastEntry == null) {
+        SnapshotInfo snapshot = state.getLatestSnapshot();
+        lastEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
       }
+      return new LogPosition(Math.max(getTerm(), lastEntry.getTerm()), lastEntry);
     }
   }
 
   /**
-   * Runs {@code action} unless an append or a snapshot chunk is in progress, and keeps them out
-   * meanwhile.
+   * Stands for election without a pre-vote, as in a leadership transfer. Returns false if this
+   * replica is no longer a follower in the term of {@code position}.
    */
-  void runIfLogIdle(CheckedRunnable<IOException> action) throws IOException {
-    if (logLock.tryLock()) {
-      try {
-        action.run();
-      } finally {
-        logLock.unlock();
-      }
-    }
+  boolean startElection(LogPosition position) throws IOException {
+    RaftPeerId leaderId =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
+    TermIndex last = position.lastEntry();
+    var request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(RaftSettings.createHeader(division, leaderId, division.getId()))
+            // Ratis takes index 0 of term 0 for an empty log.
+            .setLeaderLastEntry(
+                TermIndex.valueOf(last.getTerm(), Math.max(0, last.getIndex())).toProto());
+    return forceElection(request.build(), Duration.ZERO).getServerReply().getSuccess();
   }
 
-  public byte[] handleVote(ByteBuffer message) throws IOException {
+  byte[] handleTransfer(ByteBuffer message) throws IOException {
+    var request = StartLeaderElectionRequestProto.parseFrom(message);
+    checkRecipient(request.getServerRequest());
+    return forceElection(request, LOCK_TIMEOUT).toByteArray();
+  }
+
+  /**
+   * Ratis appends outside its role lock, so a late append could truncate a new leader's log. Its
+   * own timer waits for appends, but its call for an election does not.
+   */
+  private StartLeaderElectionReplyProto forceElection(
+      StartLeaderElectionRequestProto request, Duration lockTimeout) throws IOException {
+    CheckedSupplier<StartLeaderElectionReplyProto, IOException> start =
+        () -> {
+          electionGate.close();
+          return callRatis(() -> server.startLeaderElection(request));
+        };
+    return Futures.runLocked(logLock, lockTimeout, () -> electionGate.runCall(start));
+  }
+
+  byte[] handleVote(ByteBuffer message) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
     checkRecipient(request.getServerRequest());
     synchronized (snapshotMonitor) {
@@ -117,66 +128,45 @@ public final class RaftReceiver {
       }
       CheckedSupplier<RequestVoteReplyProto, IOException> call =
           () -> callRatis(() -> server.requestVote(request));
-      RequestVoteReplyProto reply = request.getPreVote() ? call.get() : electionGate.runCall(call);
-      if (reply.getServerReply().getSuccess()) {
-        lastContactNanos = System.nanoTime();
-      }
-      return reply.toByteArray();
+      return (request.getPreVote() ? call.get() : electionGate.runCall(call)).toByteArray();
     }
   }
 
-  public byte[] handleAppend(ByteBuffer message) throws IOException {
-    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
+  AppendEntriesReplyProto handleAppend(AppendEntriesRequestProto request, PayloadHooks payloads)
+      throws IOException {
     checkRecipient(request.getServerRequest());
+    if (!fence.get().allowsLeader(request.getLeaderTerm())) {
+      return createNotLeaderReply(request);
+    }
     if (request.getEntriesCount() == 0) {
-      return appendEntries(request).toByteArray();
+      return electionGate.runCall(() -> appendEntries(request));
     }
-    acquireLogLock();
-    try {
-      // Term and log are checked first, so that no payload is fetched for a rejected append.
-      AppendEntriesReplyProto check =
-          appendEntries(
-              request.toBuilder()
-                  .clearEntries()
-                  .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
-                  .build());
-      if (check.getResult() != AppendResult.SUCCESS) {
-        return check.toByteArray();
+    if (getTerm() != request.getLeaderTerm() || !division.getInfo().isFollower()) {
+      // Adopts the term within the gate, which must not be held across the entries' fsync.
+      var reply =
+          handleAppend(
+              request.toBuilder().clearEntries().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build(),
+              payloads);
+      if (reply.getResult() != AppendResult.SUCCESS) {
+        return reply;
       }
-      try (BlobStore.Pins _ = admission.acquirePins(request)) {
-        var entries = request.getEntriesList().subList(0, admission.countAdmissible(request));
-        return appendEntries(request.toBuilder().clearEntries().addAllEntries(entries).build())
-            .toByteArray();
-      }
-    } finally {
-      logLock.unlock();
     }
+    var reply =
+        Futures.runLocked(
+            logLock, LOCK_TIMEOUT, () -> payloads.admitEntries(request, this::appendEntries));
+    // Ratis appends outside the lock under which it votes, so a vote can overtake an append.
+    return electionGate.runCall(
+        () -> getTerm() == request.getLeaderTerm() ? reply : createNotLeaderReply(request));
   }
 
   private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    if (!fence.get().allowsLeader(request.getLeaderTerm())) {
-      return createNotLeaderReply(request);
-    }
-    CheckedSupplier<AppendEntriesReplyProto, IOException> call =
-        () -> callRatis(() -> server.appendEntries(request));
-    // An append with entries follows one without, which has already adopted the leader's term.
-    AppendEntriesReplyProto reply =
-        request.getEntriesCount() == 0 ? electionGate.runCall(call) : call.get();
-    if (reply.getResult() != AppendResult.NOT_LEADER) {
-      lastContactNanos = System.nanoTime();
-    }
+    AppendEntriesReplyProto reply = callRatis(() -> server.appendEntries(request));
     RaftLog log = division.getRaftLog();
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
       // Committed entries match the leader's, even where this replica has purged them.
       long nextIndex = Math.max(reply.getNextIndex(), log.getLastCommittedIndex() + 1);
       return reply.toBuilder().setNextIndex(nextIndex).build();
-    }
-    // Ratis appends outside the lock under which it votes, so a vote can overtake an append.
-    synchronized (division) {
-      if (getTerm() != request.getLeaderTerm()) {
-        return createNotLeaderReply(request);
-      }
     }
     long previousIndex = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
     long matchIndex = previousIndex + request.getEntriesCount();
@@ -187,29 +177,24 @@ public final class RaftReceiver {
     return reply.toBuilder().setMatchIndex(matchIndex).build();
   }
 
-  public byte[] handleSnapshot(ByteBuffer message) throws IOException {
+  byte[] handleSnapshot(ByteBuffer message) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
     checkRecipient(request.getServerRequest());
-    acquireLogLock();
-    try {
-      // Heartbeats make this replica a follower in the leader's term.
-      if (!fence.get().allowsLeader(request.getLeaderTerm())
-          || getTerm() != request.getLeaderTerm()
-          || !division.getInfo().isFollower()) {
-        throw new IOException("not a follower in term " + request.getLeaderTerm());
-      }
-      InstallSnapshotReplyProto reply = installSnapshotChunk(request);
-      if (getTerm() != request.getLeaderTerm()) {
-        throw new IOException("term " + request.getLeaderTerm() + " has ended");
-      }
-      return reply.toByteArray();
-    } finally {
-      logLock.unlock();
+    var reply = Futures.runLocked(logLock, LOCK_TIMEOUT, () -> installSnapshotChunk(request));
+    if (electionGate.runCall(this::getTerm) != request.getLeaderTerm()) {
+      throw new IOException("term " + request.getLeaderTerm() + " has ended");
     }
+    return reply.toByteArray();
   }
 
   private InstallSnapshotReplyProto installSnapshotChunk(InstallSnapshotRequestProto request)
       throws IOException {
+    // Heartbeats make this replica a follower in the leader's term.
+    if (!fence.get().allowsLeader(request.getLeaderTerm())
+        || getTerm() != request.getLeaderTerm()
+        || !division.getInfo().isFollower()) {
+      throw new IOException("not a follower in term " + request.getLeaderTerm());
+    }
     TermIndex last = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
     RaftLog log = division.getRaftLog();
     if (log.getLastCommittedIndex() >= last.getIndex() || log.contains(last)) {
@@ -255,18 +240,8 @@ public final class RaftReceiver {
         || !request
             .getRaftGroupId()
             .getId()
-            .equals(division.getGroup().getGroupId().toByteString())) {
+            .equals(division.getMemberId().getGroupId().toByteString())) {
       throw new IOException("the request is not addressed to " + division.getMemberId());
-    }
-  }
-
-  private void acquireLogLock() throws IOException {
-    try {
-      if (!logLock.tryLock(LOCK_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
-        throw new IOException("an earlier append is still in progress");
-      }
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
     }
   }
 

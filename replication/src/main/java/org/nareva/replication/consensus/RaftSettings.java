@@ -8,9 +8,13 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
 import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
@@ -22,8 +26,8 @@ import org.nareva.replication.GroupConfig;
 /** The Ratis configuration. Log fsync, log metadata and pre-vote keep their default: on. */
 public final class RaftSettings {
   public static final int MAX_ENTRY_SIZE = 4 << 20;
-  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
-  static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(200);
+  static final Duration IDLE_HEARTBEAT_INTERVAL = Duration.ofMillis(1500);
   public static final int SNAPSHOT_INTERVAL = 2048;
 
   private RaftSettings() {}
@@ -34,8 +38,8 @@ public final class RaftSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
 
     // The fallback, after FailoverMonitor's turn. It fires after one to two of these timeouts.
-    Rpc.setTimeoutMin(properties, toTimeDuration(ELECTION_TIMEOUT.toMillis() + 350));
-    Rpc.setTimeoutMax(properties, toTimeDuration(ELECTION_TIMEOUT.toMillis() + 650));
+    Rpc.setTimeoutMin(properties, toTimeDuration(IDLE_HEARTBEAT_INTERVAL.toMillis() + 1000));
+    Rpc.setTimeoutMax(properties, toTimeDuration(IDLE_HEARTBEAT_INTERVAL.toMillis() + 1400));
     Rpc.setFirstElectionTimeoutMin(properties, toTimeDuration(300));
     Rpc.setFirstElectionTimeoutMax(properties, toTimeDuration(700));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(2000));
@@ -69,6 +73,20 @@ public final class RaftSettings {
     return RaftGroup.valueOf(
         RaftGroupId.valueOf(uuid),
         config.peerIds().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList());
+  }
+
+  static Duration getHeartbeatInterval(boolean isIdle) {
+    return isIdle ? IDLE_HEARTBEAT_INTERVAL : HEARTBEAT_INTERVAL;
+  }
+
+  static RaftRpcRequestProto createHeader(
+      RaftServer.Division division, RaftPeerId senderId, RaftPeerId recipientId) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(senderId.toByteString())
+        .setReplyId(recipientId.toByteString())
+        .setRaftGroupId(
+            RaftGroupIdProto.newBuilder().setId(division.getMemberId().getGroupId().toByteString()))
+        .build();
   }
 
   private static TimeDuration toTimeDuration(long milliseconds) {

@@ -5,13 +5,13 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -27,20 +27,17 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.nareva.replication.GroupConfig;
+import org.nareva.replication.ReplicatedState;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
 
 /** Connects Ratis's outgoing side to {@link PeerNetwork}, and fences this replica's candidacy. */
-public final class RatisTransport implements ServerFactory, RaftServerRpc {
+final class RatisTransport implements ServerFactory, RaftServerRpc {
   private static final String PARAMETER_KEY = "nareva.transport";
-  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(3);
 
-  /**
-   * Shorter than Ratis's timeout, after which it repeats a forced election in a new term, without a
-   * pre-vote and outside the {@link ElectionGate}. Failed calls make the candidate a follower.
-   */
-  private static final Duration FORCED_VOTE_TIMEOUT = RaftSettings.ELECTION_TIMEOUT;
+  /** Shorter than Ratis's timeout, after which an isolated candidate would raise its term again. */
+  private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(2);
 
   /** Ratis instantiates this class by name. */
   public static final class Type implements RpcType {
@@ -59,20 +56,22 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
   private final PeerNetwork network;
   private final Predicate<RequestVoteRequestProto> voteRule;
   private final QuorumTracker quorum;
-  private final ElectionGate electionGate = new ElectionGate(Duration.ofMillis(250));
-  private final AtomicLong voteRequestCount = new AtomicLong();
-  private volatile long abstentionEndNanos = System.nanoTime();
-  private volatile long lastPreVoteTerm = -1;
+  private final ReplicatedState application;
+  private final ElectionGate electionGate;
 
-  public RatisTransport(
+  RatisTransport(
       GroupConfig config,
       PeerNetwork network,
+      ReplicatedState application,
       Predicate<RequestVoteRequestProto> voteRule,
-      QuorumTracker quorum) {
+      QuorumTracker quorum,
+      ElectionGate electionGate) {
     this.config = config;
     this.network = network;
+    this.application = application;
     this.voteRule = voteRule;
     this.quorum = quorum;
+    this.electionGate = electionGate;
   }
 
   public Parameters createParameters() {
@@ -81,48 +80,18 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
     return parameters;
   }
 
-  /** Keeps this replica from standing for election for {@code duration}. It still votes. */
-  public void abstainFromCandidacy(Duration duration) {
-    abstentionEndNanos = System.nanoTime() + duration.toNanos();
-  }
-
-  boolean isAbstaining() {
-    return System.nanoTime() - abstentionEndNanos < 0;
-  }
-
-  public ElectionGate getElectionGate() {
-    return electionGate;
-  }
-
-  public long getVoteRequestCount() {
-    return voteRequestCount.get();
-  }
-
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    voteRequestCount.incrementAndGet();
-    if (request.getPreVote()) {
-      lastPreVoteTerm = request.getCandidateTerm();
-    } else {
-      electionGate.reopen();
-    }
-    if (isAbstaining()) {
-      throw new IOException(config.selfId() + " leaves this election to its peers");
-    }
-    // A candidate has voted for itself, so the rule for its vote applies.
     if (!voteRule.test(request)) {
       throw new IOException(
           config.selfId() + " may not stand for election before it has caught up");
     }
-    boolean forced = request.getCandidateTerm() > lastPreVoteTerm + 1;
-    Duration timeout = forced ? FORCED_VOTE_TIMEOUT : VOTE_TIMEOUT;
-    byte[] reply =
-        network
-            .getPeer(request.getServerRequest().getReplyId().toStringUtf8())
-            .call(PeerMethod.REQUEST_VOTE, request.toByteArray(), timeout);
-    RequestVoteReplyProto vote = RequestVoteReplyProto.parseFrom(reply);
-    if (request.getPreVote() && vote.getServerReply().getSuccess() && !electionGate.tryClose()) {
-      throw new IOException(config.selfId() + " is answering another candidate or a leader");
+    var vote =
+        RequestVoteReplyProto.parseFrom(
+            getRecipient(request.getServerRequest())
+                .call(PeerMethod.REQUEST_VOTE, request.toByteArray(), VOTE_TIMEOUT));
+    if (request.getPreVote() && vote.getServerReply().getSuccess()) {
+      electionGate.close();
     }
     // Ratis ignores a voter that shows an empty log. The fence has already judged that voter.
     return vote.toBuilder().clearLastEntry().build();
@@ -133,7 +102,7 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
     try {
       PeerClient peer = network.getPeer(follower.getId().toString());
-      return new FollowerAppender(division, leader, follower, peer, quorum);
+      return new FollowerAppender(division, leader, follower, peer, quorum, application);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -150,9 +119,15 @@ public final class RatisTransport implements ServerFactory, RaftServerRpc {
   }
 
   @Override
-  public StartLeaderElectionReplyProto startLeaderElection(
-      StartLeaderElectionRequestProto request) {
-    throw new UnsupportedOperationException("leadership is never transferred to a named peer");
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        getRecipient(request.getServerRequest())
+            .call(PeerMethod.START_ELECTION, request.toByteArray(), VOTE_TIMEOUT));
+  }
+
+  private PeerClient getRecipient(RaftRpcRequestProto header) throws IOException {
+    return network.getPeer(header.getReplyId().toStringUtf8());
   }
 
   @Override

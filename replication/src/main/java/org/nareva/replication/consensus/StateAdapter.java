@@ -18,6 +18,9 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -37,7 +40,6 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.ReplicatedState;
-import org.nareva.replication.payloads.BlobStore;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -46,8 +48,11 @@ public final class StateAdapter extends BaseStateMachine {
   /** What the state needs after the entry {@code appliedIndex}. */
   public record PayloadUsage(long appliedIndex, Set<BlobId> inUse, Set<BlobId> reserved) {}
 
+  /** An entry that may be appended only in {@code term}. */
+  record Proposal(ByteString getContent, long term) implements Message {}
+
   private final ReplicatedState state;
-  private final BlobStore store;
+  private final PayloadHooks payloads;
   private final StaleMarker staleMarker;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Runnable changeListener;
@@ -60,14 +65,14 @@ public final class StateAdapter extends BaseStateMachine {
   private volatile @Nullable RaftStorageDirectory directory;
   private Set<String> syncedLogFiles = Set.of();
 
-  public StateAdapter(
+  StateAdapter(
       ReplicatedState state,
-      BlobStore store,
+      PayloadHooks payloads,
       StaleMarker staleMarker,
       Consumer<Throwable> fatalErrorHandler,
       Runnable changeListener) {
     this.state = state;
-    this.store = store;
+    this.payloads = payloads;
     this.staleMarker = staleMarker;
     this.fatalErrorHandler = fatalErrorHandler;
     this.changeListener = changeListener;
@@ -185,6 +190,19 @@ public final class StateAdapter extends BaseStateMachine {
     return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
   }
 
+  /** Ratis calls this under the lock that keeps the term from changing until the append. */
+  @Override
+  public TransactionContext preAppendTransaction(TransactionContext transaction)
+      throws IOException {
+    if (transaction.getClientRequest().getMessage() instanceof Proposal proposal
+        && proposal.term
+            != getServer().join().getDivision(getGroupId()).getInfo().getCurrentTerm()) {
+      throw new StateMachineException(
+          "term " + proposal.term + " has ended", /* leaderShouldStepDown= */ false);
+    }
+    return transaction;
+  }
+
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
@@ -198,7 +216,7 @@ public final class StateAdapter extends BaseStateMachine {
       fatalErrorHandler.accept(e);
       throw e;
     }
-    EntryFormat.readPayloads(entry).forEach(store::endLease);
+    payloads.handleApplied(EntryFormat.readPayloads(entry));
     notifyApplied();
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
   }
@@ -237,6 +255,11 @@ public final class StateAdapter extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
     fatalErrorHandler.accept(cause);
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId memberId, @Nullable RaftPeerId leaderId) {
+    changeListener.run();
   }
 
   @Override

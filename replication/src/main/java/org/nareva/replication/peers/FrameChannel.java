@@ -33,7 +33,6 @@ final class FrameChannel {
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
   private static final long SILENCE_TIMEOUT_NANOS = 2 * KEEPALIVE_INTERVAL_NANOS;
-  private static final long SELECT_TIMEOUT_MILLIS = 1000;
 
   /** The owner of a channel. Every method runs on the channel's thread, and may block it. */
   interface Endpoint {
@@ -178,7 +177,10 @@ final class FrameChannel {
       if (closed || System.nanoTime() - startNanos > HANDSHAKE_TIMEOUT_NANOS) {
         throw new IOException("the TLS handshake did not complete");
       }
-      awaitSocket(key, tls.hasUnsentBytes() ? SelectionKey.OP_WRITE : SelectionKey.OP_READ);
+      awaitSocket(
+          key,
+          tls.hasUnsentBytes() ? SelectionKey.OP_WRITE : SelectionKey.OP_READ,
+          startNanos + HANDSHAKE_TIMEOUT_NANOS);
     }
   }
 
@@ -212,7 +214,10 @@ final class FrameChannel {
       } else if (now - lastFrameNanos > SILENCE_TIMEOUT_NANOS) {
         throw new IOException("the peer sent no keepalive");
       } else {
-        awaitSocket(key, SelectionKey.OP_READ | (flushed ? 0 : SelectionKey.OP_WRITE));
+        awaitSocket(
+            key,
+            SelectionKey.OP_READ | (flushed ? 0 : SelectionKey.OP_WRITE),
+            lastKeepaliveNanos + KEEPALIVE_INTERVAL_NANOS);
       }
     }
   }
@@ -233,8 +238,11 @@ final class FrameChannel {
     }
   }
 
-  private static void awaitSocket(SelectionKey key, int operations) throws IOException {
-    key.interestOps(operations).selector().select(_ -> {}, SELECT_TIMEOUT_MILLIS);
+  private static void awaitSocket(SelectionKey key, int operations, long deadlineNanos)
+      throws IOException {
+    long timeoutMillis =
+        TimeUnit.NANOSECONDS.toMillis(Math.max(0, deadlineNanos - System.nanoTime()));
+    key.interestOps(operations).selector().select(_ -> {}, timeoutMillis + 1);
   }
 
   private void wakeThread() {

@@ -27,7 +27,7 @@ public final class PeerClient {
   static final int BULK_CONNECTION_COUNT = 4;
 
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
-  private static final long RESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record BulkConnection(PeerConnection connection, AtomicInteger callCount) {}
 
@@ -55,7 +55,7 @@ public final class PeerClient {
     return id;
   }
 
-  /** Returns whether the peer has answered a control call within the last second. */
+  /** Returns whether the peer has answered a control call within the last 2 s. */
   public boolean isResponsive() {
     return System.nanoTime() - control.getLastReplyNanos() < RESPONSIVE_NANOS;
   }

@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
@@ -33,13 +34,18 @@ final class PeerConnection implements FrameChannel.Endpoint {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
   private record Call(
-      PeerMethod method, CompletableFuture<byte[]> result, Duration timeout, long deadlineNanos) {}
+      PeerMethod method,
+      int size,
+      CompletableFuture<byte[]> result,
+      Duration timeout,
+      long deadlineNanos) {}
 
   private final String peerId;
   private final GroupConfig config;
   private final SslContext tls;
   private final ThreadFactory threads;
   private final ScheduledExecutorService timer;
+  private final LongAdder sentByteCount;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private volatile long lastReplyNanos = System.nanoTime();
   private volatile long lastDialNanos = lastReplyNanos - REDIAL_INTERVAL_NANOS;
@@ -59,12 +65,14 @@ final class PeerConnection implements FrameChannel.Endpoint {
       GroupConfig config,
       SslContext tls,
       ThreadFactory threads,
-      ScheduledExecutorService timer) {
+      ScheduledExecutorService timer,
+      LongAdder sentByteCount) {
     this.peerId = peerId;
     this.config = config;
     this.tls = tls;
     this.threads = threads;
     this.timer = timer;
+    this.sentByteCount = sentByteCount;
   }
 
   long getLastReplyNanos() {
@@ -74,7 +82,12 @@ final class PeerConnection implements FrameChannel.Endpoint {
   /** Takes over {@code request}. The future completes on a network thread. */
   CompletableFuture<byte[]> startCall(PeerMethod method, ByteBuf request, Duration timeout) {
     var call =
-        new Call(method, new CompletableFuture<>(), timeout, System.nanoTime() + timeout.toNanos());
+        new Call(
+            method,
+            request.readableBytes(),
+            new CompletableFuture<>(),
+            timeout,
+            System.nanoTime() + timeout.toNanos());
     long callId;
     FrameChannel current;
     synchronized (this) {
@@ -146,6 +159,7 @@ final class PeerConnection implements FrameChannel.Endpoint {
       Call call = calls.remove(reply.callId());
       if (call != null) {
         lastReplyNanos = System.nanoTime();
+        sentByteCount.add(call.size());
         call.result().complete(ByteBufUtil.getBytes(reply.body()));
       }
     } finally {

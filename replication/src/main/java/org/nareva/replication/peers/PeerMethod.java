@@ -12,6 +12,8 @@ public enum PeerMethod {
   PUSH_PAYLOAD(8),
   READ_PAYLOAD(9),
   GET_FAILOVER_STATUS(10),
+  START_ELECTION(18),
+  CHECK_HEALTH(19),
   DISCARD_PROBE(20);
 
   static final int PROTOCOL_VERSION = 3;

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.GroupConfig;
@@ -41,7 +42,9 @@ public final class PeerNetwork implements AutoCloseable {
   private final GroupConfig config;
   private final ScheduledExecutorService timer;
   private final Map<String, PeerClient> peers = new LinkedHashMap<>();
+  private final LongAdder sentByteCount = new LongAdder();
   private volatile @Nullable PeerServer server;
+  private Runnable disconnectListener = () -> {};
 
   public PeerNetwork(GroupConfig config) throws IOException {
     this.config = config;
@@ -49,9 +52,9 @@ public final class PeerNetwork implements AutoCloseable {
     timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
     ThreadFactory threads = createThreadFactory("client");
     for (String id : config.getOtherIds()) {
-      var control = new PeerConnection(id, config, tls, threads, timer);
+      var control = new PeerConnection(id, config, tls, threads, timer, sentByteCount);
       List<PeerConnection> bulk =
-          Stream.generate(() -> new PeerConnection(id, config, tls, threads, timer))
+          Stream.generate(() -> new PeerConnection(id, config, tls, threads, timer, sentByteCount))
               .limit(PeerClient.BULK_CONNECTION_COUNT)
               .toList();
       peers.put(id, new PeerClient(id, control, bulk));
@@ -70,12 +73,27 @@ public final class PeerNetwork implements AutoCloseable {
     return peer;
   }
 
+  /** Returns the total size of the requests that peers have answered. */
+  public long getSentByteCount() {
+    return sentByteCount.sum();
+  }
+
+  /** Sets, before {@link #startServer}, what runs when a peer's connection to it has closed. */
+  public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
+  }
+
   public void startServer(Map<PeerMethod, Handler> handlers) throws IOException {
     SslContext tls =
         buildTls(SslContextBuilder.forServer(config.keyManager()).clientAuth(ClientAuth.REQUIRE));
     server =
         new PeerServer(
-            config, tls, handlers, createThreadFactory("server"), createThreadFactory("handler"));
+            config,
+            tls,
+            handlers,
+            disconnectListener,
+            createThreadFactory("server"),
+            createThreadFactory("handler"));
   }
 
   private SslContext buildTls(SslContextBuilder builder) throws IOException {

@@ -42,6 +42,7 @@ final class PeerServer {
 
   private final GroupConfig config;
   private final SslContext tls;
+  private final Runnable disconnectListener;
   private final ThreadFactory networkThreads;
   private final Map<Byte, Handler> handlersByCode = new HashMap<>();
   private final ServerSocketChannel listener;
@@ -56,11 +57,13 @@ final class PeerServer {
       GroupConfig config,
       SslContext tls,
       Map<PeerMethod, Handler> handlers,
+      Runnable disconnectListener,
       ThreadFactory networkThreads,
       ThreadFactory handlerThreads)
       throws IOException {
     this.config = config;
     this.tls = tls;
+    this.disconnectListener = disconnectListener;
     this.networkThreads = networkThreads;
     handlers.forEach((method, handler) -> handlersByCode.put(method.code, handler));
     listener = ServerSocketChannel.open();
@@ -105,6 +108,7 @@ final class PeerServer {
 
   private final class AcceptedConnection implements FrameChannel.Endpoint {
     private final SocketChannel socket;
+    private boolean hasCalled;
 
     AcceptedConnection(SocketChannel socket) {
       this.socket = socket;
@@ -122,12 +126,16 @@ final class PeerServer {
 
     @Override
     public void handleFrame(FrameChannel channel, Frame request) {
+      hasCalled = true;
       answerCall(channel, request, () -> dispatchCall(channel, request));
     }
 
     @Override
     public void handleClose(FrameChannel channel, String cause) {
       channels.remove(channel);
+      if (hasCalled) {
+        disconnectListener.run();
+      }
     }
   }
 

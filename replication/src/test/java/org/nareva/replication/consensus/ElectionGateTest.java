@@ -1,39 +1,45 @@
 package org.nareva.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class ElectionGateTest {
-  private final ElectionGate gate = new ElectionGate(Duration.ofHours(1));
+  private final AtomicBoolean isCandidate = new AtomicBoolean(true);
+  private final ElectionGate gate = new ElectionGate(isCandidate::get);
 
   @Test
   void noElectionStartsDuringACall() throws Exception {
-    assertThat(gate.runCall(gate::tryClose)).isFalse();
-    assertThat(gate.tryClose()).isTrue();
+    var closing =
+        new FutureTask<>(
+            () -> {
+              gate.close();
+              return true;
+            });
+    gate.runCall(
+        () -> {
+          Thread thread = Thread.ofPlatform().start(closing);
+          while (thread.getState() != Thread.State.TIMED_WAITING) {
+            assertThat(closing).isNotDone();
+          }
+          return true;
+        });
+    assertThat(closing.get()).isTrue();
   }
 
   @Test
-  void callWaitsUntilTheElectionHasStarted() throws Exception {
-    assertThat(gate.tryClose()).isTrue();
-    var call = new FutureTask<>(() -> gate.runCall(() -> "done"));
-    Thread thread = Thread.ofPlatform().start(call);
-    while (thread.getState() != Thread.State.TIMED_WAITING) {
-      assertThat(call).isNotDone();
-      Thread.sleep(1);
-    }
-    gate.reopen();
-    assertThat(call.get()).isEqualTo("done");
-  }
+  void callsAreRefusedExactlyUntilTheCandidacyEnds() throws Exception {
+    gate.close();
+    assertThatThrownBy(() -> gate.runCall(() -> "done")).hasMessageContaining("election");
 
-  @Test
-  void reopensIfNoElectionFollows() throws Exception {
-    ElectionGate brief = new ElectionGate(Duration.ofMillis(10));
-    assertThat(brief.tryClose()).isTrue();
-    assertThat(brief.runCall(() -> "done")).isEqualTo("done");
+    isCandidate.set(false);
+    assertThat(gate.runCall(() -> "done")).isEqualTo("done");
+    isCandidate.set(true);
+    assertThat(gate.runCall(() -> "before a pre-vote")).isEqualTo("before a pre-vote");
   }
 }

@@ -6,60 +6,54 @@ import static org.nareva.replication.consensus.FailoverStatus.Role.LEADER;
 import static org.nareva.replication.consensus.FailoverStatus.Role.STARTING;
 import static org.nareva.replication.consensus.FailoverStatus.Role.VOTER;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class FailoverStatusTest {
-  private static final FailoverStatus TIMED_OUT = createStatus(ELIGIBLE, 1000, 7, 0);
+  private static final FailoverStatus TIMED_OUT = createStatus(ELIGIBLE, true, 7, 0);
 
   private static FailoverStatus createStatus(
-      FailoverStatus.Role role, long silenceMillis, long lastIndex, int missingPayloadCount) {
+      FailoverStatus.Role role, boolean isLeaderLost, long lastIndex, int missingPayloadCount) {
     return new FailoverStatus(
         role,
-        Duration.ofMillis(silenceMillis),
+        isLeaderLost,
         new LogPosition(2, TermIndex.valueOf(2, lastIndex)),
         missingPayloadCount);
   }
 
-  private static List<String> findSuccessors(
-      FailoverStatus a, FailoverStatus b, boolean leaderGone) {
+  private static List<String> findSuccessors(FailoverStatus a, FailoverStatus b) {
     Map<String, FailoverStatus> statuses = Map.of("a", a, "b", FailoverStatus.decode(b.encode()));
     return statuses.keySet().stream()
-        .filter(id -> FailoverStatus.isSuccessor(id, statuses, leaderGone, 2))
+        .filter(id -> FailoverStatus.isSuccessor(id, statuses, 2))
         .toList();
   }
 
   @Test
   void selectsOneSuccessorByLogThenPayloadsThenId() {
-    assertThat(findSuccessors(createStatus(ELIGIBLE, 1000, 8, 5), TIMED_OUT, false))
-        .containsExactly("a");
-    assertThat(findSuccessors(TIMED_OUT, createStatus(ELIGIBLE, 1000, 7, 5), false))
-        .containsExactly("a");
-    assertThat(findSuccessors(TIMED_OUT, TIMED_OUT, false)).containsExactly("b");
+    assertThat(findSuccessors(createStatus(ELIGIBLE, true, 8, 5), TIMED_OUT)).containsExactly("a");
+    assertThat(findSuccessors(TIMED_OUT, createStatus(ELIGIBLE, true, 7, 5))).containsExactly("a");
+    assertThat(findSuccessors(TIMED_OUT, TIMED_OUT)).containsExactly("b");
   }
 
   @Test
-  void missedHeartbeatSufficesOnlyIfLeaderIsGoneAndMajorityMissedIt() {
-    FailoverStatus missed = createStatus(ELIGIBLE, 400, 7, 0);
-    assertThat(findSuccessors(missed, missed, true)).containsExactly("b");
-    assertThat(findSuccessors(missed, TIMED_OUT, false)).isEmpty();
-    assertThat(findSuccessors(createStatus(ELIGIBLE, 200, 7, 0), TIMED_OUT, true)).isEmpty();
+  void majorityMustHaveLostTheLeader() {
+    FailoverStatus following = createStatus(ELIGIBLE, false, 7, 0);
+    assertThat(findSuccessors(following, TIMED_OUT)).isEmpty();
+    assertThat(findSuccessors(TIMED_OUT, following)).isEmpty();
   }
 
   @Test
   void successorNeedsVotesOfMajority() {
-    assertThat(findSuccessors(TIMED_OUT, createStatus(VOTER, 1000, 7, 0), true))
-        .containsExactly("a");
-    assertThat(findSuccessors(TIMED_OUT, createStatus(VOTER, 1000, 8, 0), true)).isEmpty();
-    assertThat(findSuccessors(TIMED_OUT, createStatus(STARTING, 1000, 7, 0), true)).isEmpty();
+    assertThat(findSuccessors(TIMED_OUT, createStatus(VOTER, true, 7, 0))).containsExactly("a");
+    assertThat(findSuccessors(TIMED_OUT, createStatus(VOTER, true, 8, 0))).isEmpty();
+    assertThat(findSuccessors(TIMED_OUT, createStatus(STARTING, true, 7, 0))).isEmpty();
   }
 
   @Test
   void answeringLeaderIsNotReplaced() {
-    var statuses = Map.of("a", TIMED_OUT, "b", TIMED_OUT, "c", createStatus(LEADER, 9000, 7, 0));
-    assertThat(FailoverStatus.isSuccessor("b", statuses, true, 2)).isFalse();
+    var statuses = Map.of("a", TIMED_OUT, "b", TIMED_OUT, "c", createStatus(LEADER, true, 7, 0));
+    assertThat(FailoverStatus.isSuccessor("b", statuses, 2)).isFalse();
   }
 }

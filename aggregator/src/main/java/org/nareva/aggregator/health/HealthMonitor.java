@@ -1,0 +1,277 @@
+package org.nareva.aggregator.health;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.replication.HealthProbes;
+
+/**
+ * Has a leader try its steps when its work is overdue, compares a slow or failed one with the
+ * peers', and transfers the leadership as {@link TransferPolicy} says. Its thread touches no disk.
+ */
+public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable {
+  private static final Set<LeaderStep> ALL_STEPS = Set.of(LeaderStep.values());
+  private static final Set<LeaderStep> IDLE_STEPS =
+      Set.copyOf(EnumSet.complementOf(EnumSet.of(LeaderStep.COPY)));
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_ROUND_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MAX_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long COOLDOWN_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(250);
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STATUS_VALIDITY = Duration.ofSeconds(3);
+
+  // In bytes a second, to all peers. Between these rates a link may be capped; above them a leader
+  // is busy, not slow.
+  private static final long MIN_PAYLOAD_RATE = 512 << 10;
+  private static final long BUSY_RATE = 32 << 20;
+
+  private final LocalReplica replica;
+  private final HealthProbes probes;
+  private final LeaderSteps steps;
+  private final StepTrials trials;
+  private final Semaphore signals = new Semaphore(0);
+  private final AtomicBoolean slowStepReported = new AtomicBoolean();
+  private final AtomicReference<Object> lastState = new AtomicReference<>(this);
+  private final Thread thread;
+  private volatile long lastChangeNanos = System.nanoTime();
+  private volatile long cooldownEndNanos = lastChangeNanos;
+  private volatile boolean isWaitingForChange;
+
+  // Used by the monitor's thread alone. No peer was better than the tolerated durations.
+  private Map<LeaderStep, Duration> toleratedDurations = Map.of();
+  private long toleranceEndNanos = lastChangeNanos;
+  private long lastCheckNanos = lastChangeNanos;
+  private long rateStartNanos = lastChangeNanos;
+  private long rateStartByteCount;
+
+  public HealthMonitor(LocalReplica replica, TierRole role, ChildMonitor children) {
+    this.replica = replica;
+    probes = replica.group.getHealthProbes();
+    steps = new LeaderSteps(replica, role, children);
+    trials = new StepTrials(steps, probes::getSentByteCount);
+    probes.setListener(this);
+    replica.applied.stateChanged.addListener(this::handleStateChange);
+    thread = Thread.ofPlatform().name("health-monitor").daemon().start(this::run);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each commit makes a new state, and equals walks it.
+  private void handleStateChange() {
+    // The signal is also raised without a commit.
+    Object state = replica.group.isLeader() ? replica.getState() : this;
+    if (lastState.getAndSet(state) == state) {
+      return;
+    }
+    lastChangeNanos = System.nanoTime();
+    if (isWaitingForChange) {
+      signals.release();
+    }
+  }
+
+  @Override
+  public void handleSlowStep() {
+    slowStepReported.set(true);
+    signals.release();
+  }
+
+  @Override
+  public byte[] answerPeer(ByteBuffer request) {
+    replica.requireReady();
+    steps.isRecovering = request.get() != 0;
+    Map<LeaderStep, Duration> durations = new EnumMap<>(LeaderStep.class);
+    trials
+        .startTrials(ALL_STEPS)
+        .forEach(
+            (step, trial) -> {
+              if (trial.awaitDone(LeaderSteps.TIMEOUT)) {
+                durations.put(step, trial.getDuration());
+              }
+            });
+    return new HealthReport(System.nanoTime() - cooldownEndNanos < 0, durations).encode();
+  }
+
+  /** Tries {@code step} unless it has just succeeded, and returns within 2 s whether it works. */
+  public boolean checkStep(LeaderStep step) {
+    return trials.startTrial(step, STATUS_VALIDITY).awaitDone(LeaderSteps.TIMEOUT)
+        && !hasFailed(step);
+  }
+
+  /** Tries the disk, and those of {@code reportedSteps} that have failed, for up to 2 s. */
+  void refreshSteps(List<LeaderStep> reportedSteps) {
+    var retries =
+        reportedSteps.stream()
+            .filter(this::hasFailed)
+            .map(step -> trials.startTrial(step, Duration.ZERO))
+            .toList();
+    var _ = checkStep(LeaderStep.DISK);
+    retries.forEach(trial -> trial.awaitDone(COMPARISON_INTERVAL));
+  }
+
+  /** Returns whether the newest trial of {@code step} has failed or taken 2 s. Does not block. */
+  boolean hasFailed(LeaderStep step) {
+    return trials.getLastDuration(step).compareTo(LeaderSteps.TIMEOUT) >= 0;
+  }
+
+  private void run() {
+    try {
+      while (!probes.getPeerIds().isEmpty()) {
+        isWaitingForChange = true;
+        long waitNanos =
+            replica.group.isLeader() ? getNextCheckNanos() - System.nanoTime() : Long.MAX_VALUE;
+        isWaitingForChange = waitNanos > STALL_NANOS;
+        if (signals.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
+          signals.drainPermits();
+        }
+        if (replica.group.isLeader()) {
+          checkSteps(selectDueSteps());
+        }
+      }
+    } catch (InterruptedException _) {
+      // The node is closing.
+    }
+  }
+
+  /** All steps are due 1 s after the last commit, and then at intervals that double. */
+  private long getNextCheckNanos() {
+    long changeNanos = lastChangeNanos;
+    long stalledNanos = lastCheckNanos - changeNanos;
+    if (stalledNanos <= 0) {
+      return lastCheckNanos + Math.min(STALL_NANOS - stalledNanos, MAX_CHECK_INTERVAL_NANOS);
+    }
+    boolean isWorkDue =
+        Rounds.isInProgress(replica.getRound()) || replica.confirmation.needsRecovery();
+    return lastCheckNanos
+        + Math.clamp(
+            stalledNanos,
+            STALL_NANOS,
+            isWorkDue ? MAX_ROUND_CHECK_INTERVAL_NANOS : MAX_CHECK_INTERVAL_NANOS);
+  }
+
+  private Set<LeaderStep> selectDueSteps() {
+    Set<LeaderStep> due = EnumSet.noneOf(LeaderStep.class);
+    if (System.nanoTime() - getNextCheckNanos() >= 0) {
+      lastCheckNanos = System.nanoTime();
+      // No copy is due between rounds, or while all sites train.
+      Round round = replica.getRound();
+      boolean isCopyDue =
+          Rounds.isInProgress(round)
+              && (lastCheckNanos - lastChangeNanos < MAX_ROUND_CHECK_INTERVAL_NANOS
+                  || round.getChildrenList().stream().anyMatch(child -> child.hasOffer()));
+      due.addAll(isCopyDue ? ALL_STEPS : IDLE_STEPS);
+    }
+    if (slowStepReported.getAndSet(false)) {
+      due.addAll(List.of(LeaderStep.DISK, LeaderStep.COPY));
+    }
+    double rate = sampleSendRate();
+    if (rate > MIN_PAYLOAD_RATE && rate < BUSY_RATE / 2.0) {
+      due.add(LeaderStep.COPY);
+    }
+    return due;
+  }
+
+  /** Returns the bytes a second that the peers have received since the previous call. */
+  private double sampleSendRate() {
+    long byteCount = probes.getSentByteCount() - rateStartByteCount;
+    long nanos = System.nanoTime() - rateStartNanos;
+    rateStartByteCount += byteCount;
+    rateStartNanos += nanos;
+    return 1e9 * byteCount / nanos;
+  }
+
+  /** Returns once the leader's steps are all fine, no peer is better, or the term is ending. */
+  private void checkSteps(Set<LeaderStep> dueSteps) throws InterruptedException {
+    steps.isRecovering = replica.confirmation.needsRecovery();
+    byte[] request = {(byte) (steps.isRecovering ? 1 : 0)};
+    Stopwatch checkTime = Stopwatch.createStarted();
+    var policy = new TransferPolicy();
+    Map<String, Future<byte[]>> calls = new HashMap<>();
+    Map<LeaderStep, StepTrials.Trial> running = trials.startTrials(dueSteps);
+    while (replica.group.isLeader() && !running.isEmpty()) {
+      Thread.sleep(COMPARISON_INTERVAL);
+      boolean isDone = running.values().stream().allMatch(StepTrials.Trial::isDone);
+      var own = Map.copyOf(Maps.transformValues(running, StepTrials.Trial::getDuration));
+      boolean isBusy = sampleSendRate() >= BUSY_RATE;
+      if (own.entrySet().stream()
+          .noneMatch(each -> isSlow(each.getKey(), each.getValue(), isBusy))) {
+        if (isDone) {
+          return;
+        }
+        policy = new TransferPolicy();
+        calls.clear();
+        continue;
+      }
+      for (String peerId : probes.getPeerIds()) {
+        Future<byte[]> call = calls.get(peerId);
+        if (call != null && call.isDone()) {
+          var step = policy.recordReport(peerId, readReport(call), own, checkTime.elapsed());
+          if (step.isPresent()) {
+            transferLeadership(peerId, step.get());
+            return;
+          }
+        }
+        if (call == null || call.isDone()) {
+          calls.put(peerId, probes.askPeer(peerId, request, PEER_TIMEOUT));
+        }
+      }
+      if (policy.hasNoBetterPeer(calls.size())) {
+        toleratedDurations = own;
+        toleranceEndNanos = System.nanoTime() + TOLERANCE_NANOS;
+        return;
+      }
+      running = trials.startTrials(ALL_STEPS);
+    }
+  }
+
+  private boolean isSlow(LeaderStep step, Duration duration, boolean isBusy) {
+    if (duration.equals(LeaderStep.FAILED)) {
+      return true;
+    }
+    Duration tolerated =
+        System.nanoTime() - toleranceEndNanos < 0
+            ? toleratedDurations.getOrDefault(step, Duration.ZERO).multipliedBy(2)
+            : Duration.ZERO;
+    Duration limit =
+        Comparators.max(step.threshold, Comparators.min(tolerated, LeaderSteps.TIMEOUT));
+    return !isBusy && duration.compareTo(limit) > 0;
+  }
+
+  private static HealthReport readReport(Future<byte[]> call) {
+    return call.state() == Future.State.SUCCESS
+        ? HealthReport.decode(call.resultNow())
+        : HealthReport.EMPTY;
+  }
+
+  private void transferLeadership(String peerId, LeaderStep step) {
+    cooldownEndNanos = System.nanoTime() + COOLDOWN_NANOS;
+    replica.group.transferLeadership(peerId);
+    // Last, because the log file may be on the disk that has failed.
+    replica.listener.accept(new AggregatorEvent.SteppingDown(peerId, step));
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    trials.close();
+    steps.close();
+  }
+}

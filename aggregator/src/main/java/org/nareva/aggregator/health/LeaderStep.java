@@ -1,0 +1,36 @@
+package org.nareva.aggregator.health;
+
+import java.time.Duration;
+
+/** What a leader must be able to do, most important first. Any replica can try each step. */
+public enum LeaderStep {
+  UPSTREAM("reach the national leader, or 5 key holders"),
+  WITNESSES("reach a quorum of regions"),
+  SIGNERS("reach the API ports of a majority of its group"),
+  DISK("write to its disk", Duration.ofMillis(250)),
+  COPY("copy a payload to a majority", Duration.ofMillis(60)),
+  CHILDREN("hear a child"),
+  RECOVERY("reach every region during a recovery");
+
+  /** The duration of a step that has failed. */
+  static final Duration FAILED = Duration.ofDays(365);
+
+  /** Follows "cannot" in a message. */
+  public final String description;
+
+  /** A longer duration is slow. Zero for a step that is not timed, and only succeeds or fails. */
+  final Duration threshold;
+
+  LeaderStep(String description) {
+    this(description, Duration.ZERO);
+  }
+
+  LeaderStep(String description, Duration threshold) {
+    this.description = description;
+    this.threshold = threshold;
+  }
+
+  boolean isTimed() {
+    return threshold.isPositive();
+  }
+}

@@ -1,0 +1,73 @@
+package org.nareva.aggregator.health;
+
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RosterRequest;
+import org.nareva.replication.Futures;
+
+/** Performs each {@link LeaderStep} on this replica, whether or not it leads. */
+final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration COLLECTING_CHILD_WINDOW = Duration.ofSeconds(2);
+  private static final Duration IDLE_CHILD_WINDOW = Duration.ofSeconds(6);
+
+  private final LocalReplica replica;
+  private final TierRole role;
+  private final ChildMonitor children;
+  private final Collection<ManagedChannel> signers;
+
+  /** Whether the leader is recovering, as it last said. */
+  volatile boolean isRecovering;
+
+  LeaderSteps(LocalReplica replica, TierRole role, ChildMonitor children) {
+    this.replica = replica;
+    this.role = role;
+    this.children = children;
+    signers = replica.tier == Tier.NATIONAL ? replica.openPeerChannels().values() : List.of();
+  }
+
+  @Override
+  public boolean performStep(LeaderStep step) throws IOException, InterruptedException {
+    return switch (step) {
+      case UPSTREAM -> role.reachesUpstream(TIMEOUT);
+      case WITNESSES -> role.reachesWitnesses(isRecovering, TIMEOUT);
+      case SIGNERS -> reachesSigners();
+      case DISK -> replica.group.getHealthProbes().writeToDisk();
+      case COPY -> replica.group.getHealthProbes().copyToMajority();
+      case CHILDREN -> hearsChild();
+      case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
+    };
+  }
+
+  /** A follower hears only the children that are looking for the leader. */
+  private boolean hearsChild() {
+    boolean isCollecting =
+        replica.getRound().getPhase() == Phase.PHASE_COLLECTING
+            && replica.getRound().getChildrenList().stream().anyMatch(Rounds::isUndecided);
+    return children.hearsChildren(isCollecting ? COLLECTING_CHILD_WINDOW : IDLE_CHILD_WINDOW);
+  }
+
+  private boolean reachesSigners() throws InterruptedException {
+    var request = RosterRequest.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
+    return Futures.awaitSuccesses(
+        signers,
+        (signers.size() + 1) / 2,
+        channel ->
+            AggregatorGrpc.newBlockingStub(channel).withDeadlineAfter(TIMEOUT).getRoster(request));
+  }
+
+  @Override
+  public void close() {
+    signers.forEach(ManagedChannel::shutdownNow);
+  }
+}

@@ -1,0 +1,77 @@
+package org.nareva.aggregator.health;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The leader health rule, for one check in which a step of the leader fails or is slow: leadership
+ * goes to a peer that has done that step well several times in a row. An outage or overload that
+ * all replicas share makes no peer better. Pure; not thread-safe.
+ */
+final class TransferPolicy {
+  private static final int REQUIRED_WIN_COUNT = 3;
+  private static final int MAX_LOSS_COUNT = 2;
+  private static final int MIN_RATIO = 4;
+  private static final Duration MIN_SLOW_TIME = Duration.ofSeconds(1);
+
+  /** Longer than it takes a channel to reconnect after an outage. */
+  private static final Duration MIN_UNREACHABLE_TIME = Duration.ofMillis(2500);
+
+  private static final Duration STUCK_THRESHOLD = Duration.ofSeconds(3);
+  private static final int MIN_STUCK_RATIO = 16;
+
+  /** For each peer, its consecutive wins, or its consecutive losses as a negative number. */
+  private final Map<String, Integer> streaks = new HashMap<>();
+
+  /**
+   * Compares a peer's report with the leader's durations, {@code elapsed} into the check. Returns
+   * the step for which that peer should now take over.
+   */
+  Optional<LeaderStep> recordReport(
+      String peerId, HealthReport peer, Map<LeaderStep, Duration> own, Duration elapsed) {
+    Optional<LeaderStep> better = findBetterStep(peer, own);
+    int previous = streaks.getOrDefault(peerId, 0);
+    int streak = better.isPresent() ? Math.max(previous, 0) + 1 : Math.min(previous, 0) - 1;
+    streaks.put(peerId, streak);
+    return better.filter(
+        step ->
+            streak >= REQUIRED_WIN_COUNT
+                && elapsed.compareTo(step.isTimed() ? MIN_SLOW_TIME : MIN_UNREACHABLE_TIME) >= 0);
+  }
+
+  boolean hasNoBetterPeer(int peerCount) {
+    return streaks.values().stream().filter(streak -> streak <= -MAX_LOSS_COUNT).count()
+        == peerCount;
+  }
+
+  /** The first step in which the two differ decides, so leadership cannot oscillate. */
+  private static Optional<LeaderStep> findBetterStep(
+      HealthReport peer, Map<LeaderStep, Duration> own) {
+    if (peer.getDuration(LeaderStep.DISK).equals(LeaderStep.FAILED)) {
+      return Optional.empty();
+    }
+    for (LeaderStep step : LeaderStep.values()) {
+      Duration ownDuration = own.getOrDefault(step, Duration.ZERO);
+      if (isMuchSlower(step, peer.getDuration(step), ownDuration, false)) {
+        return Optional.empty();
+      }
+      if (isMuchSlower(step, ownDuration, peer.getDuration(step), peer.isRecentLeader())) {
+        return Optional.of(step);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * A leader's load slows its steps. So a replica that is slow without that load, or that was slow
+   * with it, is better only than one that is stuck.
+   */
+  private static boolean isMuchSlower(
+      LeaderStep step, Duration duration, Duration other, boolean isOtherRecentLeader) {
+    boolean isOtherSuspect = isOtherRecentLeader || other.compareTo(step.threshold) > 0;
+    return duration.compareTo(isOtherSuspect ? STUCK_THRESHOLD : step.threshold) > 0
+        && duration.compareTo(other.multipliedBy(isOtherSuspect ? MIN_STUCK_RATIO : MIN_RATIO)) > 0;
+  }
+}

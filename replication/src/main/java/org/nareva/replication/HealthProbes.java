@@ -1,0 +1,114 @@
+package org.nareva.replication;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.nareva.replication.peers.PeerMethod;
+import org.nareva.replication.peers.PeerNetwork;
+
+/**
+ * Samples of a leader's disk and network work, which any replica can run, and the call with which a
+ * leader asks its peers to. It uses the Raft port, since their API ports may be what has failed.
+ */
+public final class HealthProbes {
+  public static final int COPY_SIZE = 1 << 20;
+  private static final ByteBuffer COPY_CONTENT = ByteBuffer.allocateDirect(COPY_SIZE);
+  private static final String FILE_NAME = "latency-probe";
+  private static final long WRITE_FAILURE_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The application's side. */
+  public interface Listener {
+    /** Answers a peer's {@link HealthProbes#askPeer}, and may block. */
+    byte[] answerPeer(ByteBuffer request) throws IOException;
+
+    /** Reports that a commit is overdue or a write has failed, and must not block. */
+    void handleSlowStep();
+  }
+
+  private final GroupConfig config;
+  private final PeerNetwork network;
+  private volatile @Nullable Listener listener;
+  private volatile long writeFailureExpiryNanos = System.nanoTime();
+
+  HealthProbes(GroupConfig config, PeerNetwork network) {
+    this.config = config;
+    this.network = network;
+  }
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  void addHandlers(Map<PeerMethod, PeerNetwork.Handler> handlers) {
+    handlers.put(PeerMethod.DISCARD_PROBE, _ -> new byte[0]);
+    handlers.put(
+        PeerMethod.CHECK_HEALTH,
+        request -> Objects.requireNonNull(listener, "the replica is starting").answerPeer(request));
+  }
+
+  void reportSlowStep() {
+    Optional.ofNullable(listener).ifPresent(Listener::handleSlowStep);
+  }
+
+  /** Returns whether this is the first failure in a while. */
+  boolean reportWriteFailure() {
+    boolean isFirst = System.nanoTime() - writeFailureExpiryNanos >= 0;
+    writeFailureExpiryNanos = System.nanoTime() + WRITE_FAILURE_VALIDITY_NANOS;
+    reportSlowStep();
+    return isFirst;
+  }
+
+  /** Makes the two fsyncs that storing a payload takes, and returns whether the disk works. */
+  public boolean writeToDisk() throws IOException {
+    // A full disk still overwrites a byte.
+    if (System.nanoTime() - writeFailureExpiryNanos < 0) {
+      return false;
+    }
+    try (var file = FileChannel.open(config.dataDirectory().resolve(FILE_NAME), CREATE, WRITE)) {
+      for (int count = 0; count < 2; count++) {
+        file.write(ByteBuffer.allocate(1), 0);
+        file.force(true);
+      }
+      return true;
+    }
+  }
+
+  /** Sends {@link #COPY_SIZE} bytes to every peer, and returns whether a majority has them. */
+  public boolean copyToMajority() throws InterruptedException {
+    return Futures.awaitSuccesses(
+        network.getPeers(),
+        config.getMajority() - 1,
+        peer ->
+            peer.callBulk(PeerMethod.DISCARD_PROBE, () -> Unpooled.wrappedBuffer(COPY_CONTENT)));
+  }
+
+  /** Returns the total size of this replica's requests that its peers have answered. */
+  public long getSentByteCount() {
+    return network.getSentByteCount();
+  }
+
+  public List<String> getPeerIds() {
+    return config.getOtherIds();
+  }
+
+  public Future<byte[]> askPeer(String peerId, byte[] request, Duration timeout) {
+    try {
+      return network.getPeer(peerId).startCall(PeerMethod.CHECK_HEALTH, request, timeout);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+}
