@@ -94,6 +94,11 @@ record FeatureStatistics(
 
   /** Returns an average site's curvature in a feature's weight. The intercept has variance 1. */
   double computeCurvature(double variance) {
-    return baseRate * (1.0 - baseRate) * (recordCount * variance + 2.0 * countNoise);
+    return baseRate * (1.0 - baseRate) * recordCount * variance + 2 * computeNoiseCurvature();
+  }
+
+  /** Returns the curvature of a rare feature whose count is {@code countNoise}. */
+  double computeNoiseCurvature() {
+    return baseRate * (1.0 - baseRate) * countNoise;
   }
 }

@@ -26,6 +26,13 @@ public final class NesterovOptimizer {
   /** Bounds a weight's change in one step. */
   private static final double MAX_CHANGE = 1;
 
+  // A rare feature's noised count, in deviations of its noise. The step assumes more records than it
+  // shows, and the prior fewer, since most weights belong to no feature.
+  private static final int LEVELS_PER_DEVIATION = 4;
+  private static final double RARE_COUNT_MARGIN = Double.parseDouble(System.getProperty("a"));
+  private static final double RARE_COUNT_BIAS = Double.parseDouble(System.getProperty("b"));
+  private static final double MIN_RARE_COUNT = Double.parseDouble(System.getProperty("c"));
+
   // The features whose gradients are tested for oscillation, beside the intercept.
   private static final double MIN_MONITORED_VARIANCE = 0.01;
   private static final int MAX_MONITORED_COUNT = 4096;
@@ -104,7 +111,8 @@ public final class NesterovOptimizer {
     var intercept =
         new Coordinate(
             unit / scales.computeInterceptScale(), siteCount * statistics.computeCurvature(1), 0);
-    Coordinate rare = createCoordinate(statistics, scales, 0);
+    Coordinate[] rare = createRareCoordinates(statistics, scales);
+    double levelsPerSum = LEVELS_PER_DEVIATION / Math.sqrt(state.noiseVariance);
     int[] indices = statistics.indices();
     var frequent = new Coordinate[indices.length];
     Arrays.setAll(
@@ -124,7 +132,8 @@ public final class NesterovOptimizer {
     double interceptChange = computeChange(0, intercept, rate);
     for (int index = 1, position = 0; index < state.dimension; index++) {
       boolean isFrequent = position < indices.length && indices[position] == index;
-      double change = computeChange(index, isFrequent ? frequent[position] : rare, rate);
+      int level = Math.clamp((int) (levelsPerSum * state.values[state.statisticsOffset + index]), 0, rare.length - 1);
+      double change = computeChange(index, isFrequent ? frequent[position] : rare[level], rate);
       if (isFrequent) {
         interceptChange -= statistics.means()[position++] * change;
       }
@@ -135,11 +144,28 @@ public final class NesterovOptimizer {
 
   private Coordinate createCoordinate(
       FeatureStatistics statistics, GradientScales scales, double variance) {
-    double scale = scales.computeFeatureScale(variance);
     double curvature = siteCount * statistics.computeCurvature(variance);
+    return createCoordinate(scales.computeFeatureScale(variance), curvature, curvature);
+  }
+
+  /** Returns a rare feature's terms at each level of its noised count. */
+  private Coordinate[] createRareCoordinates(FeatureStatistics statistics, GradientScales scales) {
+    double curvaturePerDeviation = siteCount * statistics.computeNoiseCurvature();
+    var coordinates = new Coordinate[LEVELS_PER_DEVIATION * StatisticsQuery.FREQUENCY_THRESHOLD];
+    for (int level = 0; level < coordinates.length; level++) {
+      double count = (double) level / LEVELS_PER_DEVIATION;
+      coordinates[level] =
+          createCoordinate(
+              scales.computeFeatureScale(0),
+              curvaturePerDeviation * (count + RARE_COUNT_MARGIN),
+              curvaturePerDeviation * Math.max(MIN_RARE_COUNT, count - RARE_COUNT_BIAS));
+    }
+    return coordinates;
+  }
+
+  private Coordinate createCoordinate(double scale, double maxCurvature, double likelyCurvature) {
     double noiseVariance = noise * noise / (scale * scale * state.stepCount);
-    return new Coordinate(
-        unit / scale, curvature, (1 + noiseVariance / curvature) / PRIOR_VARIANCE);
+    return new Coordinate(unit / scale, maxCurvature, (1 + noiseVariance / likelyCurvature) / PRIOR_VARIANCE);
   }
 
   private double computeGradient(int index, Coordinate coordinate) {

@@ -23,7 +23,7 @@ public final class StatisticsQuery {
   private static final double CLIP_RATIO = 2.2;
 
   /** In noise deviations. About one unused weight in 4,000,000 exceeds it. */
-  private static final double FREQUENCY_THRESHOLD = 5;
+  static final int FREQUENCY_THRESHOLD = 5;
 
   private final int dimension;
   private final int[] numericIndices;
