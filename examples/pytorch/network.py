@@ -8,6 +8,8 @@ import torch
 
 import nareva
 
+Row = dict[str, str]
+
 HIDDEN_SIZE = 4
 # Each column's centre and scale after log1p. They are fixed: a site must not share its statistics.
 COUNT_COLUMNS = {
@@ -47,7 +49,11 @@ def load_network(weights: nareva.Weights) -> Network:
 def read_records(path: Path) -> tuple[torch.Tensor, torch.Tensor]:
     """Return the features and labels of a file that split_records.py wrote."""
     with path.open(encoding="utf-8-sig", newline="") as file:
-        rows = list(csv.DictReader(file))
+        return encode_rows(list(csv.DictReader(file)))
+
+
+def encode_rows(rows: list[Row]) -> tuple[torch.Tensor, torch.Tensor]:
+    """Return the features and labels of rows."""
     features = [
         [
             (math.log1p(int(row[name])) - centre) / scale

@@ -143,3 +143,34 @@ def test_freezes_a_tied_tensor_under_its_stored_name(tmp_path: Path) -> None:
 def test_rejects_invalid_frozen_names(tmp_path: Path, frozen: list[str], message: str) -> None:
     with pytest.raises((ValueError, TypeError), match=message):
         nareva.save_weights(MODEL, tmp_path / "model", frozen=frozen)
+
+
+def test_task_keeps_the_saved_order(output: Path) -> None:
+    nareva.save_weights({name: [1.0] for name in "cadb"}, output.with_name("model"))
+
+    def train(task: nareva.TrainingTask) -> nareva.Weights:
+        assert list(task.weights) == list("cadb")
+        return task.weights
+
+    nareva.run_trainer(train)
+    assert output.exists()
+
+
+@pytest.mark.parametrize("value", [0.1, -3, 1e30, 1e300, np.inf, np.nan])
+def test_one_patient_changes_the_sum_by_at_most_the_clip_norm(
+    output: Path, monkeypatch: pytest.MonkeyPatch, value: float
+) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "2")
+
+    def sum_updates(updates: list[dict[str, ArrayLike]]) -> list[float]:
+        nareva.run_patient_trainer(lambda _: updates)
+        sums = load_file(output)
+        return [float(sums["scale"]), *sums["weight"].ravel().tolist()]
+
+    others: list[dict[str, ArrayLike]] = [{"scale": 1.5}] * 1000
+    added: dict[str, ArrayLike] = {"scale": value, "weight": np.full((2, 3), value)}
+    assert sum_updates(others) == [1500, 0, 0, 0, 0, 0, 0]
+    change = np.linalg.norm(np.subtract(sum_updates([added, *others]), sum_updates(others)))
+    expected = min(abs(value) * 7**0.5, 1.98) if abs(value) < 1e100 else 0
+    assert change == pytest.approx(expected, abs=1e-3)

@@ -3,6 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
+from nareva.patients import compute_patient_updates, run_patient_trainer
 from nareva.trainer import TrainingTask, Weights, run_trainer, save_weights
 
 __all__ = [
@@ -13,6 +14,8 @@ __all__ = [
     "Version",
     "VersionNotFoundError",
     "Weights",
+    "compute_patient_updates",
+    "run_patient_trainer",
     "run_trainer",
     "save_weights",
 ]

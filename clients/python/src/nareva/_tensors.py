@@ -2,7 +2,8 @@
 
 Tied tensors, which have several names for the same memory, are stored once. The metadata key
 `tied_weights` holds a JSON object from each other name to the stored one. The key
-`frozen_tensors` holds a JSON array of the stored names that no round changes.
+`frozen_tensors` holds a JSON array of the stored names that no round changes. The key
+`tensor_order` holds a JSON array of all names, since a site sorts the tensors.
 """
 
 import json
@@ -19,6 +20,7 @@ Weights = dict[str, NDArray[np.float32]]
 
 _TIED_WEIGHTS_KEY = "tied_weights"
 _FROZEN_TENSORS_KEY = "frozen_tensors"
+_TENSOR_ORDER_KEY = "tensor_order"
 _HEADER_LENGTH_SIZE = 8
 # The national tier refuses a model that does not freeze these names.
 _RUNNING_STATISTIC = re.compile(
@@ -34,13 +36,15 @@ class Module(Protocol):
 
 
 def decode_weights(content: bytes) -> tuple[Weights, dict[str, str]]:
-    """Return a file's arrays under all their names, and the stored name of each tied name."""
+    """Return a file's arrays in their saved order, and the stored name of each tied name."""
     weights = safetensors.numpy.load(content)
     # The library reads metadata only from a path.
     header_end = _HEADER_LENGTH_SIZE + int.from_bytes(content[:_HEADER_LENGTH_SIZE], "little")
     metadata = json.loads(content[_HEADER_LENGTH_SIZE:header_end]).get("__metadata__") or {}
     ties: dict[str, str] = json.loads(metadata.get(_TIED_WEIGHTS_KEY, "{}"))
-    return weights | {name: weights[stored_name] for name, stored_name in ties.items()}, ties
+    weights |= {name: weights[stored_name] for name, stored_name in ties.items()}
+    names = [*json.loads(metadata.get(_TENSOR_ORDER_KEY, "[]")), *sorted(weights)]
+    return {name: weights[name] for name in names if name in weights}, ties
 
 
 def encode_weights(
@@ -64,7 +68,11 @@ def encode_weights(
     }
     if frozen_names and frozen_names == stored.keys():
         raise ValueError("every tensor is frozen, so no round could change the model")
-    entries = {_TIED_WEIGHTS_KEY: ties, _FROZEN_TENSORS_KEY: sorted(frozen_names)}
+    entries = {
+        _TIED_WEIGHTS_KEY: ties,
+        _FROZEN_TENSORS_KEY: sorted(frozen_names),
+        _TENSOR_ORDER_KEY: [] if list(converted) == sorted(converted) else list(converted),
+    }
     metadata = {key: json.dumps(value) for key, value in entries.items() if value}
     return safetensors.numpy.save(stored, metadata or None)
 
@@ -75,7 +83,7 @@ def convert_weights(weights: Mapping[str, ArrayLike]) -> Weights:
         raise TypeError(f"expected a mapping from names to tensors, got {type(weights).__name__}")
     converted: Weights = {}
     for name, tensor in weights.items():
-        array = _convert_tensor(tensor)
+        array = convert_tensor(tensor)
         if array.dtype.kind in "biu":
             continue
         converted[name] = array.astype(np.float32, order="C", casting="same_kind")
@@ -122,7 +130,8 @@ def _find_ties(weights: Mapping[str, ArrayLike], names: Collection[str]) -> dict
     return ties
 
 
-def _convert_tensor(tensor: Any) -> NDArray[Any]:
+def convert_tensor(tensor: Any) -> NDArray[Any]:
+    """Return an array or a PyTorch tensor as a NumPy array."""
     if hasattr(tensor, "data_ptr"):
         tensor = tensor.detach().cpu()
         # NumPy has no bfloat16.

@@ -42,16 +42,8 @@ def run_trainer(train: Callable[[TrainingTask], Mapping[str, ArrayLike]]) -> Non
     train returns the trained weights, not their change, under the names and shapes that it
     received. The site subtracts the model, clips the difference and adds the noise.
     """
-    output = Path(_get_variable("NAREVA_OUTPUT"))
-    records = os.environ.get("NAREVA_RECORDS")
-    weights, ties = decode_weights(Path(_get_variable("NAREVA_MODEL")).read_bytes())
-    task = TrainingTask(
-        weights=weights,
-        records=Path(records) if records else None,
-        round=int(os.environ.get("NAREVA_ROUND", "0")),
-        site=os.environ.get("NAREVA_SITE", ""),
-        cutoff=float(os.environ.get("NAREVA_CUTOFF", "inf")),
-    )
+    output = Path(get_variable("NAREVA_OUTPUT"))
+    task, ties = load_task()
     expected_shapes = {name: array.shape for name, array in task.weights.items()}
     returned = train(task)
     trained = convert_weights(returned)
@@ -86,7 +78,22 @@ def save_weights(
     Path(path).write_bytes(encode_weights(weights, frozen))
 
 
-def _get_variable(name: str) -> str:
+def load_task() -> tuple[TrainingTask, dict[str, str]]:
+    """Return the site's task, and the stored name of each tied name."""
+    records = os.environ.get("NAREVA_RECORDS")
+    weights, ties = decode_weights(Path(get_variable("NAREVA_MODEL")).read_bytes())
+    task = TrainingTask(
+        weights=weights,
+        records=Path(records) if records else None,
+        round=int(os.environ.get("NAREVA_ROUND", "0")),
+        site=os.environ.get("NAREVA_SITE", ""),
+        cutoff=float(os.environ.get("NAREVA_CUTOFF", "inf")),
+    )
+    return task, ties
+
+
+def get_variable(name: str) -> str:
+    """Return an environment variable that the site must have set."""
     value = os.environ.get(name)
     if not value:
         raise RuntimeError(f"{name} is not set; a site sets it when it runs the trainer")

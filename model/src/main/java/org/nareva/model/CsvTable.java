@@ -200,6 +200,12 @@ final class CsvTable {
     if (text.isEmpty() || line <= header.getStartingLineNumber()) {
       return;
     }
+    // Near the reader's own limit, its buffer's position, and so the other lines, could decide.
+    if (text.length() > MAX_ROW_LENGTH / 2) {
+      String detail = "the line has more than " + MAX_ROW_LENGTH / 2 + " characters";
+      skippedRows.accept(new SkippedRow(line, Kind.INVALID, null, detail));
+      return;
+    }
     try (CsvReader<CsvRecord> reader = createBuilder(separator).build(createHandler(), text)) {
       for (CsvRecord row : reader) {
         visitRow(row, line, visitor, skippedRows);

@@ -46,7 +46,12 @@ public final class WeightDifference {
       }
       start = end;
     }
-    FrozenTensors.findIndices(model).stream().forEach(index -> trained[index] = 0);
+    clearFrozen(trained, model);
+  }
+
+  /** Sets the values of {@code update} to zero that belong to frozen tensors of {@code model}. */
+  public static void clearFrozen(float[] update, FloatTensors model) throws InvalidTensorFileException {
+    FrozenTensors.findIndices(model).stream().forEach(index -> update[index] = 0);
   }
 
   /** Rounds to nearest, ties to even. */

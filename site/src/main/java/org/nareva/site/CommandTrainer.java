@@ -1,5 +1,7 @@
 package org.nareva.site;
 
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.config.PrivacyUnit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -37,6 +39,9 @@ final class CommandTrainer implements Trainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandTrainer.class);
   private static final String DIRECTORY_NAME = "trainer";
   private static final String RUN_PREFIX = "run-";
+
+  /** A trainer written for the hospital unit does not set it, and clips no patient. */
+  private static final String PATIENT_SUM_KEY = "patient_sum";
 
   private final NodeConfig node;
   private final TrainerConfig config;
@@ -111,6 +116,9 @@ final class CommandTrainer implements Trainer {
     long cutoffMillis = System.currentTimeMillis() + budget.getRemaining().toMillis();
     environment.put(
         "NAREVA_CUTOFF", BigDecimal.valueOf(cutoffMillis, /* scale= */ 3).toPlainString());
+    Settings settings = node.getRoster().getSettings();
+    environment.put("NAREVA_UNIT", settings.unit().toString());
+    environment.put("NAREVA_CLIP_NORM", Double.toString(settings.clipNorm()));
     environment.put("NAREVA_SITE", node.getSelf().id());
     if (node.getRecords() instanceof RecordsConfig.Csv(Path path)) {
       environment.put("NAREVA_RECORDS", path.toString());
@@ -118,12 +126,12 @@ final class CommandTrainer implements Trainer {
     return environment;
   }
 
-  private static float[] readUpdate(Path output, FloatTensors model) throws IOException {
+  private float[] readUpdate(Path output, FloatTensors model) throws IOException {
     // A link could name the site's keys, and a pipe would block the read.
     if (!Files.isRegularFile(output, LinkOption.NOFOLLOW_LINKS)) {
       throw new IOException("the command wrote no regular file at NAREVA_OUTPUT");
     }
-    float[] update;
+    FloatTensors result;
     try {
       // Checked before any value is read, so the file cannot decide how much memory is allocated.
       var layout = Safetensors.readLayout(output);
@@ -134,12 +142,19 @@ final class CommandTrainer implements Trainer {
       if (!layout.equals(model.layout())) {
         throw new IOException("NAREVA_OUTPUT has a floating-point tensor that the model lacks");
       }
-      update = ModelFile.read(output);
+      result = Safetensors.readFloats(output);
     } catch (InvalidTensorFileException _) {
       throw new IOException("NAREVA_OUTPUT is not a valid safetensors file");
     }
-    WeightDifference.subtractModel(update, model);
-    return update;
+    if (node.getRoster().getSettings().unit() == PrivacyUnit.HOSPITAL) {
+      WeightDifference.subtractModel(result.values(), model);
+    } else if (result.metadata().containsKey(PATIENT_SUM_KEY)) {
+      WeightDifference.clearFrozen(result.values(), model);
+    } else {
+      throw new IOException(
+          "under the patient unit, NAREVA_OUTPUT must be a sum of clipped updates, with the metadata key " + PATIENT_SUM_KEY + "; use nareva.run_patient_trainer");
+    }
+    return result.values();
   }
 
   static Path getLogFile(NodeConfig node, long round) {

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import org.nareva.protocol.RoundSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -49,6 +50,7 @@ class CommandTrainerTest {
 
   @TempDir Path directory;
   private Path code;
+  private String extraSettings = "";
 
   @BeforeEach
   void writeFiles() throws IOException {
@@ -322,6 +324,46 @@ class CommandTrainerTest {
     assertThat(getTrainerDirectory(site).resolve("trial.log.1")).exists();
   }
 
+  @Test
+  void patientUnitNeedsADeclaredSumAndTheSitesTrust() throws Exception {
+    extraSettings = "privacy.unit = 'patient'\nmodel.server_rate = 1\n";
+    NodeConfig site = createSite("none", "[ $NAREVA_UNIT/$NAREVA_CLIP_NORM = patient/0.3 ]\n" + COPY_TRAINED);
+    assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("patient_sum");
+
+    writeModel("trained", new FloatTensors(MODEL.layout(), new float[] {7, 8, 9}, Map.of("patient_sum", "true")));
+    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 1, TimeBudget.createUnlimited())).containsExactly(7, 8, 9);
+
+    Path policy = site.getFile().resolveSibling("policy.toml");
+    Files.writeString(policy, Files.readString(policy).replace("true", "false"));
+    assertThatThrownBy(() -> runTrial(NodeConfig.load(site.getFile()))).hasMessageContaining("trust_trainer_clipping");
+  }
+
+  @Test
+  void patientUnitNeverReplacesAResultByZero() throws Exception {
+    extraSettings = "privacy.unit = 'patient'\nmodel.server_rate = 1\n";
+    NodeConfig site = createSite("none", "");
+    RoundSpec spec = RoundSpec.createForWarmUp(site.getRoster(), 3);
+    Duration duration = Duration.ofMillis(20);
+    var schedule = ReleaseSchedule.create(duration, 3);
+    float[] sum = {30, 0, 0};
+    Trainer slowTrainer =
+        (_, _) -> {
+          Thread.sleep(duration);
+          return sum;
+        };
+    int[] remainders = new int[Release.getLength(3)];
+    try (var training = new Training(site, new TrainingPlan(slowTrainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
+      Training.PatientResult result = training.computePatientSum(MODEL, spec, remainders, schedule);
+
+      assertThat(result.outcome()).isEqualTo(TrainingOutcome.LATE);
+      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0]).isEqualTo(100 * spec.getCalibration().getGrid());
+      assertThat(training.getDuration()).hasMillis(80);
+
+      sum[1] = Float.NaN;
+      assertThatThrownBy(() -> training.computePatientSum(MODEL, spec, remainders, schedule)).isInstanceOf(RefusedException.class);
+    }
+  }
+
   private NodeConfig createSite(String sandbox, String script, String... trainerLines)
       throws IOException {
     assumeTrue(
@@ -341,7 +383,7 @@ class CommandTrainerTest {
         %s
         """
             .formatted(sandbox, String.join("\n", trainerLines));
-    Path file = Files.writeString(directory.resolve("federation.toml"), toml);
+    Path file = Files.writeString(directory.resolve("federation.toml"), extraSettings + toml);
     return Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
         .loadNode("north-site-0");
   }

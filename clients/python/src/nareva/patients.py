@@ -1,0 +1,94 @@
+"""Trainers for the patient unit: one clipped update for each patient, summed."""
+
+import traceback
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import Any, TypeVar
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+from safetensors.numpy import save_file
+
+from nareva._tensors import convert_tensor
+from nareva.trainer import TrainingTask, get_variable, load_task
+
+__all__ = ["compute_patient_updates", "run_patient_trainer"]
+
+Patient = TypeVar("Patient")
+
+# Rounding a sum of this many clip norms to float32 moves it by at most 2**-8 clip norms.
+# Clipping slightly below the clip norm pays for that error in both neighboring sums.
+_MAX_SUM_NORM = 2**16
+_CLIP_FRACTION = 0.99
+
+
+def run_patient_trainer(
+    train: Callable[[TrainingTask], Iterable[Mapping[str, ArrayLike]]],
+) -> None:
+    """Clip each update that train yields to the federation's clip_norm, and send their sum.
+
+    train yields exactly one change of the weights for each patient, such as the negative gradient
+    of the loss over that patient's rows. It must not depend on any other patient. An omitted
+    tensor is unchanged, and an update with NaN or infinity counts as zero.
+    """
+    if get_variable("NAREVA_UNIT") != "patient":
+        raise RuntimeError('run_patient_trainer needs privacy.unit = "patient"; use run_trainer')
+    clip_norm = float(get_variable("NAREVA_CLIP_NORM"))
+    task, ties = load_task()
+    sums = {name: np.zeros(array.shape) for name, array in task.weights.items() if name not in ties}
+    for update in train(task):
+        terms = _merge_tied_tensors(update, sums, ties)
+        factor = _compute_clip_factor(terms.values(), _CLIP_FRACTION * clip_norm)
+        if factor > 0:
+            for name, term in terms.items():
+                sums[name] += factor * term
+    if task.round == 0 and not any(array.any() for array in sums.values()):
+        raise ValueError("no patient has a finite, nonzero update in the start-up trial")
+    factor = _compute_clip_factor(sums.values(), _MAX_SUM_NORM * clip_norm)
+    save_file(
+        {name: np.asarray(factor * array, np.float32) for name, array in sums.items()},
+        get_variable("NAREVA_OUTPUT"),
+        {"patient_sum": "true"},
+    )
+
+
+def compute_patient_updates(
+    network: Any, patients: Iterable[Patient], compute_loss: Callable[[Patient], Any]
+) -> Iterator[dict[str, Any]]:
+    """Yield the negative gradient of compute_loss(patient) in a PyTorch module's parameters.
+
+    The module is put in evaluation mode, since batch statistics would carry one patient's rows
+    into the next one's update. A patient whose loss raises an exception is logged and skipped.
+    """
+    network.eval()
+    for patient in patients:
+        network.zero_grad(set_to_none=True)
+        try:
+            compute_loss(patient).backward()
+        except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
+            traceback.print_exc()
+            continue
+        yield {
+            name: -parameter.grad
+            for name, parameter in network.named_parameters()
+            if parameter.grad is not None
+        }
+
+
+def _merge_tied_tensors(
+    update: Mapping[str, ArrayLike], sums: Mapping[str, NDArray[Any]], ties: Mapping[str, str]
+) -> dict[str, NDArray[Any]]:
+    """Return update in float64 under the names of sums, with tied names' terms added."""
+    terms: dict[str, NDArray[Any]] = {}
+    for name, tensor in update.items():
+        stored_name = ties.get(name, name)
+        term = convert_tensor(tensor).astype(np.float64)
+        if stored_name not in sums or term.shape != sums[stored_name].shape:
+            raise ValueError(f"the model has no tensor {name!r} of shape {term.shape}")
+        terms[stored_name] = term + terms.get(stored_name, 0)
+    return terms
+
+
+def _compute_clip_factor(arrays: Iterable[NDArray[Any]], max_norm: float) -> float:
+    """Return the factor that scales arrays to at most max_norm, or 0 if they are not finite."""
+    norm = float(np.sqrt(sum(np.vdot(array, array) for array in arrays)))
+    return max_norm / max(norm, max_norm) if np.isfinite(norm) else 0

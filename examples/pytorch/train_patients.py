@@ -1,0 +1,42 @@
+"""The trainer for the patient unit: one gradient for each patient."""
+
+import csv
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+import torch
+from network import Row, encode_rows, load_network
+
+import nareva
+
+
+def read_patients(path: Path) -> list[list[Row]]:
+    """Group the rows by patient. Each line is parsed alone, so no quote affects another line."""
+    rows_by_patient = defaultdict(list)
+    with path.open(encoding="utf-8-sig", errors="replace") as file:
+        header = next(csv.reader([file.readline()]))
+        for line in file:
+            fields = next(csv.reader([line])) if len(line) < csv.field_size_limit() else []
+            if len(fields) == len(header):
+                row = dict(zip(header, fields, strict=True))
+                rows_by_patient[row["patient_nbr"]].append(row)
+    return list(rows_by_patient.values())
+
+
+def compute_updates(task: nareva.TrainingTask) -> Iterator[dict[str, torch.Tensor]]:
+    if task.records is None:
+        raise ValueError("the site has no records.csv setting")
+    network = load_network(task.weights)
+
+    def compute_loss(rows: list[Row]) -> torch.Tensor:
+        features, labels = encode_rows(rows)
+        return torch.nn.functional.binary_cross_entropy_with_logits(
+            network(features), labels, reduction="sum"
+        )
+
+    return nareva.compute_patient_updates(network, read_patients(task.records), compute_loss)
+
+
+if __name__ == "__main__":
+    nareva.run_patient_trainer(compute_updates)
