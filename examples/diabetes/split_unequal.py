@@ -47,13 +47,13 @@ def assign_rows(
     return parts
 
 
-def format_federation(site_count: int, planned_rounds: int) -> str:
+def format_federation(site_count: int, planned_rounds: int, unit: str) -> str:
     """Return a federation file in which epsilon and all tuning have their defaults."""
     lines = [
         'name = "diabetes-unequal"',
-        f"[privacy]\nplanned_rounds = {planned_rounds}",
+        f'[privacy]\nunit = "{unit}"\nplanned_rounds = {planned_rounds}',
         '[schedule]\nperiod = "0s"',
-        '[records]\nlabel = "readmitted"',
+        '[records]\npatient_id = "patient_nbr"\nlabel = "readmitted"',
         'positive_values = ["<30"]\nnegative_values = [">30", "NO"]',
         f"categorical = {json.dumps(CATEGORICAL)}\nnumeric = {json.dumps(NUMERIC)}",
     ]
@@ -70,6 +70,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("archive", type=Path, help="the zip file from the UCI repository")
     parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--unit", choices=["patient", "hospital"], default="patient")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--sites", type=int, default=36)
     parser.add_argument("--planned-rounds", type=int, default=20)
@@ -95,7 +96,8 @@ def main() -> None:
         with (directory / f"{name}.csv").open("w", encoding="utf-8", newline="") as output:
             csv.writer(output).writerows([header, *part])
     (directory / "federation.toml").write_text(
-        format_federation(arguments.sites, arguments.planned_rounds), encoding="utf-8"
+        format_federation(arguments.sites, arguments.planned_rounds, arguments.unit),
+        encoding="utf-8",
     )
     sizes = [len(part) for part in parts[:-1]]
     print(f"{len(sizes)} sites of {min(sizes)} to {max(sizes)} encounters, in {directory}")

@@ -10,6 +10,12 @@ from network import Row, encode_rows, load_network
 
 import nareva
 
+# Rough public moments of the features. A site's own would make one patient's update depend on
+# the others.
+FEATURE_MEANS = torch.tensor([0, 0, 0, 0, 1.2, 0, 0.1, 1.3, 1.5])
+FEATURE_VARIANCES = torch.tensor([1, 0.6, 0.8, 0.5, 1, 0.1, 0.2, 1, 0.7])
+HIDDEN_RATE_FACTOR = 8
+
 
 def read_patients(path: Path) -> list[list[Row]]:
     """Group the rows by patient. Each line is parsed alone, so no quote affects another line."""
@@ -35,7 +41,13 @@ def compute_updates(task: nareva.TrainingTask) -> Iterator[dict[str, torch.Tenso
             network(features), labels, reduction="sum"
         )
 
-    return nareva.compute_patient_updates(network, read_patients(task.records), compute_loss)
+    patients = read_patients(task.records)
+    for update in nareva.compute_patient_updates(network, patients, compute_loss):
+        # The step for standardized features, which converges within the few rounds.
+        centered = update["hidden.weight"] - torch.outer(update["hidden.bias"], FEATURE_MEANS)
+        update["hidden.weight"] = HIDDEN_RATE_FACTOR * centered / FEATURE_VARIANCES
+        update["hidden.bias"] -= update["hidden.weight"] @ FEATURE_MEANS
+        yield update
 
 
 if __name__ == "__main__":

@@ -1,12 +1,17 @@
 package org.nareva.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CalibrationLine;
+import org.nareva.model.CodeSystem;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.Evaluation;
@@ -18,17 +23,110 @@ import picocli.CommandLine.Option;
     name = "evaluate",
     description = "Print AUC, log loss and calibration on labelled records.")
 final class EvaluateCommand extends ScoringCommand {
+  private static final int MAX_SUBGROUP_COUNT = 1000;
+
+  /** Below this count of either outcome, the intervals of AUC and slope are far too narrow. */
+  private static final int MIN_SUBGROUP_OUTCOME_COUNT = 10;
+
+  record JsonReport(@JsonUnwrapped Evaluation.Report report, List<Subgroup> subgroups) {}
+
+  record Subgroup(
+      String column,
+      String value,
+      int recordCount,
+      int positiveCount,
+      double meanPrediction,
+      double brierScore,
+      @Nullable Double auc,
+      @Nullable Double aucMargin,
+      @Nullable CalibrationLine calibrationLine) {
+    static Subgroup create(String column, String value, Evaluation.Report report) {
+      boolean isSmall =
+          Math.min(report.positiveCount(), report.recordCount() - report.positiveCount())
+              < MIN_SUBGROUP_OUTCOME_COUNT;
+      return new Subgroup(
+          column,
+          value,
+          report.recordCount(),
+          report.positiveCount(),
+          report.meanPrediction(),
+          report.brierScore(),
+          isSmall ? null : report.auc(),
+          isSmall ? null : report.aucMargin(),
+          isSmall ? null : report.calibrationLine());
+    }
+  }
+
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
+
+  @Option(
+      names = "--by",
+      paramLabel = "COLUMN",
+      description = "Also evaluate each value of this column. May be repeated.")
+  List<String> subgroupColumns = new ArrayList<>();
 
   @Override
   CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
       throws IOException {
     var evaluation = new Evaluation(weights);
+    List<String> columns = subgroupColumns.stream().distinct().toList();
+    Table<String, String, Evaluation> subgroups = TreeBasedTable.create();
     CsvSummary summary =
-        new CsvRecords(csvFile, schema, weights.length).readRecords(evaluation::addRecord, _ -> {});
-    printReport(evaluation.createReport(), out);
+        new CsvRecords(csvFile, schema, weights.length)
+            .readRows(
+                columns,
+                row -> {
+                  evaluation.addRecord(row.record());
+                  for (int index = 0; index < columns.size(); index++) {
+                    Map<String, Evaluation> byValue = subgroups.row(columns.get(index));
+                    byValue
+                        .computeIfAbsent(
+                            row.normalizeExtraCell(index, CodeSystem.TEXT),
+                            _ -> new Evaluation(weights))
+                        .addRecord(row.record());
+                    if (byValue.size() > MAX_SUBGROUP_COUNT) {
+                      throw new IllegalArgumentException(
+                          "--by %s has more than %d values"
+                              .formatted(columns.get(index), MAX_SUBGROUP_COUNT));
+                    }
+                  }
+                },
+                (_, _) -> {});
+    printReport(
+        evaluation.createReport(),
+        subgroups.cellSet().stream()
+            .map(
+                cell ->
+                    Subgroup.create(
+                        cell.getRowKey(), cell.getColumnKey(), cell.getValue().createReport()))
+            .toList(),
+        out);
     return summary;
+  }
+
+  private static void printSubgroups(List<Subgroup> subgroups, PrintWriter out) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("SUBGROUP", "RECORDS", "MEAN", "OBSERVED", "AUC", "SLOPE", "BRIER"));
+    for (Subgroup group : subgroups) {
+      CalibrationLine line = group.calibrationLine();
+      rows.add(
+          List.of(
+              group.column() + (group.value().isEmpty() ? " missing" : " = " + group.value()),
+              Integer.toString(group.recordCount()),
+              String.format(Locale.ROOT, "%.4f", group.meanPrediction()),
+              String.format(
+                  Locale.ROOT, "%.4f", (double) group.positiveCount() / group.recordCount()),
+              group.auc() == null
+                  ? "-"
+                  : String.format(Locale.ROOT, "%.3f +/- %.3f", group.auc(), group.aucMargin()),
+              line == null
+                  ? "-"
+                  : String.format(Locale.ROOT, "%.2f +/- %.2f", line.slope(), line.slopeMargin()),
+              String.format(Locale.ROOT, "%.5f", group.brierScore())));
+    }
+    out.println();
+    Output.printTable(out, rows);
   }
 
   private static String describeSlope(@Nullable CalibrationLine line) {
@@ -44,14 +142,14 @@ final class EvaluateCommand extends ScoringCommand {
         line.intercept());
   }
 
-  private void printReport(Evaluation.Report report, PrintWriter out) {
+  private void printReport(Evaluation.Report report, List<Subgroup> subgroups, PrintWriter out) {
     if (Double.isNaN(report.auc())) {
       throw new IllegalArgumentException(
           "%s: AUC needs both labels, but %d of %d records are positive"
               .formatted(csvFile, report.positiveCount(), report.recordCount()));
     }
     if (json) {
-      Output.printJson(out, report);
+      Output.printJson(out, new JsonReport(report, subgroups));
       return;
     }
     out.printf(
@@ -68,6 +166,11 @@ final class EvaluateCommand extends ScoringCommand {
         (double) report.positiveCount() / report.recordCount(),
         report.brierScore(),
         report.constantBrierScore());
+    out.printf(
+        Locale.ROOT,
+        "95%% intervals: AUC +/- %.4f; Brier score +/- %.5f%n",
+        report.aucMargin(),
+        report.brierScoreMargin());
     out.println(describeSlope(report.calibrationLine()) + System.lineSeparator());
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("PREDICTION", "RECORDS", "MEAN", "OBSERVED"));
@@ -80,5 +183,8 @@ final class EvaluateCommand extends ScoringCommand {
               String.format(Locale.ROOT, "%.4f", bin.positiveRate())));
     }
     Output.printTable(out, rows);
+    if (!subgroups.isEmpty()) {
+      printSubgroups(subgroups, out);
+    }
   }
 }

@@ -3,6 +3,10 @@ package org.nareva.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.model.CodeSystem;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.EncodedRecords;
@@ -26,26 +30,58 @@ final class FinetuneCommand extends ScoringCommand {
   @Option(
       names = "--prior-deviation",
       paramLabel = "LOG_ODDS",
-      description = "How far a weight is expected to move. Default: ${DEFAULT-VALUE}.")
-  double priorDeviation = FineTuning.DEFAULT_PRIOR_DEVIATION;
+      description = "How far a weight is expected to move. Default: chosen on held-out patients.")
+  @Nullable Double priorDeviation;
+
+  @Option(
+      names = "--patient-id",
+      paramLabel = "COLUMN",
+      description = "Keeps a patient's rows together in that choice. Default: records.patient_id.")
+  @Nullable String patientColumn;
 
   @Override
   CsvSummary scoreRecords(float[] weights, RecordSchema schema, PrintWriter out)
       throws IOException {
     requireModelOutput(output);
     float[] adapted;
+    double deviation;
     CsvSummary summary;
     try (var records =
         EncodedRecords.encodeFile(
             new CsvRecords(csvFile, schema, weights.length),
             output.toAbsolutePath().resolveSibling(""))) {
-      adapted = FineTuning.fitWeights(weights, records, priorDeviation);
+      deviation =
+          priorDeviation == null ? selectDeviation(weights, schema, records) : priorDeviation;
+      adapted = FineTuning.fitWeights(weights, records, deviation);
       summary = records.getSummary();
     }
     saveLocalModel(adapted, output);
     out.printf(
-        "Saved %s, adapted to %d records. It has no privacy guarantee: keep it at the site.%n",
-        output, summary.getRecordCount());
+        "Saved %s, adapted to %d records with prior deviation %s. It has no privacy guarantee: keep it at the site.%n",
+        output, summary.getRecordCount(), deviation);
     return summary;
+  }
+
+  private double selectDeviation(float[] weights, RecordSchema schema, EncodedRecords records)
+      throws IOException {
+    if (records.getSummary().getMinorityClassCount() < FineTuning.MIN_OUTCOME_COUNT) {
+      return FineTuning.FALLBACK_PRIOR_DEVIATION;
+    }
+    String column = patientColumn == null ? schema.patientId() : patientColumn;
+    if (column == null) {
+      spec.commandLine()
+          .getErr()
+          .println("Without --patient-id, each row counts as another patient.");
+    }
+    IntStream.Builder keys = IntStream.builder();
+    new CsvRecords(csvFile, schema, weights.length)
+        .readRows(
+            column == null ? List.of() : List.of(column),
+            row -> {
+              String id = column == null ? "" : row.normalizeExtraCell(0, CodeSystem.INTEGER);
+              keys.add(id.isEmpty() ? Long.hashCode(row.record().getPosition()) : id.hashCode());
+            },
+            (_, _) -> {});
+    return FineTuning.selectPriorDeviation(weights, records, keys.build().toArray());
   }
 }

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.nareva.model.EncodedRecords;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Settings;
 import org.nareva.site.SiteProcess;
@@ -38,6 +39,7 @@ public final class JvmCommand {
   // Heap bytes for each distinct feature in training, with a third for the young generation.
   private static final int NEWTON_FEATURE_SIZE = 150;
   private static final int LBFGS_FEATURE_SIZE = 450;
+  private static final int PATIENT_FEATURE_SIZE = 90;
 
   private JvmCommand() {}
 
@@ -194,6 +196,11 @@ public final class JvmCommand {
     long heapSize = computeHeapSize(role, settings.dimension(), nodeCount);
     if (role != Role.SITE || settings.records() == null) {
       return heapSize;
+    }
+    if (settings.unit() == PrivacyUnit.PATIENT) {
+      // No file is rejected for its feature count.
+      return heapSize
+          + (countBusyNodes(nodeCount) + 1L) * settings.dimension() * PATIENT_FEATURE_SIZE;
     }
     long featureCount = Math.min(settings.dimension(), EncodedRecords.MAX_FEATURE_COUNT);
     int featureSize =

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       PublishCommand.Republish.class,
       FinetuneCommand.class,
       RecalibrateCommand.class,
+      ExportCommand.class,
       DeclareModelCommand.class
     })
 final class ModelCommand {

@@ -8,6 +8,7 @@ import org.nareva.model.CalibrationLine;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.Evaluation;
+import org.nareva.model.FineTuning;
 import org.nareva.model.InvalidRecordsException;
 import org.nareva.model.RecordSchema;
 import picocli.CommandLine.Command;
@@ -19,9 +20,6 @@ import picocli.CommandLine.Option;
         "Fit a version's intercept and slope to local records. The result must stay at the site.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RecalibrateCommand extends ScoringCommand {
-  /** Gives the intercept a standard error of about 0.2 in log-odds. */
-  private static final int MIN_OUTCOME_COUNT = 25;
-
   @Option(
       names = {"-o", "--output"},
       paramLabel = "FILE",
@@ -39,11 +37,11 @@ final class RecalibrateCommand extends ScoringCommand {
     var evaluation = new Evaluation(weights);
     CsvSummary summary =
         new CsvRecords(csvFile, schema, weights.length).readRecords(evaluation::addRecord, _ -> {});
-    if (summary.getMinorityClassCount() < MIN_OUTCOME_COUNT) {
+    if (summary.getMinorityClassCount() < FineTuning.MIN_OUTCOME_COUNT) {
       throw new InvalidRecordsException(
           csvFile,
           "recalibration needs %d records of each outcome, but one outcome has %d"
-              .formatted(MIN_OUTCOME_COUNT, summary.getMinorityClassCount()));
+              .formatted(FineTuning.MIN_OUTCOME_COUNT, summary.getMinorityClassCount()));
     }
     Evaluation.Report report = evaluation.createReport();
     CalibrationLine line = interceptOnly ? evaluation.fitIntercept() : report.calibrationLine();

@@ -1,9 +1,15 @@
 package org.nareva.cli;
 
+import com.google.common.io.ByteStreams;
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.FloatTensors;
@@ -12,6 +18,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
+import org.nareva.model.ScoreExplainer;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
@@ -27,8 +34,15 @@ abstract class ScoringCommand extends VersionCommand {
   @Parameters(
       index = "1",
       paramLabel = "CSV",
-      description = "Records with the federation's columns.")
+      description =
+          "Records with the model's columns, or - for standard input. CONFIG may be a model file.")
+  Path csvArgument;
+
+  /** The argument, or a private temporary copy of a pipe. */
   Path csvFile;
+
+  FloatTensors model;
+  private ModelDescription description;
 
   @Option(
       names = "--model",
@@ -52,34 +66,92 @@ abstract class ScoringCommand extends VersionCommand {
 
   /** Saves {@code weights}, which depend on the records without noise, as not publishable. */
   void saveLocalModel(float[] weights, Path output) throws IOException {
-    FloatTensors model =
-        ModelDescriptions.create(
-                options.loadConfig().getRoster(), ModelDescription.Privacy.UNNOISED)
-            .attachTo(ModelFile.createTensors(weights));
-    DurableFiles.write(output, stream -> Safetensors.writeFloats(stream, model));
+    FloatTensors adapted =
+        new ModelDescription(
+                description.federation(), ModelDescription.Privacy.UNNOISED, description.records())
+            .attachTo(
+                new FloatTensors(model.layout(), weights, new ScoreExplainer(model).getMetadata()));
+    DurableFiles.write(output, stream -> Safetensors.writeFloats(stream, adapted));
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeConfig config = options.loadConfig();
-    RecordSchema schema = requireSchema(config);
-    FloatTensors weights = readWeights(config);
-    boolean isLocal =
-        ModelDescription.find(weights)
-            .filter(description -> description.privacy() == ModelDescription.Privacy.UNNOISED)
-            .isPresent();
-    if (printsProbabilities() && !isLocal) {
+    RecordSchema schema = isModelFile(options.path) ? loadStandaloneModel() : loadFederationModel();
+    if (printsProbabilities() && description.privacy() != ModelDescription.Privacy.UNNOISED) {
       CalibrationWarning.printWarning(
-          spec.commandLine().getErr(), RiskCalibration.fromWeights(weights));
+          spec.commandLine().getErr(), RiskCalibration.fromWeights(model));
     }
     PrintWriter out = spec.commandLine().getOut();
-    for (String message : scoreRecords(weights.values(), schema, out).listWarnings()) {
-      spec.commandLine().getErr().println(Output.toSingleLine(csvFile + ": " + message));
+    for (String message : scoreInput(schema, out).listWarnings()) {
+      spec.commandLine().getErr().println(Output.toSingleLine(csvArgument + ": " + message));
     }
     if (out.checkError()) {
       throw new IOException("cannot write to standard output");
     }
     return ExitCode.OK;
+  }
+
+  private CsvSummary scoreInput(RecordSchema schema, PrintWriter out) throws IOException {
+    boolean isStandardInput = csvArgument.toString().equals("-");
+    if (!isStandardInput
+        && !Files.readAttributes(csvArgument, BasicFileAttributes.class).isOther()) {
+      csvFile = csvArgument;
+      return scoreRecords(model.values(), schema, out);
+    }
+    // The records are read more than once. Only the owner can read a temporary file.
+    csvFile = Files.createTempFile("nareva-pipe", ".csv");
+    csvFile.toFile().deleteOnExit();
+    try (InputStream input =
+            isStandardInput ? System.in : new FileInputStream(csvArgument.toFile());
+        OutputStream output = Files.newOutputStream(csvFile)) {
+      ByteStreams.copy(input, output);
+      return scoreRecords(model.values(), schema, out);
+    } finally {
+      Files.delete(csvFile);
+    }
+  }
+
+  /**
+   * A safetensors file starts with a 64-bit length, whose last byte is 0, and TOML has no such
+   * byte.
+   */
+  private static boolean isModelFile(Path path) throws IOException {
+    if (!Files.isRegularFile(path)) {
+      return false;
+    }
+    try (InputStream input = Files.newInputStream(path)) {
+      byte[] start = input.readNBytes(Long.BYTES);
+      return start.length == Long.BYTES && start[Long.BYTES - 1] == 0;
+    }
+  }
+
+  private RecordSchema loadStandaloneModel() throws IOException {
+    if (modelFile != null || versionNumber != null) {
+      throw new IllegalArgumentException("CONFIG is a model file, so omit --model and --version");
+    }
+    model = ModelFile.readFinite(options.path);
+    description =
+        ModelDescription.find(model)
+            .filter(found -> found.records() != null && ModelFile.isBuiltIn(model))
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        options.path
+                            + " does not state its label and columns; give a federation's directory, and this file as --model"));
+    return Objects.requireNonNull(description.records());
+  }
+
+  private RecordSchema loadFederationModel() throws IOException, InterruptedException {
+    NodeConfig config = options.loadConfig();
+    RecordSchema schema = requireSchema(config);
+    model = readWeights(config);
+    description =
+        ModelDescriptions.create(
+            config.getRoster(),
+            ModelDescription.find(model)
+                .map(ModelDescription::privacy)
+                .orElse(ModelDescription.Privacy.NOISED));
+    return schema;
   }
 
   static RecordSchema requireSchema(NodeConfig config) {

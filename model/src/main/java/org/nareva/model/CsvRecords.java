@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -66,10 +69,24 @@ public final class CsvRecords implements RecordSource {
    */
   public CsvSummary readRecords(Consumer<EncodedRecord> records, Consumer<SkippedRow> skippedRows)
       throws IOException {
+    return readRows(
+        List.of(), row -> records.accept(row.record()), (row, _) -> skippedRows.accept(row));
+  }
+
+  /**
+   * As {@link #readRecords}, with the cells of {@code extraColumns}. A skipped row has empty ones
+   * unless its only error is a cell's value.
+   */
+  public CsvSummary readRows(
+      List<String> extraColumns,
+      Consumer<CsvRow> rows,
+      BiConsumer<SkippedRow, List<String>> skippedRows)
+      throws IOException {
     CsvSummary summary =
-        readRows(
+        visitRows(
             labelled ? CsvTable.Mode.LABELLED : CsvTable.Mode.UNLABELLED,
-            (record, _) -> records.accept(record),
+            extraColumns,
+            rows::accept,
             skippedRows);
     Optional<String> problem = summary.findProblem();
     if (problem.isPresent()) {
@@ -88,38 +105,55 @@ public final class CsvRecords implements RecordSource {
     if (!schema.hasIndependentRows()) {
       throw new IllegalArgumentException("the patient unit needs encoding 3 or later");
     }
-    return readRows(CsvTable.Mode.BY_PATIENT, rows, _ -> {});
+    return visitRows(
+        CsvTable.Mode.BY_PATIENT,
+        List.of(Objects.requireNonNull(schema.patientId())),
+        row -> rows.accept(row.record(), PatientGrouper.normalizeId(row.extraCells().getFirst())),
+        (_, _) -> {});
   }
 
-  private CsvSummary readRows(
-      CsvTable.Mode mode, BiConsumer<EncodedRecord, String> rows, Consumer<SkippedRow> skippedRows)
+  /** Throws if the first extra cell makes the row invalid. */
+  private interface RowHandler {
+    void handleRow(CsvRow row) throws InvalidCellException;
+  }
+
+  private CsvSummary visitRows(
+      CsvTable.Mode mode,
+      List<String> extraColumns,
+      RowHandler rows,
+      BiConsumer<SkippedRow, List<String>> skippedRows)
       throws IOException {
-    CsvTable table = CsvTable.open(file, schema, mode);
+    CsvTable table = CsvTable.open(file, schema, mode, extraColumns);
     var record = new EncodedRecord(dimension);
     var summary = new CsvSummary();
     var encoder = new RowEncoder(table, schema, summary);
-    Consumer<SkippedRow> skipRow = skippedRows.andThen(summary::addSkippedRow);
+    BiConsumer<SkippedRow, List<String>> skipRow =
+        skippedRows.andThen((row, _) -> summary.addSkippedRow(row));
     table.visitRows(
         (line, cells) -> {
+          List<String> extraCells =
+              Arrays.asList(cells).subList(cells.length - extraColumns.size(), cells.length);
           Optional<SkippedRow> skippedRow = encoder.encodeRow(line, cells, record);
           if (skippedRow.isPresent()) {
-            skipRow.accept(skippedRow.get());
+            skipRow.accept(skippedRow.get(), extraCells);
             return;
           }
           try {
-            rows.accept(
-                record,
-                mode == CsvTable.Mode.BY_PATIENT
-                    ? PatientGrouper.normalizeId(cells[cells.length - 1])
-                    : "");
+            List<List<Feature>> features = encoder.getRowFeatures();
+            rows.handleRow(
+                new CsvRow(
+                    record,
+                    features,
+                    Arrays.asList(cells).subList(0, features.size()),
+                    extraCells));
             summary.addRecord(record);
           } catch (InvalidCellException e) {
             skipRow.accept(
-                e.createSkippedRow(
-                    line, SkippedRow.Kind.INVALID, Objects.requireNonNull(schema.patientId())));
+                e.createSkippedRow(line, SkippedRow.Kind.INVALID, extraColumns.getFirst()),
+                extraCells);
           }
         },
-        skipRow);
+        row -> skipRow.accept(row, Collections.nCopies(extraColumns.size(), "")));
     return summary;
   }
 }

@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,18 +44,18 @@ final class CsvTable {
           + " characters";
 
   /**
-   * Receives a row's feature columns in the schema's order, followed by those of the {@link Mode}.
+   * Receives a row's feature columns in the schema's order, its label if any, and the extra
+   * columns.
    */
   interface RowVisitor {
     void visitRow(long line, String[] cells) throws IOException;
   }
 
-  /** Selects the columns after the features, and how the file is divided into rows. */
+  /** Selects whether there is a label, and how the file is divided into rows. */
   enum Mode {
     UNLABELLED,
-    /** Adds the label. */
     LABELLED,
-    /** Adds the label and the patient id. Each line is a row, so no quote affects another line. */
+    /** Labelled. Each line is a row, so no quote affects another line. */
     BY_PATIENT
   }
 
@@ -102,15 +101,14 @@ final class CsvTable {
   }
 
   /** Finds the header: the first row that names all columns under some separator. */
-  static CsvTable open(Path file, RecordSchema schema, Mode mode) throws IOException {
+  static CsvTable open(Path file, RecordSchema schema, Mode mode, List<String> extraColumns)
+      throws IOException {
     CsvRecords.requireRegularFile(file);
     List<String> columns = new ArrayList<>(schema.listFeatureColumns());
     if (mode != Mode.UNLABELLED) {
       columns.add(schema.label());
     }
-    if (mode == Mode.BY_PATIENT) {
-      columns.add(Objects.requireNonNull(schema.patientId()));
-    }
+    columns.addAll(extraColumns);
     CsvRecord header = null;
     char headerSeparator = 0;
     List<String> fewestMissing = columns;
@@ -154,6 +152,10 @@ final class CsvTable {
         file,
         "no header in the first %d rows; expected UTF-8 text with the columns %s, separated by commas, semicolons, tabs or bars"
             .formatted(MAX_HEADER_ROW, columns));
+  }
+
+  boolean hasLabel() {
+    return mode != Mode.UNLABELLED;
   }
 
   char getSeparator() {

@@ -26,6 +26,8 @@ public final class Evaluation {
    * The quality of a model on labelled records.
    *
    * @param auc area under the ROC curve, ties counting half; NaN unless both labels occur
+   * @param aucMargin half the width of DeLong's 95% interval. All margins take the records as
+   *     independent.
    * @param logLoss mean negative log-likelihood; NaN without records
    * @param brierScore mean squared error of the predictions
    * @param constantBrierScore that of predicting the observed rate for every record
@@ -36,9 +38,11 @@ public final class Evaluation {
       int recordCount,
       int positiveCount,
       double auc,
+      double aucMargin,
       double logLoss,
       double meanPrediction,
       double brierScore,
+      double brierScoreMargin,
       double constantBrierScore,
       @Nullable CalibrationLine calibrationLine,
       List<CalibrationBin> calibration) {}
@@ -101,37 +105,53 @@ public final class Evaluation {
         DoubleStream.concat(Arrays.stream(positives), Arrays.stream(negatives))
             .map(EncodedRecord::computeProbability)
             .sum();
-    double squaredErrorSum =
+    double[] squaredErrors =
         DoubleStream.concat(Arrays.stream(positives).map(logit -> -logit), Arrays.stream(negatives))
             .map(EncodedRecord::computeProbability)
             .map(error -> error * error)
-            .sum();
+            .toArray();
+    double[] positiveRanks = computeRanks(positives, negatives);
+    double aucVariance =
+        computeVarianceOfMean(positiveRanks) / negatives.length / negatives.length
+            + computeVarianceOfMean(computeRanks(negatives, positives))
+                / positives.length
+                / positives.length;
     return new Report(
         recordCount,
         positives.length,
-        computeRankStatistic(positives, negatives),
+        Arrays.stream(positiveRanks).sum() / ((double) positives.length * negatives.length),
+        NORMAL_QUANTILE * Math.sqrt(aucVariance),
         lossSum / recordCount,
         predictionSum / recordCount,
-        squaredErrorSum / recordCount,
+        Arrays.stream(squaredErrors).sum() / recordCount,
+        NORMAL_QUANTILE * Math.sqrt(computeVarianceOfMean(squaredErrors)),
         (double) positives.length * negatives.length / recordCount / recordCount,
         CalibrationLine.fitLine(positives, negatives).orElse(null),
         createBins(positives, negatives));
   }
 
-  private static double computeRankStatistic(double[] positives, double[] negatives) {
-    long doubledWinCount = 0;
+  /** Returns how many of {@code others} are below each of {@code logits}, ties counting half. */
+  private static double[] computeRanks(double[] logits, double[] others) {
+    double[] ranks = new double[logits.length];
     int belowCount = 0;
     int belowOrEqualCount = 0;
-    for (double logit : positives) {
-      while (belowCount < negatives.length && negatives[belowCount] < logit) {
+    for (int i = 0; i < logits.length; i++) {
+      while (belowCount < others.length && others[belowCount] < logits[i]) {
         belowCount++;
       }
-      while (belowOrEqualCount < negatives.length && negatives[belowOrEqualCount] <= logit) {
+      while (belowOrEqualCount < others.length && others[belowOrEqualCount] <= logits[i]) {
         belowOrEqualCount++;
       }
-      doubledWinCount += (long) belowCount + belowOrEqualCount;
+      ranks[i] = ((double) belowCount + belowOrEqualCount) / 2;
     }
-    return doubledWinCount / (2.0 * positives.length * negatives.length);
+    return ranks;
+  }
+
+  static double computeVarianceOfMean(double[] values) {
+    double mean = Arrays.stream(values).sum() / values.length;
+    return Arrays.stream(values).map(value -> (value - mean) * (value - mean)).sum()
+        / Math.max(1, values.length - 1)
+        / values.length;
   }
 
   private static List<CalibrationBin> createBins(double[] positives, double[] negatives) {

@@ -1,19 +1,102 @@
 package org.nareva.model;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Adapts a model to local records, without clipping or noise. The result has no privacy guarantee
  * and must stay at the site.
  */
 public final class FineTuning {
-  /** For a federation's model. With hundreds of thousands of records, 0.3 is slightly better. */
-  public static final double DEFAULT_PRIOR_DEVIATION = 0.2;
+  /** Of each outcome. Gives the intercept a standard error of about 0.2 in log-odds. */
+  public static final int MIN_OUTCOME_COUNT = 25;
 
+  /** For too few records to choose from. It barely moves the weights. */
+  public static final double FALLBACK_PRIOR_DEVIATION = 0.02;
+
+  private static final List<Double> PRIOR_DEVIATIONS =
+      List.of(0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.4);
+  private static final int FOLD_COUNT = 3;
   private static final int MAX_PASS_COUNT = 50;
   private static final double FIRST_RATE = 0.5;
 
   private FineTuning() {}
+
+  /**
+   * Returns the smallest prior deviation whose cross-validated log loss is within one standard
+   * error of the best. The mean risk is corrected first, so that a different base rate alone does
+   * not select a large deviation for every weight.
+   *
+   * @param patientKeys by record position; equal for the records of one patient
+   */
+  public static double selectPriorDeviation(float[] model, RecordSource records, int[] patientKeys)
+      throws IOException {
+    var evaluation = new Evaluation(model);
+    records.forEach(evaluation::addRecord);
+    float[] centered = evaluation.fitIntercept().transformWeights(model);
+    List<double[]> losses = new ArrayList<>();
+    int bestIndex = 0;
+    for (int index = 0; index < PRIOR_DEVIATIONS.size(); index++) {
+      losses.add(computeHeldOutLosses(centered, records, patientKeys, PRIOR_DEVIATIONS.get(index)));
+      if (Arrays.stream(losses.get(index)).sum() < Arrays.stream(losses.get(bestIndex)).sum()) {
+        bestIndex = index;
+      }
+    }
+    double[] best = losses.get(bestIndex);
+    for (int index = 0; index < bestIndex; index++) {
+      double[] excess = losses.get(index);
+      Arrays.setAll(excess, position -> excess[position] - best[position]);
+      if (Arrays.stream(excess).sum() / excess.length
+          <= Math.sqrt(Evaluation.computeVarianceOfMean(excess))) {
+        return PRIOR_DEVIATIONS.get(index);
+      }
+    }
+    return PRIOR_DEVIATIONS.get(bestIndex);
+  }
+
+  private static double[] computeHeldOutLosses(
+      float[] model, RecordSource records, int[] patientKeys, double priorDeviation)
+      throws IOException {
+    double[] losses = new double[patientKeys.length];
+    for (int fold = 0; fold < FOLD_COUNT; fold++) {
+      int heldOutFold = fold;
+      Predicate<EncodedRecord> isHeldOut =
+          record ->
+              Math.floorMod(
+                      FeatureHash.combine(0, patientKeys[(int) record.getPosition()]), FOLD_COUNT)
+                  == heldOutFold;
+      float[] weights = fitWeights(model, new Subset(records, isHeldOut.negate()), priorDeviation);
+      new Subset(records, isHeldOut)
+          .forEach(
+              record ->
+                  losses[(int) record.getPosition()] =
+                      LogisticObjective.computeLoss(
+                          record.computeLogit(weights), record.isPositive()));
+    }
+    return losses;
+  }
+
+  private record Subset(RecordSource source, Predicate<EncodedRecord> isSelected)
+      implements RecordSource {
+    @Override
+    public int getDimension() {
+      return source.getDimension();
+    }
+
+    @Override
+    public void forEach(Consumer<EncodedRecord> consumer) throws IOException {
+      source.forEach(
+          record -> {
+            if (isSelected.test(record)) {
+              consumer.accept(record);
+            }
+          });
+    }
+  }
 
   /**
    * Returns the most probable weights under a Gaussian prior centred on {@code model}. With a model

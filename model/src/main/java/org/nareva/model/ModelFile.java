@@ -67,6 +67,11 @@ public final class ModelFile {
     return model.layout().equals(createLayout(model.values().length));
   }
 
+  /** Returns the log-odds of a record without features. */
+  public static float getIntercept(float[] weights) {
+    return (float) (EncodedRecord.INTERCEPT_VALUE * weights[0]);
+  }
+
   static TensorLayout createLayout(int dimension) {
     return TensorLayout.ofVector("weights", dimension);
   }

@@ -26,12 +26,13 @@ public final class NesterovOptimizer {
   /** Bounds a weight's change in one step. */
   private static final double MAX_CHANGE = 1;
 
-  // A rare feature's noised count, in deviations of its noise. The step assumes more records than it
+  // A rare feature's noised count, in deviations of its noise. The step assumes more records than
+  // it
   // shows, and the prior fewer, since most weights belong to no feature.
   private static final int LEVELS_PER_DEVIATION = 4;
-  private static final double RARE_COUNT_MARGIN = Double.parseDouble(System.getProperty("a"));
-  private static final double RARE_COUNT_BIAS = Double.parseDouble(System.getProperty("b"));
-  private static final double MIN_RARE_COUNT = Double.parseDouble(System.getProperty("c"));
+  private static final double RARE_COUNT_MARGIN = 1;
+  private static final double RARE_COUNT_BIAS = 1;
+  private static final double MIN_RARE_COUNT = 0.25;
 
   // The features whose gradients are tested for oscillation, beside the intercept.
   private static final double MIN_MONITORED_VARIANCE = 0.01;
@@ -132,7 +133,11 @@ public final class NesterovOptimizer {
     double interceptChange = computeChange(0, intercept, rate);
     for (int index = 1, position = 0; index < state.dimension; index++) {
       boolean isFrequent = position < indices.length && indices[position] == index;
-      int level = Math.clamp((int) (levelsPerSum * state.values[state.statisticsOffset + index]), 0, rare.length - 1);
+      int level =
+          Math.clamp(
+              (int) (levelsPerSum * state.values[state.statisticsOffset + index]),
+              0,
+              rare.length - 1);
       double change = computeChange(index, isFrequent ? frequent[position] : rare[level], rate);
       if (isFrequent) {
         interceptChange -= statistics.means()[position++] * change;
@@ -165,7 +170,8 @@ public final class NesterovOptimizer {
 
   private Coordinate createCoordinate(double scale, double maxCurvature, double likelyCurvature) {
     double noiseVariance = noise * noise / (scale * scale * state.stepCount);
-    return new Coordinate(unit / scale, maxCurvature, (1 + noiseVariance / likelyCurvature) / PRIOR_VARIANCE);
+    return new Coordinate(
+        unit / scale, maxCurvature, (1 + noiseVariance / likelyCurvature) / PRIOR_VARIANCE);
   }
 
   private double computeGradient(int index, Coordinate coordinate) {

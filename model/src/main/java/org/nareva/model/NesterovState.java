@@ -88,6 +88,7 @@ final class NesterovState {
                 new TensorLayout.Tensor("statistics", List.of(velocityOffset - statisticsOffset)),
                 new TensorLayout.Tensor("velocity", List.of(dimension))));
     return new Checkpoint(
-        ModelFile.createTensors(weights), new FloatTensors(layout, values, metadata));
+        new FloatTensors(ModelFile.createLayout(dimension), weights, statistics.toMetadata()),
+        new FloatTensors(layout, values, metadata));
   }
 }

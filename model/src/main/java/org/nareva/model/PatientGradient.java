@@ -16,6 +16,9 @@ final class PatientGradient {
   private static final int CENTER = 2;
   private static final int STRIDE = 3;
 
+  /** Keeps residuals far from subnormal numbers, with which a model could slow a site down. */
+  private static final double MAX_LOGIT = 30;
+
   private final CompactRecords records;
   private final double[] fields;
   private final PatientSum sum;
@@ -63,7 +66,8 @@ final class PatientGradient {
       logit += fields[offset + WEIGHT] * record.getValue(feature);
       squaredNorm += scaled * (scaled - 2 * fields[offset + CENTER]);
     }
-    double residual = EncodedRecord.computeProbability(logit) - (record.isPositive() ? 1 : 0);
+    double probability = 1 / (1 + StrictMath.exp(-Math.clamp(logit, -MAX_LOGIT, MAX_LOGIT)));
+    double residual = probability - (record.isPositive() ? 1 : 0);
     residualSum += residual;
     // Unlike clipping the gradient, this weight ignores the label, so it does not bias the risks.
     double weighted =

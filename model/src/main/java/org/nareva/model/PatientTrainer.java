@@ -24,6 +24,18 @@ public final class PatientTrainer implements Trainer {
     statisticsQuery = new StatisticsQuery(records.getDimension(), schema);
   }
 
+  /** Returns, without reading a record, whether {@link #computeSum} accepts {@code model}. */
+  public boolean acceptsModel(FloatTensors model, Query query) {
+    try {
+      if (query != Query.PATIENT_STATISTICS) {
+        var _ = FeatureStatistics.readFrom(model, records.getDimension());
+      }
+      return true;
+    } catch (InvalidTensorFileException _) {
+      return false;
+    }
+  }
+
   /** Answers the query of {@code calibration} from all records, however long that takes. */
   public SiteSum computeSum(FloatTensors model, Calibration calibration) throws IOException {
     Dimensions.requireMatch(model.values(), records.getDimension());

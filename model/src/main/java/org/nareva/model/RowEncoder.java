@@ -37,8 +37,6 @@ final class RowEncoder {
       "under this federation's records.encoding, spellings such as 470.0, =\"470\", WAHR and #NV"
           + " are other categories than 470, 1 and an empty cell; export the plain spelling";
 
-  private record Feature(long hash, float value) {}
-
   private final CsvTable table;
   private final MajorityNotation majorityNotation;
   private final CsvSummary summary;
@@ -55,6 +53,7 @@ final class RowEncoder {
   private final List<Map<String, List<Feature>>> featuresByCell = new ArrayList<>();
 
   private final Map<String, Boolean> labelsByCell = new HashMap<>();
+  private final List<List<Feature>> rowFeatures = new ArrayList<>();
   private int cacheSize;
   private long currentLine;
 
@@ -87,16 +86,18 @@ final class RowEncoder {
       throws IOException {
     record.reset(line);
     currentLine = line;
+    rowFeatures.clear();
     for (int column = 0; column < columnHashes.length; column++) {
       try {
-        for (Feature feature : getFeatures(cells, column)) {
+        rowFeatures.add(getFeatures(cells, column));
+        for (Feature feature : rowFeatures.getLast()) {
           record.addFeature(feature.hash(), feature.value());
         }
       } catch (InvalidCellException e) {
         return Optional.of(e.createSkippedRow(line, Kind.INVALID, columns.get(column)));
       }
     }
-    if (cells.length > columnHashes.length) {
+    if (table.hasLabel()) {
       try {
         record.setPositive(parseLabel(cells[columnHashes.length]));
       } catch (InvalidCellException e) {
@@ -104,6 +105,11 @@ final class RowEncoder {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns each column's features in the last encoded row. The next row reuses the list. */
+  List<List<Feature>> getRowFeatures() {
+    return rowFeatures;
   }
 
   private boolean parseLabel(String cell) throws InvalidCellException {
@@ -191,7 +197,9 @@ final class RowEncoder {
 
   private List<Feature> encodeText(String cell, int column) throws InvalidCellException {
     return column < firstNumeric
-        ? List.of(encodeCategory(encodings.get(column).normalizeCategory(cell), column))
+        ? List.of(
+            createFeature(
+                Feature.Kind.CATEGORY, encodings.get(column).normalizeCategory(cell), column))
         : encodeCodes(cell, column);
   }
 
@@ -222,8 +230,8 @@ final class RowEncoder {
     return combine(0, CellText.normalizeColumnName(column));
   }
 
-  private Feature encodeCategory(String category, int column) {
-    return new Feature(combine(columnHashes[column], category), 1);
+  private Feature createFeature(Feature.Kind kind, String name, int column) {
+    return Feature.create(columns.get(column), columnHashes[column], kind, name);
   }
 
   /**
@@ -233,16 +241,23 @@ final class RowEncoder {
    */
   private List<Feature> encodeNumber(@Nullable Measurement measurement, int column) {
     if (measurement == null) {
-      return List.of(encodeCategory("", column));
+      return List.of(createFeature(Feature.Kind.MISSING_NUMBER, "", column));
     }
     double value = measurement.value();
     Feature logarithm =
         new Feature(
-            columnHashes[column], (float) Math.copySign(StrictMath.log1p(Math.abs(value)), value));
-    Feature bin = encodeCategory((value < 0 ? "-" : "+") + Math.getExponent(value * value), column);
+            columns.get(column),
+            Feature.Kind.LOGARITHM,
+            "",
+            columnHashes[column],
+            (float) Math.copySign(StrictMath.log1p(Math.abs(value)), value));
+    Feature bin = createFeature(Feature.Kind.BIN, Feature.formatBinName(value), column);
     return measurement.comparator().isEmpty()
         ? List.of(logarithm, bin)
-        : List.of(logarithm, bin, encodeCategory(measurement.comparator(), column));
+        : List.of(
+            logarithm,
+            bin,
+            createFeature(Feature.Kind.COMPARATOR, measurement.comparator(), column));
   }
 
   private List<Feature> encodeCodes(String cell, int column) throws InvalidCellException {
@@ -254,7 +269,7 @@ final class RowEncoder {
     }
     return encodings.get(column).splitCodes(cell).stream()
         .distinct()
-        .map(code -> encodeCategory(code, column))
+        .map(code -> createFeature(Feature.Kind.CODE, code, column))
         .toList();
   }
 }

@@ -50,7 +50,8 @@ public final class WeightDifference {
   }
 
   /** Sets the values of {@code update} to zero that belong to frozen tensors of {@code model}. */
-  public static void clearFrozen(float[] update, FloatTensors model) throws InvalidTensorFileException {
+  public static void clearFrozen(float[] update, FloatTensors model)
+      throws InvalidTensorFileException {
     FrozenTensors.findIndices(model).stream().forEach(index -> update[index] = 0);
   }
 

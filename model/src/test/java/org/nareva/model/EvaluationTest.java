@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 import org.nareva.model.Evaluation.CalibrationBin;
 
@@ -50,6 +52,27 @@ class EvaluationTest {
     assertThat(line.slopeMargin()).isCloseTo(1.96 * 2 * Math.sqrt(2.25 + 1.0 / 3), within(1e-2));
     assertThat(CalibrationLine.fitLine(new double[] {1}, new double[] {1, 1})).isEmpty();
     assertThat(CalibrationLine.fitLine(new double[] {1, 2}, new double[] {0, 1})).isEmpty();
+  }
+
+  /** Unit Gaussians whose means differ by 1 have an AUC of 0.7602, and a calibration slope of 1. */
+  @Test
+  void intervalsCoverTheTrueValues() {
+    var random = new Random(1);
+    int aucCount = 0;
+    int slopeCount = 0;
+    for (int trial = 0; trial < 1000; trial++) {
+      double[] positives =
+          DoubleStream.generate(() -> 1 + random.nextGaussian()).limit(60).sorted().toArray();
+      double[] negatives =
+          DoubleStream.generate(random::nextGaussian).limit(300).sorted().toArray();
+      Evaluation.Report report = Evaluation.summarizeLogits(positives, negatives);
+      CalibrationLine line = Objects.requireNonNull(report.calibrationLine());
+      aucCount += Math.abs(report.auc() - 0.7602) <= report.aucMargin() ? 1 : 0;
+      slopeCount += Math.abs(line.slope() - 1) <= line.slopeMargin() ? 1 : 0;
+    }
+
+    assertThat(aucCount).isBetween(925, 975);
+    assertThat(slopeCount).isBetween(925, 975);
   }
 
   @Test

@@ -36,7 +36,7 @@ class NesterovOptimizerTest {
     output.write(TrainingCopy.encode(checkpoint).orElseThrow());
 
     assertThat(HexFormat.of().formatHex(digest.digest()))
-        .isEqualTo("60adfe8cf6d771d160ef0ec62065f979f76af54977701f14fcc2afa61d85ce5a");
+        .isEqualTo("e0fbef1811fb564440d5dde4afa9dea3713479bc5cc33917ecadec97e30c9a0b");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.config.Settings;
-import org.nareva.protocol.config.PrivacyUnit;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -23,7 +21,9 @@ import org.nareva.model.Trainer;
 import org.nareva.model.WeightDifference;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.TrainerConfig;
 import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
@@ -152,7 +152,9 @@ final class CommandTrainer implements Trainer {
       WeightDifference.clearFrozen(result.values(), model);
     } else {
       throw new IOException(
-          "under the patient unit, NAREVA_OUTPUT must be a sum of clipped updates, with the metadata key " + PATIENT_SUM_KEY + "; use nareva.run_patient_trainer");
+          "under the patient unit, NAREVA_OUTPUT must be a sum of clipped updates, with the metadata key "
+              + PATIENT_SUM_KEY
+              + "; use nareva.run_patient_trainer");
     }
     return result.values();
   }

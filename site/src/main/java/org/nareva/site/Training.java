@@ -172,6 +172,13 @@ final class Training implements AutoCloseable {
       throws InterruptedException {
     Calibration calibration = spec.getCalibration();
     Duration deadline = config.getRoster().getSettings().schedule().deadline();
+    if (plan.trainer()
+        .findPatientTrainer()
+        .filter(trainer -> !trainer.acceptsModel(model, calibration.query()))
+        .isPresent()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the model lacks the statistics that the spec's query needs");
+    }
     var quotients = new AtomicReference<int[]>();
     Task task =
         _ -> {

@@ -1,6 +1,5 @@
 package org.nareva.site;
 
-import org.nareva.protocol.RoundSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -35,6 +34,7 @@ import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
@@ -327,15 +327,20 @@ class CommandTrainerTest {
   @Test
   void patientUnitNeedsADeclaredSumAndTheSitesTrust() throws Exception {
     extraSettings = "privacy.unit = 'patient'\nmodel.server_rate = 1\n";
-    NodeConfig site = createSite("none", "[ $NAREVA_UNIT/$NAREVA_CLIP_NORM = patient/0.3 ]\n" + COPY_TRAINED);
+    NodeConfig site =
+        createSite("none", "[ $NAREVA_UNIT/$NAREVA_CLIP_NORM = patient/0.3 ]\n" + COPY_TRAINED);
     assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("patient_sum");
 
-    writeModel("trained", new FloatTensors(MODEL.layout(), new float[] {7, 8, 9}, Map.of("patient_sum", "true")));
-    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 1, TimeBudget.createUnlimited())).containsExactly(7, 8, 9);
+    writeModel(
+        "trained",
+        new FloatTensors(MODEL.layout(), new float[] {7, 8, 9}, Map.of("patient_sum", "true")));
+    assertThat(runTrial(site).trainer().computeUpdate(MODEL, 1, TimeBudget.createUnlimited()))
+        .containsExactly(7, 8, 9);
 
     Path policy = site.getFile().resolveSibling("policy.toml");
     Files.writeString(policy, Files.readString(policy).replace("true", "false"));
-    assertThatThrownBy(() -> runTrial(NodeConfig.load(site.getFile()))).hasMessageContaining("trust_trainer_clipping");
+    assertThatThrownBy(() -> runTrial(NodeConfig.load(site.getFile())))
+        .hasMessageContaining("trust_trainer_clipping");
   }
 
   @Test
@@ -352,15 +357,20 @@ class CommandTrainerTest {
           return sum;
         };
     int[] remainders = new int[Release.getLength(3)];
-    try (var training = new Training(site, new TrainingPlan(slowTrainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
+    try (var training =
+        new Training(
+            site,
+            new TrainingPlan(slowTrainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
       Training.PatientResult result = training.computePatientSum(MODEL, spec, remainders, schedule);
 
       assertThat(result.outcome()).isEqualTo(TrainingOutcome.LATE);
-      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0]).isEqualTo(100 * spec.getCalibration().getGrid());
+      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0])
+          .isEqualTo(100 * spec.getCalibration().getGrid());
       assertThat(training.getDuration()).hasMillis(80);
 
       sum[1] = Float.NaN;
-      assertThatThrownBy(() -> training.computePatientSum(MODEL, spec, remainders, schedule)).isInstanceOf(RefusedException.class);
+      assertThatThrownBy(() -> training.computePatientSum(MODEL, spec, remainders, schedule))
+          .isInstanceOf(RefusedException.class);
     }
   }
 

@@ -70,6 +70,10 @@ class PatientUnitTest {
       List<String> predictions = runCommand("model", "predict", nodes, csv).out().lines().toList();
       assertThat(Double.parseDouble(predictions.get(1).substring(2))).isCloseTo(0.3, within(0.05));
       assertThat(Double.parseDouble(predictions.get(2).substring(2))).isCloseTo(0.1, within(0.05));
+      Path foreign =
+          Files.writeString(directory.resolve("foreign.csv"), "ward,stay\n0,1\n1,1\n1,2\nICU,1\n");
+      assertThat(runCommand("model", "predict", nodes, foreign).err())
+          .contains("rare in training: 25.0% of ward");
       assertThat(runCommand("model", "republish", nodes, 3).status()).isZero();
       CommandResult audit =
           AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");

@@ -1,0 +1,191 @@
+package org.nareva.cli;
+
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Doubles;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.nareva.model.Feature;
+import org.nareva.model.ModelFile;
+import org.nareva.model.RecordSchema;
+import org.nareva.model.Vocabulary;
+import org.nareva.protocol.v1.Onnx;
+import org.nareva.protocol.v1.Onnx.Attribute;
+import org.nareva.protocol.v1.Onnx.ElementType;
+
+/**
+ * Builds an ONNX graph with one input for each column, and the output "probability". Every tensor
+ * has one row for each record. Each method that adds a node returns the name of its output.
+ */
+final class OnnxExport {
+  private static final int IR_VERSION = 7;
+  private static final int OPERATOR_SET_VERSION = 13;
+  private static final String ML_DOMAIN = "ai.onnx.ml";
+  private static final int ML_OPERATOR_SET_VERSION = 2;
+
+  /** Bins are exact for 0, and for magnitudes in [2^-40, 2^40]. */
+  private static final int MAX_BIN_EXPONENT = 80;
+
+  private final Onnx.Graph.Builder graph = Onnx.Graph.newBuilder().setName("nareva");
+  private final float[] weights;
+
+  private OnnxExport(float[] weights) {
+    this.weights = weights;
+  }
+
+  static Onnx.Model createModel(float[] weights, RecordSchema schema, Vocabulary vocabulary) {
+    return Onnx.Model.newBuilder()
+        .setIrVersion(IR_VERSION)
+        .setProducerName("nareva")
+        .addOperatorSets(Onnx.OperatorSet.newBuilder().setVersion(OPERATOR_SET_VERSION))
+        .addOperatorSets(
+            Onnx.OperatorSet.newBuilder().setDomain(ML_DOMAIN).setVersion(ML_OPERATOR_SET_VERSION))
+        .setGraph(new OnnxExport(weights).buildGraph(schema, vocabulary))
+        .build();
+  }
+
+  private Onnx.Graph buildGraph(RecordSchema schema, Vocabulary vocabulary) {
+    String logit = addConstant(ModelFile.getIntercept(weights));
+    for (String column : Iterables.concat(schema.categorical(), schema.codeLists())) {
+      graph.addInputs(createPort(column, ElementType.STRING, schema.codeLists().contains(column)));
+      if (!vocabulary.getSpellings(column).isEmpty()) {
+        logit = addNode("Add", logit, addCodeTerm(column, vocabulary.getSpellings(column)));
+      }
+    }
+    for (String column : schema.numeric()) {
+      graph.addInputs(createPort(column, ElementType.DOUBLE, /* isList= */ false));
+      logit = addNode("Add", logit, addNumberTerm(column));
+    }
+    return graph
+        .addNodes(
+            createNode("Sigmoid", addCast(logit, ElementType.FLOAT)).addOutputs("probability"))
+        .addOutputs(createPort("probability", ElementType.FLOAT, /* isList= */ false))
+        .build();
+  }
+
+  /** A LabelEncoder maps any other text to 0. */
+  private String addCodeTerm(String column, SortedMap<String, Feature> spellings) {
+    Onnx.Node.Builder lookup =
+        createNode("LabelEncoder", column)
+            .setDomain(ML_DOMAIN)
+            .addAttributes(
+                createAttribute("keys_strings", Attribute.Kind.STRINGS)
+                    .addAllStrings(spellings.keySet()))
+            .addAttributes(
+                createAttribute("values_floats", Attribute.Kind.FLOATS)
+                    .addAllFloats(
+                        spellings.values().stream()
+                            .map(feature -> feature.getWeight(weights))
+                            .toList()));
+    return addRowSum(addCast(addNode(lookup), ElementType.DOUBLE));
+  }
+
+  private String addNumberTerm(String column) {
+    String logarithm =
+        addNode(
+            "Mul",
+            addNode("Sign", column),
+            addNode("Log", addNode("Add", addNode("Abs", column), addConstant(1))));
+    double[] bounds =
+        IntStream.rangeClosed(-MAX_BIN_EXPONENT, MAX_BIN_EXPONENT)
+            .mapToDouble(exponent -> Math.scalb(1.0, exponent))
+            .toArray();
+    String binIndex =
+        addRowSum(
+            addCast(
+                addNode("GreaterOrEqual", addNode("Mul", column, column), addConstant(bounds)),
+                ElementType.INT64));
+    String binWeight =
+        addNode(
+            "Where",
+            addNode("Less", column, addConstant(0)),
+            addNode("Gather", addBinWeights(column, bounds, -1), binIndex),
+            addNode("Gather", addBinWeights(column, bounds, 1), binIndex));
+    return addNode(
+        "Where",
+        addNode("IsNaN", addCast(column, ElementType.FLOAT)),
+        addConstant(getWeight(column, Feature.Kind.MISSING_NUMBER, "")),
+        addNode(
+            "Add",
+            binWeight,
+            addNode("Mul", logarithm, addConstant(getWeight(column, Feature.Kind.LOGARITHM, "")))));
+  }
+
+  /** Adds the weights of the bin of 0, and of the bin that starts at each squared bound. */
+  private String addBinWeights(String column, double[] bounds, int sign) {
+    return addConstant(
+        DoubleStream.concat(DoubleStream.of(0), Arrays.stream(bounds))
+            .map(
+                bound ->
+                    getWeight(
+                        column,
+                        Feature.Kind.BIN,
+                        Feature.formatBinName(sign * Math.sqrt(1.5 * bound))))
+            .toArray());
+  }
+
+  private double getWeight(String column, Feature.Kind kind, String name) {
+    return Feature.create(column, kind, name).getWeight(weights);
+  }
+
+  private String addRowSum(String input) {
+    return addNode(
+        "ReduceSum",
+        input,
+        addTensor(
+            Onnx.Tensor.newBuilder()
+                .setElementType(ElementType.INT64)
+                .addDimensions(1)
+                .addIntegers(1)));
+  }
+
+  private String addCast(String input, ElementType type) {
+    return addNode(
+        createNode("Cast", input)
+            .addAttributes(createAttribute("to", Attribute.Kind.INT).setInteger(type.getNumber())));
+  }
+
+  private String addConstant(double... values) {
+    return addTensor(
+        Onnx.Tensor.newBuilder()
+            .setElementType(ElementType.DOUBLE)
+            .addDimensions(values.length)
+            .addAllDoubles(Doubles.asList(values)));
+  }
+
+  private String addTensor(Onnx.Tensor.Builder tensor) {
+    graph.addConstants(tensor.setName("nareva/constant" + graph.getConstantsCount()));
+    return tensor.getName();
+  }
+
+  private String addNode(String operator, String... inputs) {
+    return addNode(createNode(operator, inputs));
+  }
+
+  private String addNode(Onnx.Node.Builder node) {
+    graph.addNodes(node.addOutputs("nareva/node" + graph.getNodesCount()));
+    return node.getOutputs(0);
+  }
+
+  private static Onnx.Node.Builder createNode(String operator, String... inputs) {
+    return Onnx.Node.newBuilder().setOperator(operator).addAllInputs(List.of(inputs));
+  }
+
+  private static Attribute.Builder createAttribute(String name, Attribute.Kind kind) {
+    return Attribute.newBuilder().setName(name).setKind(kind);
+  }
+
+  private static Onnx.Port createPort(String name, ElementType type, boolean isList) {
+    Onnx.Dimension any = Onnx.Dimension.getDefaultInstance();
+    Onnx.Port.Builder port = Onnx.Port.newBuilder().setName(name);
+    port.getTypeBuilder()
+        .getTensorBuilder()
+        .setElementType(type)
+        .getShapeBuilder()
+        .addDimensions(any)
+        .addDimensions(isList ? any : any.toBuilder().setLength(1).build());
+    return port.build();
+  }
+}
