@@ -56,7 +56,7 @@ import org.nareva.transport.MemberChannel;
 import org.nareva.transport.Refusals;
 
 /**
- * The gRPC client of one aggregator group. After {@link #close}, calls fail with {@link
+ * The gRPC client of one aggregator group. After {@link #close}, or once a roster has moved the caller to another group, calls fail with {@link
  * UnavailableException}.
  */
 public final class GroupClient implements Upstream {
@@ -69,6 +69,7 @@ public final class GroupClient implements Upstream {
   private final RosterFetcher rosters;
   private final String groupId;
   private final String selfId;
+private final String selfGroupId;
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final LeaderTracker tracker;
 
@@ -79,6 +80,7 @@ public final class GroupClient implements Upstream {
     this.rosters = new RosterFetcher(config);
     this.groupId = groupId;
     this.selfId = config.getSelf().id();
+this.selfGroupId = config.getSelf().group();
     List<Replica> replicas = new ArrayList<>();
     for (Member member : config.getRoster().getReplicas(groupId)) {
       MemberChannel channel = Channels.open(config, member);
@@ -398,6 +400,6 @@ public final class GroupClient implements Upstream {
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;
-    return new Operation(name, tracker, () -> closed, MAX_RETRY_DELAY, timeout);
+    return new Operation(name, tracker, () -> closed || !config.getSelf().group().equals(selfGroupId), MAX_RETRY_DELAY, timeout);
   }
 }

@@ -2,7 +2,6 @@ package org.nareva.client;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.BlobRef;
@@ -15,11 +14,10 @@ import org.nareva.protocol.v1.SpendRecord;
  * to the previous region fail with {@link UnavailableException} at their next retry.
  */
 public final class RegionClient implements Upstream {
-  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  
 
   private final NodeConfig config;
-  private final Thread watcher =
-      Thread.ofVirtual().name("region-watcher").unstarted(this::watchRegion);
+  
   private String regionId;
   private GroupClient client;
   private boolean closed;
@@ -28,7 +26,7 @@ public final class RegionClient implements Upstream {
     this.config = config;
     regionId = config.getSelf().group();
     client = new GroupClient(config, regionId, List.of());
-    watcher.start();
+    
   }
 
   @Override
@@ -55,21 +53,11 @@ public final class RegionClient implements Upstream {
   @Override
   public synchronized void close() {
     closed = true;
-    watcher.interrupt();
+    
     client.close();
   }
 
-  /** A call to a region that is down never returns, so no caller would notice the move. */
-  private void watchRegion() {
-    try {
-      while (true) {
-        Thread.sleep(CHECK_INTERVAL);
-        var _ = getClient();
-      }
-    } catch (InterruptedException _) {
-      // The client is closed.
-    }
-  }
+  
 
   private synchronized GroupClient getClient() {
     String currentId = config.getSelf().group();
