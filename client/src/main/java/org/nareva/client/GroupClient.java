@@ -56,8 +56,8 @@ import org.nareva.transport.MemberChannel;
 import org.nareva.transport.Refusals;
 
 /**
- * The gRPC client of one aggregator group. After {@link #close}, or once a roster has moved the caller to another group, calls fail with {@link
- * UnavailableException}.
+ * The gRPC client of one aggregator group. After {@link #close}, or once a roster has moved the
+ * caller to another group, calls fail with {@link UnavailableException}.
  */
 public final class GroupClient implements Upstream {
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
@@ -69,7 +69,7 @@ public final class GroupClient implements Upstream {
   private final RosterFetcher rosters;
   private final String groupId;
   private final String selfId;
-private final String selfGroupId;
+  private final String selfGroupId;
   private final List<ManagedChannel> channels = new ArrayList<>();
   private final LeaderTracker tracker;
 
@@ -80,7 +80,7 @@ private final String selfGroupId;
     this.rosters = new RosterFetcher(config);
     this.groupId = groupId;
     this.selfId = config.getSelf().id();
-this.selfGroupId = config.getSelf().group();
+    this.selfGroupId = config.getSelf().group();
     List<Replica> replicas = new ArrayList<>();
     for (Member member : config.getRoster().getReplicas(groupId)) {
       MemberChannel channel = Channels.open(config, member);
@@ -400,6 +400,11 @@ this.selfGroupId = config.getSelf().group();
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;
-    return new Operation(name, tracker, () -> closed || !config.getSelf().group().equals(selfGroupId), MAX_RETRY_DELAY, timeout);
+    return new Operation(
+        name,
+        tracker,
+        () -> closed || !config.getSelf().group().equals(selfGroupId),
+        MAX_RETRY_DELAY,
+        timeout);
   }
 }

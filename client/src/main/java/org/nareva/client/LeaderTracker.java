@@ -25,8 +25,9 @@ final class LeaderTracker {
   record Leader(Replica replica, long term) {}
 
   static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
+
   /** Covers the TCP and TLS handshakes and the call, at a round trip of 6 s. */
-private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(25);
 
   private static final Duration DIRECT_PROBE_INTERVAL = Duration.ofSeconds(1);
 

@@ -14,10 +14,9 @@ import org.nareva.protocol.v1.SpendRecord;
  * to the previous region fail with {@link UnavailableException} at their next retry.
  */
 public final class RegionClient implements Upstream {
-  
 
   private final NodeConfig config;
-  
+
   private String regionId;
   private GroupClient client;
   private boolean closed;
@@ -26,7 +25,6 @@ public final class RegionClient implements Upstream {
     this.config = config;
     regionId = config.getSelf().group();
     client = new GroupClient(config, regionId, List.of());
-    
   }
 
   @Override
@@ -53,11 +51,9 @@ public final class RegionClient implements Upstream {
   @Override
   public synchronized void close() {
     closed = true;
-    
+
     client.close();
   }
-
-  
 
   private synchronized GroupClient getClient() {
     String currentId = config.getSelf().group();

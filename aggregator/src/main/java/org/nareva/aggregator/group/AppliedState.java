@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.GroupTransitions;
@@ -48,6 +49,8 @@ public final class AppliedState implements ReplicatedState {
   private final Tier tier;
   private final Consumer<AggregatorEvent> listener;
   private final BooleanSupplier isLeader;
+  private volatile Supplier<byte[]> attachmentSource = () -> new byte[0];
+  private volatile Consumer<byte[]> attachmentSink = _ -> {};
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
   AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
@@ -147,6 +150,22 @@ public final class AppliedState implements ReplicatedState {
   public void handleLeadershipChange() {
     stateChanged.raise();
     viewChanged.raise();
+  }
+
+  /** Sets the soft state that this replica exchanges with its peers through Raft heartbeats. */
+  public void setHeartbeatAttachment(Supplier<byte[]> source, Consumer<byte[]> sink) {
+    attachmentSource = source;
+    attachmentSink = sink;
+  }
+
+  @Override
+  public byte[] createHeartbeatAttachment() {
+    return attachmentSource.get();
+  }
+
+  @Override
+  public void handleHeartbeatAttachment(byte[] attachment) {
+    attachmentSink.accept(attachment);
   }
 
   @Override

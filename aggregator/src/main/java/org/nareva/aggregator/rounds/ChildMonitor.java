@@ -1,6 +1,7 @@
 package org.nareva.aggregator.rounds;
 
 import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.FailureDetector;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Silences;
@@ -21,11 +23,15 @@ public final class ChildMonitor {
   private final LocalReplica replica;
   private @Nullable FailureDetector detector;
   private long detectorTerm;
-  private Silences inherited = Silences.getDefaultInstance();
+
+  /** Serialized {@link Silences}. */
+  private byte[] inherited = new byte[0];
+
   private volatile long lastRequestNanos = System.nanoTime() - Duration.ofDays(1).toNanos();
 
   public ChildMonitor(LocalReplica replica) {
     this.replica = replica;
+    replica.applied.setHeartbeatAttachment(this::exportSilences, this::inheritSilences);
   }
 
   /** Records a call or a transferred chunk, which ends the child's silence. */
@@ -79,15 +85,22 @@ public final class ChildMonitor {
     detector = null;
   }
 
-  private Silences exportSilences() {
-    return detector == null ? inherited : detector.exportSilences(getChildIds(), System.nanoTime());
+  private synchronized void inheritSilences(byte[] silences) {
+    inherited = silences;
+  }
+
+  private synchronized byte[] exportSilences() {
+    return detector == null
+        ? inherited
+        : detector.exportSilences(getChildIds(), System.nanoTime()).toByteArray();
   }
 
   /** A child's first report can precede the leader loop's start of the term. */
   private FailureDetector getDetector(long term) {
     if (detector == null || term > detectorTerm) {
       detector = new FailureDetector(replica.tier, replica.getSchedule(), System.nanoTime());
-      detector.inheritSilences(getChildIds(), inherited);
+      detector.inheritSilences(
+          getChildIds(), Rounds.parseCommitted(Silences.parser(), ByteString.copyFrom(inherited)));
       detectorTerm = term;
     }
     return detector;
