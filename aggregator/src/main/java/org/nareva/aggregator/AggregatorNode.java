@@ -106,9 +106,7 @@ public final class AggregatorNode implements AutoCloseable {
     ChildMonitor children = new ChildMonitor(replica);
     RunningSum sum = new RunningSum(replica);
     TierRole role =
-        replica.tier == Tier.NATIONAL
-            ? new NationalRole(replica, sum)
-            : new RegionalRole(replica, sum);
+        replica.tier == Tier.NATIONAL ? new NationalRole(replica) : new RegionalRole(replica, sum);
     closers.push(role::close);
     UploadValidator validator = new UploadValidator(replica, role);
     Uploads uploads = new Uploads(replica, validator, children);

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
-import org.nareva.aggregator.signing.SummaryVerifier;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.transfers.RunningSum;
@@ -17,6 +16,7 @@ import org.nareva.aggregator.unmasking.ManifestUnmasking;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.versions.VersionDeriver;
 import org.nareva.aggregator.versions.VersionWriter;
@@ -29,7 +29,6 @@ import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RoundSpec;
-import org.nareva.protocol.Unmasking;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Offer;
@@ -43,16 +42,15 @@ public final class ScriptedLeader {
     NONE,
     WEIGHTS,
     OPTIMIZER_STATE,
+    KEY_SUM,
     AGGREGATE,
     AGGREGATE_WITH_EQUAL_FINGERPRINT
   }
 
   private final LocalReplica replica;
-  private final VersionWriter writer;
 
   public ScriptedLeader(AggregatorNode node) throws ReflectiveOperationException {
     replica = getReplica(node);
-    writer = new VersionWriter(replica);
   }
 
   public GroupState getState() {
@@ -63,7 +61,7 @@ public final class ScriptedLeader {
     replica.commit(command);
   }
 
-  /** Unmasks the sealed round, and commits its version after pushing every file to a majority. */
+  /** Unmasks the sealed round, and commits its version. */
   public Version saveRound(Forgery forgery) throws Exception {
     GroupState state = getState();
     Round round = state.getRound();
@@ -78,26 +76,25 @@ public final class ScriptedLeader {
       aggregate =
           IntStream.of(addKernelVector(aggregate, spec)).map(spec.getModulus()::center).toArray();
     }
-    var result = new Unmasking.Result(aggregate, outcome.result().keySum());
-    Version inputs =
-        writer.putInputs(
-            state,
-            spec,
-            new ManifestUnmasking.Outcome(outcome.manifest(), outcome.approvals(), result));
-    Version.Builder version =
-        new VersionDeriver(replica, new SummaryVerifier(replica.getPayloads()))
-            .deriveVersion(state, inputs).toBuilder();
-    if (forgery == Forgery.WEIGHTS) {
-      version.setWeights(putChangedTensors(version.getWeights()));
-    } else if (forgery == Forgery.OPTIMIZER_STATE) {
-      version.setOptimizerState(putChangedTensors(version.getOptimizerState()));
-    } else if (forgery == Forgery.AGGREGATE) {
+    if (forgery == Forgery.AGGREGATE) {
       aggregate[0]++;
-      version.setPackedAggregate(writer.putInputs(state, spec, outcome).getPackedAggregate());
+    } else if (forgery == Forgery.KEY_SUM) {
+      outcome.result().keySum()[0] = spec.getModulus().reduce(outcome.result().keySum()[0] + 1L);
+    }
+    KeySum keySum = VersionWriter.createKeySum(outcome);
+    Version.Builder version =
+        new VersionDeriver(replica).deriveVersion(state, keySum, aggregate).toBuilder();
+    Version initial = Rounds.parseVersion(state.getVersions(0));
+    if (forgery == Forgery.WEIGHTS) {
+      version.setWeights(putChangedTensors(initial.getWeights()));
+    } else if (forgery == Forgery.OPTIMIZER_STATE) {
+      version.setOptimizerState(putChangedTensors(initial.getOptimizerState()));
     }
     replica.commit(
-        Commands.forRound(round.getNumber()).setSave(version.build().toByteString()).build(),
-        Rounds.getArtifacts(version.build()).stream().map(Blobs::toId).toList());
+        Commands.forRound(round.getNumber())
+            .setSave(version.build().toByteString())
+            .setKeySum(keySum)
+            .build());
     return version.build();
   }
 

@@ -134,21 +134,6 @@ public final class PayloadFormat {
     }
   }
 
-  /** Returns {@code fingerprint} of a summary's vector. */
-  public static int[] computeFingerprint(Path file, RoundSpec spec, Fingerprint fingerprint)
-      throws IOException {
-    int[] sum = new int[Fingerprint.LENGTH];
-    try (FileChannel channel = FileChannel.open(file)) {
-      readVector(
-          channel,
-          spec,
-          PayloadKind.SUMMARY,
-          (values, offset, count) ->
-              fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE));
-    }
-    return sum;
-  }
-
   /** Writes the residues of {@code aggregate}, whose values are centered, with no trailer. */
   public static void writeAggregate(OutputStream output, RoundSpec spec, int[] aggregate)
       throws IOException {

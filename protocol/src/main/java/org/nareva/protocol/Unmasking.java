@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.nareva.masking.Mask;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Shamir;
 import org.nareva.protocol.config.Roster;
@@ -43,21 +42,40 @@ public final class Unmasking {
       Map<Integer, int[]> shareSumsByPoint,
       RoundSpec spec,
       List<Header> headers) {
-    if (maskedTotal.length != spec.getPaddedLength()
-        || !Arrays.equals(
-            spec.createFingerprint().compute(maskedTotal),
-            SiteHeader.sumFingerprints(headers, spec))) {
+    if (!matchesFingerprints(maskedTotal, spec, headers)) {
       return Optional.empty();
     }
-    Mask mask = spec.createMask();
     for (int[] keySum : interpolateCandidates(shareSumsByPoint, spec)) {
-      int[] aggregate = maskedTotal.clone();
-      mask.remove(aggregate, keySum);
+      int[] aggregate = removeMask(maskedTotal, keySum, spec);
       if (spec.getCalibration().isWithinNormBound(aggregate, headers.size())) {
         return Optional.of(new Result(aggregate, keySum));
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns the aggregate in a new array, unchecked. */
+  public static int[] removeMask(int[] maskedTotal, int[] keySum, RoundSpec spec) {
+    Documents.require(
+        spec.isResidueVector(keySum, Ring.DEGREE),
+        Reason.MALFORMED,
+        "the key sum is not a ring element");
+    int[] aggregate = maskedTotal.clone();
+    spec.createMask().remove(aggregate, keySum);
+    return aggregate;
+  }
+
+  /** Runs both checks on a result of {@link #removeMask}. */
+  public static boolean passesChecks(int[] maskedTotal, int[] aggregate, RoundManifest manifest) {
+    RoundSpec spec = manifest.getSpec();
+    return matchesFingerprints(maskedTotal, spec, manifest.getHeaders())
+        && spec.getCalibration().isWithinNormBound(aggregate, manifest.getHeaders().size());
+  }
+
+  private static boolean matchesFingerprints(int[] masked, RoundSpec spec, List<Header> headers) {
+    return masked.length == spec.getPaddedLength()
+        && Arrays.equals(
+            spec.createFingerprint().compute(masked), SiteHeader.sumFingerprints(headers, spec));
   }
 
   /**
@@ -85,8 +103,7 @@ public final class Unmasking {
     int[] masked = aggregate.clone();
     spec.createMask().apply(masked, keySum);
     Documents.require(
-        Arrays.equals(
-            spec.createFingerprint().compute(masked), SiteHeader.sumFingerprints(headers, spec)),
+        matchesFingerprints(masked, spec, headers),
         Reason.INTEGRITY_FAILURE,
         "masked with key_sum, the aggregate does not match the sum of the %d signed fingerprints",
         headers.size());

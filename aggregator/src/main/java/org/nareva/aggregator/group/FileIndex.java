@@ -31,6 +31,8 @@ public final class FileIndex {
 
   boolean isPublished(GroupState state, BlobId id) {
     return archive.isRequired(id)
+        || Derivations.listPendingVersions(state).stream()
+            .anyMatch(version -> Derivations.getInputFiles(version).contains(Blobs.toRef(id)))
         || findDerivingVersion(id)
             .filter(number -> RecoveryTransitions.hasFiles(state, number))
             .isPresent();
@@ -63,8 +65,7 @@ public final class FileIndex {
       // Each replica derives a pending version itself, and keeps what it has of a missing one.
       boolean isPending = number >= Derivations.getFirstPendingNumber(state);
       for (BlobRef file : StoredFiles.listVersionFiles(state, number)) {
-        archive.addPayload(
-            Blobs.toId(file), hasFiles && !(isPending && derivedFiles.contains(file)));
+        archive.addPayload(Blobs.toId(file), hasFiles && !isPending);
       }
     }
   }

@@ -22,7 +22,6 @@ import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.signing.NationalVersions;
 import org.nareva.aggregator.signing.SignatureCollector;
 import org.nareva.aggregator.signing.SummarySignatures;
-import org.nareva.aggregator.signing.SummaryVerifier;
 import org.nareva.aggregator.signing.VersionSigner;
 import org.nareva.aggregator.spend.SpendRegistry;
 import org.nareva.aggregator.state.Action;
@@ -35,7 +34,6 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.state.WitnessQuorum;
-import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.aggregator.unmasking.ShareRelay;
 import org.nareva.aggregator.unmasking.VersionPublisher;
@@ -85,15 +83,13 @@ public final class NationalRole implements TierRole {
   private final ContinuityProbe continuity;
   private final RoundKeyMonitor keys;
 
-  public NationalRole(LocalReplica replica, RunningSum sum) {
-
+  public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
     keys = new RoundKeyMonitor(replica, keyHolders);
     versionWriter = new VersionWriter(replica);
-    var summaryVerifier = new SummaryVerifier(replica.getPayloads());
-    deriver = new VersionDeriver(replica, summaryVerifier);
-    derivationScheduler = new DerivationScheduler(replica, summaryVerifier, deriver);
+    deriver = new VersionDeriver(replica);
+    derivationScheduler = new DerivationScheduler(replica, deriver);
     signer = new VersionSigner(replica, deriver);
     signatures = new SignatureCollector(replica, signer);
     regions = new RegionClients(replica.config);
@@ -103,7 +99,7 @@ public final class NationalRole implements TierRole {
     continuity = new ContinuityProbe(replica);
     shareRelay = new ShareRelay(replica, keyHolders);
     versionPublisher =
-        new VersionPublisher(replica, keyHolders, shareRelay, sum, versionWriter, deriver);
+        new VersionPublisher(replica, keyHolders, shareRelay, versionWriter, deriver);
     versions = new NationalVersions(replica, signatures, witnesses);
   }
 

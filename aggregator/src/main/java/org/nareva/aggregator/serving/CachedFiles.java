@@ -1,22 +1,36 @@
 package org.nareva.aggregator.serving;
 
-import java.io.FilterOutputStream;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
 
 /**
- * The published files of a regional replica. It fetches each once, at full speed, into a cache, so
- * the national tier is affected by neither the number of readers nor their speed.
+ * Published files that a replica does not store: a region fetches them, and a national replica
+ * derives them. Each is obtained once, at full speed, so its origin is affected by neither the
+ * number of readers nor their speed. Thread-safe.
  */
 public final class CachedFiles implements FileSource {
   /** Where the files come from. */
@@ -32,8 +46,22 @@ public final class CachedFiles implements FileSource {
   private static final long LARGE_FILE_SIZE = 4 << 20;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
+  /** The modification time of a file that has matched its hash. Any write changes it. */
+  private static final FileTime VERIFIED_TIME = FileTime.fromMillis(0);
+
+  /** Damage by the disk itself changes no modification time. */
+  private static final Duration VERIFICATION_VALIDITY = Duration.ofSeconds(10);
+
+  private final Map<BlobId, Boolean> recentChecks =
+      CacheBuilder.newBuilder()
+          .expireAfterWrite(VERIFICATION_VALIDITY)
+          .<BlobId, Boolean>build()
+          .asMap();
+  private final Map<BlobId, CountDownLatch> runningStores = new ConcurrentHashMap<>();
+  private volatile boolean closed;
   private final FileCache cache;
   private final Origin origin;
   private final CallBatcher<BlobId, Boolean> checks = new CallBatcher<>("hash check", 2, TIMEOUT);
@@ -54,11 +82,12 @@ public final class CachedFiles implements FileSource {
   public FileLease leaseFile(BlobRef file) throws IOException, InterruptedException {
     BlobId id = Blobs.toId(file);
     CallBatcher<BlobId, Path> fetches = id.size() < LARGE_FILE_SIZE ? smallFetches : largeFetches;
+    awaitStore(id);
     return cache.acquireLease(
         getName(id),
         path -> {
-          if (!checks.call(id, () -> isIntact(path, id))) {
-            fetches.call(id, () -> fetchFile(path, id));
+          if (!isRecentlyVerified(path, id) && !checks.call(id, () -> isIntact(path, id))) {
+            fetches.call(id, () -> fetchFile(path, id, origin));
           }
         });
   }
@@ -74,36 +103,87 @@ public final class CachedFiles implements FileSource {
     }
   }
 
+  /** Returns the cached copy of {@code file}, if it is intact. Does not use the origin. */
+  public Optional<FileLease> findFile(BlobRef file) throws IOException {
+    BlobId id = Blobs.toId(file);
+    awaitStore(id);
+    try (FileLease lease = cache.addLease(getName(id))) {
+      return isIntact(lease.path(), id)
+          ? Optional.of(cache.addLease(getName(id)))
+          : Optional.empty();
+    }
+  }
+
+  /** Caches {@code content} on {@code executor}. Readers of {@code file} wait for it. */
+  public void startStore(BlobRef file, DurableFiles.Writer content, Executor executor) {
+    BlobId id = Blobs.toId(file);
+    var finished = new CountDownLatch(1);
+    if (closed || runningStores.putIfAbsent(id, finished) != null) {
+      return;
+    }
+    executor.execute(
+        () -> {
+          try (FileLease lease = cache.addLease(getName(id))) {
+            fetchFile(lease.path(), id, (_, output) -> content.writeTo(output));
+          } catch (IOException | InterruptedException _) {
+            // The first reader obtains the file from the origin, and reports the failure.
+          } finally {
+            runningStores.remove(id);
+            finished.countDown();
+          }
+        });
+  }
+
+  /** Protects {@code files} from eviction, and evicts all others that no reader is using. */
+  public void retainFiles(List<BlobRef> files) throws IOException {
+    cache.retainFiles(
+        files.stream().map(file -> getName(Blobs.toId(file))).collect(Collectors.toSet()));
+  }
+
+  private void awaitStore(BlobId id) {
+    CountDownLatch finished = runningStores.get(id);
+    if (finished != null) {
+      var _ = Uninterruptibles.awaitUninterruptibly(finished, STORE_TIMEOUT);
+    }
+  }
+
   @Override
   public void close() {
+    closed = true;
+    runningStores.keySet().forEach(this::awaitStore);
     checks.close();
     smallFetches.close();
     largeFetches.close();
   }
 
   /** The previous call for {@code id} has usually stored the file. */
-  private Path fetchFile(Path path, BlobId id) throws IOException, InterruptedException {
+  @CanIgnoreReturnValue
+  private Path fetchFile(Path path, BlobId id, Origin source)
+      throws IOException, InterruptedException {
     if (!isIntact(path, id)) {
-      cache.storeFile(getName(id), id.size(), temporary -> copyVerified(id, temporary));
+      cache.storeFile(getName(id), id.size(), temporary -> copyVerified(id, source, temporary));
     }
     return path;
   }
 
-  private void copyVerified(BlobId id, Path target) throws IOException, InterruptedException {
+  private void copyVerified(BlobId id, Origin source, Path target)
+      throws IOException, InterruptedException {
+    MessageDigest digest = BlobId.createDigest();
     try (OutputStream output = Files.newOutputStream(target)) {
-      origin.copyFile(
+      source.copyFile(
           Blobs.toRef(id),
-          new FilterOutputStream(output) {
+          new DigestOutputStream(output, digest) {
             @Override
             public void write(byte[] bytes, int offset, int length) throws IOException {
-              output.write(bytes, offset, length);
+              super.write(bytes, offset, length);
               reportProgress();
             }
           });
     }
-    if (!isIntact(target, id)) {
-      throw new IOException("the fetched content does not match " + id);
+    if (!BlobId.of(digest.digest(), Files.size(target)).equals(id)) {
+      throw new IOException("the obtained content does not match " + id);
     }
+    recordVerification(target, id);
   }
 
   private synchronized void reportProgress() {
@@ -113,12 +193,28 @@ public final class CachedFiles implements FileSource {
     }
   }
 
-  private static boolean isIntact(Path path, BlobId id) throws IOException {
+  private boolean isIntact(Path path, BlobId id) throws IOException {
     try {
-      return BlobId.compute(path).equals(id);
+      if (!isRecentlyVerified(path, id) && BlobId.compute(path).equals(id)) {
+        recordVerification(path, id);
+      }
+      return isRecentlyVerified(path, id);
     } catch (NoSuchFileException _) {
       return false;
     }
+  }
+
+  private boolean isRecentlyVerified(Path path, BlobId id) throws IOException {
+    try {
+      return recentChecks.containsKey(id) && Files.getLastModifiedTime(path).equals(VERIFIED_TIME);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  private void recordVerification(Path path, BlobId id) throws IOException {
+    Files.setLastModifiedTime(path, VERIFIED_TIME);
+    recentChecks.put(id, true);
   }
 
   private static String getName(BlobId id) {

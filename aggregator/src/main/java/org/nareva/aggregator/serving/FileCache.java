@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.nareva.storage.DurableFiles;
 
 /**
@@ -40,6 +42,7 @@ public final class FileCache {
   private final SequencedMap<String, Long> sizes = new LinkedHashMap<>();
 
   private final Multiset<String> leasedNames = HashMultiset.create();
+  private Set<String> retainedNames = Set.of();
   private long totalSize;
 
   /** Adopts the files in {@code directory}, which is created when the first file is stored. */
@@ -89,7 +92,21 @@ public final class FileCache {
     }
   }
 
-  private synchronized FileLease addLease(String name) {
+  /** Treats {@code names} as leased until the next call, and evicts every file without a lease. */
+  synchronized void retainFiles(Set<String> names) throws IOException {
+    retainedNames = names;
+    for (String name : List.copyOf(sizes.keySet())) {
+      if (!isLeased(name)) {
+        evictFile(name);
+      }
+    }
+  }
+
+  private synchronized boolean isLeased(String name) {
+    return leasedNames.contains(name) || retainedNames.contains(name);
+  }
+
+  synchronized FileLease addLease(String name) {
     Long size = sizes.get(name);
     if (size != null) {
       sizes.putLast(name, size);
@@ -105,11 +122,13 @@ public final class FileCache {
   private synchronized void installFile(String name, Path temporary) throws IOException {
     evictFile(name);
     long size = Math.max(Files.size(temporary), MIN_ENTRY_SIZE);
-    long limit = Math.min(capacity, computeDiskLimit());
+    long retainedSize =
+        retainedNames.stream().mapToLong(each -> sizes.getOrDefault(each, 0L)).sum();
+    long limit = Math.min(capacity + 2 * retainedSize, computeDiskLimit());
     while (totalSize + size > limit && !sizes.isEmpty()) {
       evictFile(
           sizes.keySet().stream()
-              .filter(candidate -> !leasedNames.contains(candidate))
+              .filter(candidate -> !isLeased(candidate))
               .findFirst()
               .orElse(sizes.sequencedKeySet().getFirst()));
     }

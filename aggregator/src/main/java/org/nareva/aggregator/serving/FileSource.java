@@ -5,7 +5,7 @@ import org.nareva.protocol.v1.BlobRef;
 
 /** Where a replica reads the files of saved versions. */
 public interface FileSource extends AutoCloseable {
-  /** Returns a local copy of {@code file}, whose hash was checked during this call. */
+  /** Returns a local copy of {@code file}, whose hash was checked within the last seconds. */
   FileLease leaseFile(BlobRef file) throws IOException, InterruptedException;
 
   /** Also runs {@code onProgress}, on another thread, while it waits for fetches that advance. */
@@ -13,9 +13,6 @@ public interface FileSource extends AutoCloseable {
       throws IOException, InterruptedException {
     return leaseFile(file);
   }
-
-  /** Waits for a limited time if this replica is computing {@code file}. */
-  default void awaitDerivation(BlobRef file) throws InterruptedException {}
 
   @Override
   void close();

@@ -3,6 +3,7 @@ package org.nareva.aggregator.state;
 import java.util.List;
 import java.util.stream.Stream;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.PendingVersion;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
@@ -14,15 +15,15 @@ import org.nareva.protocol.v1.Version;
 /**
  * The state from which each national replica derives and verifies a round's version.
  *
- * <p>A version's <em>input</em> files are on a majority at its commit. Its <em>derived</em> files
- * are computed by each replica. It is <em>pending</em> until it is witnessed, which requires that a
- * majority has fsynced the derived files and signed the record.
+ * <p>A version is <em>pending</em> until it is witnessed, and the group keeps its summaries that
+ * long. By then a majority has signed it and fsynced its <em>input</em> files. Its <em>derived</em>
+ * files follow from those and the previous version.
  */
 public final class Derivations {
   private Derivations() {}
 
-  /** Returns the fields of {@code version} that determine all its others. */
-  public static Version getInputs(Version version) {
+  /** Returns the fields of {@code version} that do not depend on the round's result. */
+  public static Version getPosition(Version version) {
     return Version.newBuilder()
         .setFormatVersion(version.getFormatVersion())
         .setFederation(version.getFederation())
@@ -30,10 +31,6 @@ public final class Derivations {
         .setRound(version.getRound())
         .setPreviousHash(version.getPreviousHash())
         .setRoster(version.getRoster())
-        .setPackedAggregate(version.getPackedAggregate())
-        .setKeySum(version.getKeySum())
-        .setManifest(version.getManifest())
-        .setApprovals(version.getApprovals())
         .build();
   }
 
@@ -48,6 +45,10 @@ public final class Derivations {
   /** Returns no files for a version of format 1, or one that no round produced. */
   public static List<BlobRef> getDerivedFiles(Version version) {
     return version.hasPackedAggregate() ? getOutputFiles(version) : List.of();
+  }
+
+  public static List<BlobRef> getDerivedModelFiles(Version version) {
+    return getDerivedFiles(version.toBuilder().clearAggregate().build());
   }
 
   static List<BlobRef> getOutputFiles(Version version) {
@@ -72,20 +73,11 @@ public final class Derivations {
         .toList();
   }
 
-  /** Returns the files that a replica keeps, but derives instead of fetching them. */
-  public static List<BlobRef> listPendingFiles(GroupState state) {
-    return listPendingVersions(state).stream()
-        .flatMap(version -> getDerivedFiles(version).stream())
-        .toList();
-  }
-
   /** Returns the files that no record names, but that a replica needs before it can sign. */
   public static List<BlobRef> listTemporaryFiles(GroupState state) {
-    return Stream.concat(
-            getInputFiles(state.getRound().getVersionInputs()).stream(),
-            state.getPendingVersionsList().stream()
-                .flatMap(pending -> pending.getSummariesList().stream())
-                .map(Summary::getPayload))
+    return state.getPendingVersionsList().stream()
+        .flatMap(pending -> pending.getSummariesList().stream())
+        .map(Summary::getPayload)
         .toList();
   }
 
@@ -101,34 +93,35 @@ public final class Derivations {
         .toList();
   }
 
-  /** Returns the summaries of version {@code number}, or refuses if it is not pending. */
-  public static List<Summary> getSummaries(GroupState state, long number) {
+  /** Refuses if version {@code number} is not pending. */
+  public static PendingVersion getPending(GroupState state, long number) {
     return state.getPendingVersionsList().stream()
         .filter(pending -> pending.getNumber() == number)
         .findAny()
         .orElseThrow(
-            () -> new RefusedException(Reason.MALFORMED, "version " + number + " has no summaries"))
-        .getSummariesList();
+            () ->
+                new RefusedException(Reason.MALFORMED, "version " + number + " has no summaries"));
   }
 
-  static GroupState setInputs(GroupState state, long roundNumber, Version inputs) {
-    Rounds.requireSealed(state.getRound(), roundNumber);
-    if (!Rounds.extendsChain(state, inputs)) {
-      throw new RefusedException(Reason.MALFORMED, "the inputs do not extend the hash chain");
-    }
-    return state.toBuilder()
-        .setRound(state.getRound().toBuilder().setVersionInputs(inputs))
+  public static PendingVersion createPending(Round round, Version version, KeySum keySum) {
+    return PendingVersion.newBuilder()
+        .setNumber(version.getNumber())
+        .addAllSummaries(getAcceptedSummaries(round))
+        .setManifest(Rounds.createManifest(round))
+        .setKeySum(keySum)
         .build();
   }
 
+  static GroupState announceKeySum(GroupState state, long roundNumber, KeySum keySum) {
+    Rounds.requireSealed(state.getRound(), roundNumber);
+    return state.toBuilder().setRound(state.getRound().toBuilder().setKeySum(keySum)).build();
+  }
+
   /** Keeps the summaries of the sealed round of {@code state}, whose result is {@code version}. */
-  static GroupState addPending(GroupState state, Version version) {
+  static GroupState addPending(GroupState state, Version version, KeySum keySum) {
     return version.hasPackedAggregate()
         ? state.toBuilder()
-            .addPendingVersions(
-                PendingVersion.newBuilder()
-                    .setNumber(version.getNumber())
-                    .addAllSummaries(getAcceptedSummaries(state.getRound())))
+            .addPendingVersions(createPending(state.getRound(), version, keySum))
             .build()
         : state;
   }

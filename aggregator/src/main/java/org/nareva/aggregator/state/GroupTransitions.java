@@ -7,6 +7,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
+import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
@@ -69,9 +70,11 @@ public final class GroupTransitions {
       case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
       case SEAL -> sealRound(tier, state, round);
       case CONFIRM_DELIVERY -> confirmDelivery(state, round);
-      case SET_VERSION_INPUTS -> Derivations.setInputs(state, round, command.getSetVersionInputs());
+      case SET_VERSION_INPUTS -> state;
+      case ANNOUNCE_KEY_SUM ->
+          Derivations.announceKeySum(state, round, command.getAnnounceKeySum());
       case SAVE -> {
-        GroupState saved = saveVersion(state, round, command.getSave());
+        GroupState saved = saveVersion(state, round, command.getSave(), command.getKeySum());
         yield command.hasFailureCount()
             ? TrainerFailures.recordCount(saved, command.getFailureCount())
             : saved;
@@ -204,7 +207,8 @@ public final class GroupTransitions {
     return endRound(state, 0, null);
   }
 
-  private static GroupState saveVersion(GroupState state, long number, ByteString bytes) {
+  private static GroupState saveVersion(
+      GroupState state, long number, ByteString bytes, KeySum keySum) {
     Rounds.requireSealed(state.getRound(), number);
     Version version = Rounds.parseVersion(bytes);
     if (version.getRound() != number || !Rounds.extendsChain(state, version)) {
@@ -212,7 +216,7 @@ public final class GroupTransitions {
           Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
     }
     GroupState saved =
-        Derivations.addPending(state.toBuilder().addVersions(bytes).build(), version);
+        Derivations.addPending(state.toBuilder().addVersions(bytes).build(), version, keySum);
     return endRound(saved, version.getNumber(), null);
   }
 
@@ -250,8 +254,7 @@ public final class GroupTransitions {
   }
 
   static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
-    Round.Builder round =
-        state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED).clearVersionInputs();
+    Round.Builder round = state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED).clearKeySum();
     RoundResult.Builder result =
         RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);
     if (refusal == null) {

@@ -74,12 +74,10 @@ public final class NationalPolicy {
         command = decideOpenRound(state, inputs);
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
-        actions.add(new Action.Accumulate(round.getNumber()));
         actions.add(new Action.ConfirmKeys(round.getNumber()));
         command = decideSeal(round, inputs);
       }
       case PHASE_SEALED -> {
-        actions.add(new Action.Accumulate(round.getNumber()));
         actions.add(new Action.Publish(round.getNumber()));
         command = decideAbandonment(round, inputs);
       }

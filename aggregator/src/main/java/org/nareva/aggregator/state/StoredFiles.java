@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -10,14 +11,40 @@ import org.nareva.aggregator.v1.RecoveryState;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
 
 /** Which files a group stores, and the transitions for versions whose files it lacks. */
 public final class StoredFiles {
+  private static final int MAX_CHECKPOINT_INTERVAL = 32;
+
+  /** The total size of the aggregates between two checkpoints, which bounds a replay's time. */
+  private static final long MAX_REPLAY_SIZE = 512L << 20;
+
   private StoredFiles() {}
 
   /** Returns the files that the national group stores for version {@code number}. */
   public static List<BlobRef> listVersionFiles(GroupState state, int number) {
-    return RecordChains.getFiles(state.getVersions(number));
+    List<BlobRef> files = listReplayFiles(state.getVersions(number));
+    if (!RecoveryTransitions.hasFiles(state, number - 1L)) {
+      files.addAll(
+          Derivations.getDerivedModelFiles(Rounds.parseVersion(state.getVersions(number))));
+    }
+    return files;
+  }
+
+  /**
+   * Returns the files of {@code record} that are not derived, and a checkpoint's optimizer state.
+   */
+  public static List<BlobRef> listReplayFiles(ByteString record) {
+    Version version = Rounds.parseVersion(record);
+    List<BlobRef> files = new ArrayList<>(RecordChains.getFiles(record));
+    if (files.removeAll(Derivations.getDerivedFiles(version))) {
+      long interval = MAX_REPLAY_SIZE / Math.max(1, version.getAggregate().getSize());
+      if (version.getNumber() % Math.clamp(interval, 1, MAX_CHECKPOINT_INTERVAL) == 0) {
+        files.add(version.getOptimizerState());
+      }
+    }
+    return files;
   }
 
   /** Returns the rosters, and a region's copies of versions' files. */

@@ -66,7 +66,6 @@ public final class Downloads {
       throw new RefusedException(
           Reason.MALFORMED, "offset " + request.getOffset() + " is outside [0, " + id.size() + "]");
     }
-    readerFiles.awaitDerivation(request.getBlob());
     FileLease lease =
         request.getForRound()
             ? leaseRoundFile(callerId, id, request.getOffset())
@@ -101,8 +100,12 @@ public final class Downloads {
     }
   }
 
-  private FileLease leaseRoundFile(String callerId, BlobId id, long offset) throws IOException {
+  private FileLease leaseRoundFile(String callerId, BlobId id, long offset)
+      throws IOException, InterruptedException {
     requirePublished(replica, id);
+    if (replica.applied.files.findDerivingVersion(id).isPresent()) {
+      return readerFiles.leaseFile(Blobs.toRef(id));
+    }
     // Every client checks the hash, and after a mismatch it requests the whole file again.
     boolean isRepeated = id.equals(lastRequests.put(callerId, id)) && offset == 0;
     Payloads payloads = replica.getPayloads();

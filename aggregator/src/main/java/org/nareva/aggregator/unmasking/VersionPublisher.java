@@ -4,7 +4,6 @@ import java.io.IOException;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
@@ -18,7 +17,6 @@ public final class VersionPublisher {
   private final LocalReplica replica;
   private final KeyHolders keyHolders;
   private final ShareRelay shareRelay;
-  private final RunningSum sum;
   private final VersionWriter versionWriter;
   private final VersionDeriver deriver;
 
@@ -26,13 +24,11 @@ public final class VersionPublisher {
       LocalReplica replica,
       KeyHolders keyHolders,
       ShareRelay shareRelay,
-      RunningSum sum,
       VersionWriter versionWriter,
       VersionDeriver deriver) {
     this.replica = replica;
     this.keyHolders = keyHolders;
     this.shareRelay = shareRelay;
-    this.sum = sum;
     this.versionWriter = versionWriter;
     this.deriver = deriver;
   }
@@ -50,7 +46,7 @@ public final class VersionPublisher {
     }
     ManifestUnmasking.Outcome outcome;
     try (ManifestUnmasking unmasking = new ManifestUnmasking(replica, keyHolders, round)) {
-      int[] maskedTotal = sum.getTotal(round);
+      int[] maskedTotal = deriver.getMaskedTotal(round);
       try {
         outcome = unmasking.unmask(maskedTotal);
       } catch (RefusedException e) {

@@ -2,22 +2,20 @@ package org.nareva.aggregator.unmasking;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.GroupState;
-import org.nareva.client.Blobs;
 import org.nareva.masking.Mask;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.PayloadKind;
-import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
 
@@ -35,21 +33,26 @@ public final class WarmUp {
 
   /** Returns at once. Only the first call in a round that has a spec has an effect. */
   public void startOnce() {
+    startOnce(null);
+  }
+
+  /** Also runs a server step, which overwrites the result of {@code optimizerState}. */
+  public void startOnce(@Nullable Callable<FloatTensors> optimizerState) {
     GroupState state = replica.getState();
     if (!state.getRound().getSpec().isEmpty() && started.compareAndSet(false, true)) {
       // A virtual thread is not preempted, and would hold one of few carriers.
-      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state));
+      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, optimizerState));
     }
   }
 
-  private void runLoops(GroupState state) {
+  private void runLoops(GroupState state, @Nullable Callable<FloatTensors> optimizerState) {
     try {
       RoundSpec spec = replica.getSpec(state.getRound().getSpec());
       runSummation(spec);
-      if (replica.tier == Tier.NATIONAL) {
-        runPublication(spec, state);
+      if (optimizerState != null) {
+        runPublication(spec, optimizerState.call());
       }
-    } catch (IOException | RefusedException _) {
+    } catch (Exception _) {
       // The round's own steps fail with the same cause, and report it.
     }
   }
@@ -67,17 +70,13 @@ public final class WarmUp {
     }
   }
 
-  private void runPublication(RoundSpec spec, GroupState state) throws IOException {
+  private void runPublication(RoundSpec spec, FloatTensors previousState) throws IOException {
     int[] total = sampleResidues(spec, spec.getPaddedLength());
     var _ = spec.createFingerprint().compute(total);
     spec.createMask().remove(total, Arrays.copyOf(total, Ring.DEGREE));
     int siteCount = spec.getCalibration().floor();
     var _ = spec.getCalibration().isWithinNormBound(total, siteCount);
     Arrays.fill(total, 0); // The weights stay sparse, so they have a training copy.
-    Path previousState =
-        replica
-            .getPayloads()
-            .getVerified(Blobs.toId(Rounds.getLatestVersion(state).getOptimizerState()));
     var step =
         ServerStep.createUnweighted(
             replica.getRoster().getSettings(),

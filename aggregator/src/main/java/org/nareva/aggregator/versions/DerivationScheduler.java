@@ -1,10 +1,14 @@
 package org.nareva.aggregator.versions;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
-import org.nareva.aggregator.signing.SummaryVerifier;
+import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.unmasking.WarmUp;
@@ -12,26 +16,27 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
-import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Version;
 
 /**
  * On every national replica, runs each step of a derivation as soon as its input arrives, so that
- * the signer finds the results cached.
+ * the signer and the readers find the results cached.
  */
 public final class DerivationScheduler implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration SUMMARY_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
 
   private final LocalReplica replica;
-  private final SummaryVerifier summaryVerifier;
   private final VersionDeriver deriver;
   private final WarmUp warmUp;
   private final Thread thread;
+  private ByteString cachedRecord = ByteString.EMPTY;
 
-  public DerivationScheduler(
-      LocalReplica replica, SummaryVerifier summaryVerifier, VersionDeriver deriver) {
+  public DerivationScheduler(LocalReplica replica, VersionDeriver deriver) {
     this.replica = replica;
-    this.summaryVerifier = summaryVerifier;
     this.deriver = deriver;
     warmUp = new WarmUp(replica);
     thread = Thread.ofPlatform().daemon().name("derivation").start(this::runDerivationLoop);
@@ -40,6 +45,7 @@ public final class DerivationScheduler implements AutoCloseable {
   @Override
   public void close() {
     thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread, RETRY_DELAY);
   }
 
   private void runDerivationLoop() {
@@ -47,10 +53,8 @@ public final class DerivationScheduler implements AutoCloseable {
       while (true) {
         Signal.Subscription change = replica.applied.stateChanged.subscribe();
         try {
-          if (replica.group.isReady()) {
-            runAvailableSteps(replica.getState());
-          }
-          change.await(RETRY_DELAY);
+          change.await(
+              replica.group.isReady() ? runAvailableSteps(replica.getState()) : RETRY_DELAY);
         } catch (IOException | RuntimeException _) {
           // The signer repeats the step, and reports its failure.
           Thread.sleep(RETRY_DELAY);
@@ -61,25 +65,52 @@ public final class DerivationScheduler implements AutoCloseable {
     }
   }
 
-  private void runAvailableSteps(GroupState state) throws IOException {
+  /** Returns the time until the next step, if the state does not change. */
+  private Duration runAvailableSteps(GroupState state) throws IOException, InterruptedException {
     for (Version version : Derivations.listPendingVersions(state)) {
-      var _ = deriver.deriveVersion(state, version);
+      deriver.verifyVersion(state, version);
     }
     Round round = state.getRound();
+    if (round.hasKeySum()) {
+      var _ = deriver.deriveVersion(state, round.getKeySum());
+      return IDLE_TIMEOUT;
+    }
+    cacheLatestVersion(state);
     if (!Rounds.isInProgress(round) || round.getSpec().isEmpty()) {
+      deriver.total.releaseVector();
+      return IDLE_TIMEOUT;
+    }
+    List<Summary> accepted = Derivations.getAcceptedSummaries(round);
+    // A fetch would duplicate a transfer that is still in progress.
+    List<Summary> stored =
+        accepted.stream()
+            .filter(summary -> replica.getPayloads().contains(Blobs.toId(summary.getPayload())))
+            .toList();
+    deriver.total.addSummaries(replica.getSpec(round.getSpec()), stored);
+    if (round.getPhase() != Phase.PHASE_SEALED) {
+      int latestNumber = state.getVersionsCount() - 1;
+      deriver.loadState(state, latestNumber);
+      warmUp.startOnce(() -> deriver.derivedFiles.readState(state, latestNumber));
+    }
+    return stored.size() < accepted.size() ? SUMMARY_POLL_INTERVAL : IDLE_TIMEOUT;
+  }
+
+  /** Keeps the files that the next round needs, and the previous weights for readers that lag. */
+  private void cacheLatestVersion(GroupState state) throws IOException, InterruptedException {
+    int count = state.getVersionsCount();
+    if (count < 2 || state.getVersions(count - 1).equals(cachedRecord)) {
       return;
     }
-    if (round.hasVersionInputs()) {
-      var _ = deriver.deriveVersion(state, round.getVersionInputs());
-    } else if (!replica.group.isLeader()) {
-      warmUp.startOnce();
+    List<BlobRef> files = Derivations.getDerivedModelFiles(Rounds.getLatestVersion(state));
+    CachedFiles cache = deriver.derivedFiles.cache;
+    cache.retainFiles(
+        Stream.concat(
+                files.stream(),
+                Stream.of(Rounds.parseVersion(state.getVersions(count - 2)).getWeights()))
+            .toList());
+    for (BlobRef file : files) {
+      cache.leaseFile(file).close();
     }
-    RoundSpec spec = replica.getSpec(round.getSpec());
-    for (Summary summary : Derivations.getAcceptedSummaries(round)) {
-      // A fetch would duplicate a relay that is still in progress.
-      if (replica.getPayloads().contains(Blobs.toId(summary.getPayload()))) {
-        var _ = summaryVerifier.getFingerprint(summary.getPayload(), spec);
-      }
-    }
+    cachedRecord = state.getVersions(count - 1);
   }
 }

@@ -25,19 +25,18 @@ public final class NationalFileSource implements FileSource {
   }
 
   @Override
-  public void awaitDerivation(BlobRef file) throws InterruptedException {
-    deriver.awaitFile(file);
-  }
-
-  @Override
   public FileLease leaseFile(BlobRef file) throws IOException, InterruptedException {
     BlobId id = Blobs.toId(file);
     Downloads.requirePublished(replica, id);
+    if (replica.applied.files.findDerivingVersion(id).isPresent()) {
+      return deriver.leaseFile(file);
+    }
     return new FileLease(checks.call(id, () -> replica.getPayloads().getVerified(id)));
   }
 
   @Override
   public void close() {
     checks.close();
+    deriver.derivedFiles.cache.close();
   }
 }

@@ -26,7 +26,7 @@ import org.nareva.protocol.v1.WitnessGrpc;
 /** Fetches the files that regions have copied, for a national replica. Thread-safe. */
 final class RegionalCopies {
   private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** A region that is down delays the search for lost files once within this time. */
   private static final Duration LISTING_VALIDITY = Duration.ofSeconds(40);

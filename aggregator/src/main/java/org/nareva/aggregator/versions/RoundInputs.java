@@ -7,11 +7,13 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.ResultCache;
 import org.nareva.client.Blobs;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.Safetensors;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RoundManifest;
@@ -23,11 +25,11 @@ import org.nareva.protocol.v1.Version;
 /** What determines a round's version, apart from the previous optimizer state. */
 @SuppressWarnings("ArrayRecordComponent") // Too large to copy, and never compared.
 record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
+  /** By hash. Verifying a roster takes longer than a step of a replay. */
+  private static final ResultCache<BlobRef, Roster> OLDER_ROSTERS = new ResultCache<>(2);
+
   static RoundInputs readFiles(LocalReplica replica, Version version) throws IOException {
-    Roster current = replica.getRoster();
-    ByteString rosterFile = readBytes(replica, version.getRoster());
-    Roster roster =
-        rosterFile.equals(current.toBytes()) ? current : replica.config.verifyRoster(rosterFile);
+    Roster roster = readRoster(replica, version);
     // The key holders verified the headers' signatures, and RecordValidator checks their approvals.
     RoundManifest manifest =
         RoundManifest.verify(readBytes(replica, version.getManifest()), roster, _ -> true);
@@ -48,7 +50,16 @@ record RoundInputs(Roster roster, RoundManifest manifest, int[] aggregate) {
     Safetensors.writeInts(output, "aggregate", aggregate);
   }
 
-  private static ByteString readBytes(LocalReplica replica, BlobRef file) throws IOException {
+  static Roster readRoster(LocalReplica replica, Version version) throws IOException {
+    Roster current = replica.getRoster();
+    return Hashes.compute(current.toBytes()).equals(version.getRoster().getHash())
+        ? current
+        : OLDER_ROSTERS.getOrCompute(
+            version.getRoster(),
+            () -> replica.config.verifyRoster(readBytes(replica, version.getRoster())));
+  }
+
+  static ByteString readBytes(LocalReplica replica, BlobRef file) throws IOException {
     return UnsafeByteOperations.unsafeWrap(
         Files.readAllBytes(replica.getPayloads().getVerified(Blobs.toId(file))));
   }

@@ -1,107 +1,168 @@
 package org.nareva.aggregator.versions;
 
-import com.google.common.primitives.ImmutableIntArray;
+import static org.nareva.aggregator.versions.VersionFiles.THREADS;
+import static org.nareva.aggregator.versions.VersionFiles.awaitResult;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.signing.ResultCache;
 import org.nareva.aggregator.signing.SummarySignatures;
-import org.nareva.aggregator.signing.SummaryVerifier;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.RecordChains;
-import org.nareva.aggregator.state.RecoveryTransitions;
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.KeySum;
+import org.nareva.aggregator.v1.PendingVersion;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Summary;
 import org.nareva.client.Blobs;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.Unmasking;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.ManifestRegion;
+import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
 
 /**
- * Computes a round's version from its replicated inputs and the previous optimizer state. The
- * leader commits the resulting record, and every replica compares it with its own. Thread-safe.
+ * Computes a round's version from the regions' summaries, the key sum and the previous optimizer
+ * state. The leader commits the resulting record, and every replica compares it with its own.
+ * Thread-safe.
+ *
+ * <p>The record needs only hashes. The files are written meanwhile: the inputs to the payload
+ * store, and the model to the cache.
  */
 public final class VersionDeriver {
-  private static final int MAX_CACHED_VERSION_COUNT = 8;
+  private static final int MAX_CACHED_VERSION_COUNT = 4;
 
-  /** After this, the caller fetches the file from a peer. */
-  private static final Duration FILE_TIMEOUT = Duration.ofSeconds(1);
+  /** With the group's state, these determine a version. */
+  private record Key(Version position, KeySum keySum) {}
 
   private record Derivation(
-      Version version,
-      Roster roster,
-      RoundSpec spec,
-      List<String> regionIds,
-      ImmutableIntArray totalFingerprint) {}
+      Version version, Future<?> signatureCheck, List<Future<BlobId>> inputWrites) {}
 
+  private record LoadedState(BlobRef file, FloatTensors tensors) {}
+
+  final DerivedFiles derivedFiles;
+  final SummaryTotal total;
   private final LocalReplica replica;
-  private final SummaryVerifier summaryVerifier;
-  private final Signal filesWritten = new Signal();
-  private final ResultCache<Version, Derivation> derivationsByInputs =
+  private final ResultCache<Key, Derivation> derivations =
       new ResultCache<>(MAX_CACHED_VERSION_COUNT);
+  private @Nullable LoadedState loadedState;
 
-  public VersionDeriver(LocalReplica replica, SummaryVerifier summaryVerifier) {
+  public VersionDeriver(LocalReplica replica) throws IOException {
     this.replica = replica;
-    this.summaryVerifier = summaryVerifier;
+    derivedFiles = new DerivedFiles(replica);
+    total = new SummaryTotal(replica.getPayloads());
   }
 
-  /** Returns the record that follows from the inputs of {@code version}. Its files are fsynced. */
-  public Version deriveVersion(GroupState state, Version version) throws IOException {
-    return getDerivation(state, version).version();
+  /** Returns the sum of a sealed round's summaries. The caller must not modify it. */
+  public int[] getMaskedTotal(Round round) throws IOException {
+    return total.getTotal(
+        replica.getSpec(round.getSpec()), Derivations.getAcceptedSummaries(round));
   }
 
-  /** Refuses unless {@code version} is the result of the summaries that its regions signed. */
-  public void verifyVersion(GroupState state, Version version) throws IOException {
-    verifyVersion(state, version, Derivations.getSummaries(state, version.getNumber()));
+  /** Returns the record of the sealed round of {@code state}. */
+  public Version deriveVersion(GroupState state, KeySum keySum) throws IOException {
+    return deriveVersion(state, keySum, null);
   }
 
-  public void verifyVersion(GroupState state, Version version, List<Summary> summaries)
+  /**
+   * {@code aggregate} is null unless the caller has unmasked and checked {@link #getMaskedTotal}.
+   */
+  public Version deriveVersion(GroupState state, KeySum keySum, int @Nullable [] aggregate)
       throws IOException {
-    Derivation derivation = getDerivation(state, version);
-    if (!derivation.version().equals(version)) {
-      throw new RefusedException(
-          Reason.INTEGRITY_FAILURE, "the record differs from the one that this replica derived");
+    Version position =
+        new VersionWriter(replica)
+            .createVersion()
+            .setRoster(Rosters.getActive(state).getFile())
+            .setNumber(state.getVersionsCount())
+            .setRound(state.getRound().getNumber())
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .build();
+    return derivations
+        .getOrCompute(
+            new Key(position, keySum),
+            () ->
+                computeDerivation(
+                    state,
+                    position,
+                    Derivations.createPending(state.getRound(), position, keySum),
+                    aggregate))
+        .version();
+  }
+
+  /**
+   * Refuses unless the pending {@code version} is the result of the summaries that its regions
+   * signed. Afterwards its input files are fsynced on this replica.
+   */
+  public void verifyVersion(GroupState state, Version version)
+      throws IOException, InterruptedException {
+    PendingVersion pending = readPending(state, version);
+    Key key = new Key(Derivations.getPosition(version), pending.getKeySum());
+    Derivation derivation =
+        derivations.getOrCompute(
+            key, () -> computeDerivation(state, key.position(), pending, null));
+    requireIntegrity(
+        derivation.version().equals(version),
+        "the record differs from the one that this replica derived");
+    awaitResult(derivation.signatureCheck());
+    try {
+      for (Future<BlobId> write : derivation.inputWrites()) {
+        if (!replica.getPayloads().contains(awaitResult(write))) {
+          throw new IOException("an input file of version " + version.getNumber() + " was deleted");
+        }
+      }
+    } catch (IOException e) {
+      derivations.removeResult(key, derivation);
+      throw e;
     }
-    if (!summaries.stream().map(Summary::getRegionId).toList().equals(derivation.regionIds())) {
-      throw new RefusedException(
-          Reason.INTEGRITY_FAILURE, "the summaries are not those of the manifest's regions");
+  }
+
+  static void verifySummaries(List<Summary> summaries, RoundSpec spec, Roster roster) {
+    summaries.forEach(summary -> SummarySignatures.verifySummary(summary, spec, roster));
+  }
+
+  /** Returns a derived file from the cache, which a running derivation may be about to fill. */
+  FileLease leaseFile(BlobRef file) throws IOException, InterruptedException {
+    GroupState state = replica.getState();
+    for (Version version : Derivations.listPendingVersions(state)) {
+      if (Derivations.getDerivedFiles(version).contains(file)
+          && StoredFiles.isDiscardable(state, version.getNumber())) {
+        verifyVersion(state, version);
+      }
     }
-    for (Summary summary : summaries) {
-      SummarySignatures.verifySummary(summary, derivation.spec(), derivation.roster());
-    }
-    summaryVerifier.verifyTotal(
-        derivation.totalFingerprint().toArray(), summaries, derivation.spec());
+    return derivedFiles.cache.leaseFile(file);
   }
 
   /** Stores {@code file} if it follows from other files or from the configuration. */
   void storeFile(BlobRef file) throws IOException, InterruptedException {
     GroupState state = replica.getState();
-    Optional<Integer> number = replica.applied.files.findDerivingVersion(Blobs.toId(file));
-    ByteString roster = replica.getRoster().toBytes();
-    if (number.isPresent()) {
-      Version previous = Rounds.parseVersion(state.getVersions(number.get() - 1));
-      // The search for a lost state would recurse through every lost version.
-      if (RecoveryTransitions.hasFiles(state, previous.getNumber())
-          || isStored(previous.getOptimizerState())) {
-        var _ = deriveVersion(state, Rounds.parseVersion(state.getVersions(number.get())));
+    for (Version version : Derivations.listPendingVersions(state)) {
+      if (Derivations.getInputFiles(version).contains(file)
+          && !Derivations.getPending(state, version.getNumber()).getKeySum().getFile().isEmpty()) {
+        verifyVersion(state, version);
       }
+    }
+    ByteString roster = replica.getRoster().toBytes();
+    if (replica.applied.files.findDerivingVersion(Blobs.toId(file)).isPresent()) {
+      var _ = replica.getPayloads().put(output -> derivedFiles.copyFile(file, output));
     } else if (Hashes.compute(roster).equals(file.getHash())) {
       var _ = replica.getPayloads().put(roster::writeTo);
     } else if (state.getVersionsCount() > 0
@@ -112,75 +173,96 @@ public final class VersionDeriver {
     }
   }
 
-  /** Waits for {@code file} if this replica is expected to derive it now. */
-  void awaitFile(BlobRef file) throws InterruptedException {
-    if (Derivations.listPendingFiles(replica.getState()).contains(file)) {
-      filesWritten.waitUntil(() -> isStored(file), FILE_TIMEOUT);
+  /** Reads the optimizer state of version {@code number} ahead of the derivation that needs it. */
+  @CanIgnoreReturnValue
+  synchronized FloatTensors loadState(GroupState state, int number) throws IOException {
+    BlobRef file = Rounds.parseVersion(state.getVersions(number)).getOptimizerState();
+    if (loadedState == null || !loadedState.file().equals(file)) {
+      loadedState = new LoadedState(file, derivedFiles.readState(state, number));
     }
+    return loadedState.tensors();
   }
 
-  private Derivation getDerivation(GroupState state, Version version) throws IOException {
-    Version inputs = Derivations.getInputs(version);
-    while (true) {
-      Derivation derivation =
-          derivationsByInputs.getOrCompute(inputs, () -> computeDerivation(state, inputs));
-      if (Derivations.getDerivedFiles(derivation.version()).stream().allMatch(this::isStored)) {
-        return derivation;
-      }
-      derivationsByInputs.removeResult(inputs, derivation);
-    }
+  /** The server step overwrites the state. */
+  private synchronized FloatTensors takeState(GroupState state, int number) throws IOException {
+    FloatTensors tensors = loadState(state, number);
+    loadedState = null;
+    return tensors;
   }
 
-  private Derivation computeDerivation(GroupState state, Version inputs)
+  private Derivation computeDerivation(
+      GroupState state, Version position, PendingVersion pending, int @Nullable [] knownAggregate)
       throws IOException, InterruptedException {
-    Version previous = Rounds.parseVersion(state.getVersions((int) inputs.getNumber() - 1));
-    FloatTensors previousState = readState(state, previous);
-    RoundInputs round = RoundInputs.readFiles(replica, inputs);
-    RoundManifest manifest = round.manifest();
-    RoundSpec spec = manifest.getSpec();
-    int[] keySum = Safetensors.readInts(getFile(inputs.getKeySum()), "key_sum");
-    int[] totalFingerprint =
-        summaryVerifier
-            .createSecretFingerprint(spec)
-            .compute(Unmasking.verifyAggregate(round.aggregate(), keySum, manifest));
-    try (var files = new VersionFiles(replica.getPayloads())) {
-      files.startWrite(Version.Builder::setAggregate, round::writeAggregate);
-      files.startModelWrites(round.applyStep(previousState));
-      Version version =
-          files.awaitWrites(inputs.toBuilder()).setSiteCount(manifest.getHeaders().size()).build();
-      filesWritten.raise();
-      return new Derivation(
-          version,
-          round.roster(),
-          spec,
-          manifest.getMessage().getRegionsList().stream().map(ManifestRegion::getRegionId).toList(),
-          ImmutableIntArray.copyOf(totalFingerprint));
+    Roster roster = RoundInputs.readRoster(replica, position);
+    // The key holders verified the headers' signatures, and RecordValidator checks their approvals.
+    Future<RoundManifest> manifest =
+        THREADS.submit(() -> RoundManifest.verify(pending.getManifest(), roster, _ -> true));
+    RoundSpec spec = RoundSpec.verify(Manifest.parseFrom(pending.getManifest()).getSpec(), roster);
+    Future<?> signatureCheck =
+        THREADS.submit(() -> verifySummaries(pending.getSummariesList(), spec, roster));
+    ByteString keySumFile = pending.getKeySum().getFile();
+    int[] aggregate;
+    Future<Boolean> isValid;
+    if (knownAggregate == null) {
+      int[] masked = total.getTotal(spec, pending.getSummariesList());
+      aggregate =
+          Unmasking.removeMask(
+              masked,
+              Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum"),
+              spec);
+      isValid =
+          THREADS.submit(() -> Unmasking.passesChecks(masked, aggregate, awaitResult(manifest)));
+    } else {
+      aggregate = knownAggregate;
+      isValid = CompletableFuture.completedFuture(true);
+    }
+
+    var inputs = new VersionFiles();
+    inputs.addFile(
+        Version.Builder::setPackedAggregate,
+        output -> PayloadFormat.writeAggregate(output, spec, aggregate));
+    inputs.addFile(Version.Builder::setKeySum, keySumFile::writeTo);
+    inputs.addFile(Version.Builder::setManifest, pending.getManifest()::writeTo);
+    inputs.addFile(Version.Builder::setApprovals, pending.getKeySum().getApprovals()::writeTo);
+    List<Future<BlobId>> inputWrites = inputs.startWrites(replica.getPayloads());
+    var round = new RoundInputs(roster, awaitResult(manifest), aggregate);
+    inputs.addFile(Version.Builder::setAggregate, round::writeAggregate);
+
+    Version.Builder version =
+        position.toBuilder().setSiteCount(round.manifest().getHeaders().size());
+    var model = new VersionFiles();
+    try {
+      model.addModel(round.applyStep(takeState(state, (int) position.getNumber() - 1)), version);
+    } finally {
+      // A wrong aggregate can also make the step fail.
+      requireIntegrity(
+          awaitResult(isValid),
+          "the total of the summaries fails the fingerprint or the norm check");
+    }
+    model
+        .awaitHashes(version)
+        .forEach((file, content) -> derivedFiles.cache.startStore(file, content, THREADS));
+    var _ = inputs.awaitHashes(version);
+    return new Derivation(version.build(), signatureCheck, inputWrites);
+  }
+
+  private static void requireIntegrity(boolean condition, String detail) {
+    if (!condition) {
+      throw new RefusedException(Reason.INTEGRITY_FAILURE, detail);
     }
   }
 
-  /** Returns the optimizer state of {@code version}, replayed from the nearest one on this disk. */
-  private FloatTensors readState(GroupState state, Version version) throws IOException {
-    Deque<Version> steps = new ArrayDeque<>();
-    Version base = version;
-    while (!isStored(base.getOptimizerState())
-        && base.hasPackedAggregate()
-        && RecoveryTransitions.hasFiles(state, base.getNumber() - 1)) {
-      steps.push(base);
-      base = Rounds.parseVersion(state.getVersions((int) base.getNumber() - 1));
-    }
-    FloatTensors optimizerState = Safetensors.readFloats(getFile(base.getOptimizerState()));
-    for (Version step : steps) {
-      optimizerState =
-          RoundInputs.readFiles(replica, step).applyStep(optimizerState).optimizerState();
-    }
-    return optimizerState;
-  }
-
-  private Path getFile(BlobRef file) throws IOException {
-    return replica.getPayloads().getVerified(Blobs.toId(file));
-  }
-
-  private boolean isStored(BlobRef file) {
-    return replica.getPayloads().contains(Blobs.toId(file));
+  /** Format 2 replicated these as files. */
+  private PendingVersion readPending(GroupState state, Version version) throws IOException {
+    PendingVersion pending = Derivations.getPending(state, version.getNumber());
+    return !pending.getKeySum().getFile().isEmpty()
+        ? pending
+        : pending.toBuilder()
+            .setManifest(RoundInputs.readBytes(replica, version.getManifest()))
+            .setKeySum(
+                KeySum.newBuilder()
+                    .setFile(RoundInputs.readBytes(replica, version.getKeySum()))
+                    .setApprovals(RoundInputs.readBytes(replica, version.getApprovals())))
+            .build();
   }
 }

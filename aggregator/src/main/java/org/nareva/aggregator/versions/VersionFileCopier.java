@@ -1,16 +1,20 @@
 package org.nareva.aggregator.versions;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.recovery.Witnesses;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
+import org.nareva.aggregator.state.FileRetention.Selection;
 import org.nareva.aggregator.v1.FileList;
 import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.aggregator.v1.WitnessState;
@@ -24,10 +28,18 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
-/** Copies the files that {@link FileRetention} assigns to this region. No round waits for it. */
+/**
+ * Copies the files that {@link FileRetention} assigns to this region. No round waits for it. During
+ * a round it copies only what a replay needs, at a limited rate.
+ */
 public final class VersionFileCopier {
   /** More than this would delay the download of the next round's model. */
   private static final long LARGE_VERSION_SIZE = 4 << 20;
+
+  /** While the region's sites upload, its link from the national tier is idle. */
+  private static final long COLLECTING_BYTES_PER_SECOND = 4 << 20;
+
+  private static final long ROUND_BYTES_PER_SECOND = 256 << 10;
 
   private static final Duration OPENING_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CHECK_IN_TIMEOUT = Duration.ofSeconds(5);
@@ -48,22 +60,47 @@ public final class VersionFileCopier {
   public void copyFiles() throws IOException, InterruptedException {
     while (true) {
       WitnessState witness = getWitness();
-      List<List<BlobRef>> versions =
+      List<Selection> versions =
           FileRetention.selectVersions(
               witness.getRecordsList(),
               replica.getRoster().getRegionIds(),
-              replica.config.getSelf().group());
-      for (List<BlobRef> files : versions) {
-        // Older files are removed only once a selected version is complete.
-        if (tryCopyVersion(files)) {
-          removeOtherFiles(versions);
-        }
+              replica.config.getSelf().group(),
+              Set.copyOf(witness.getFilesList()));
+      boolean hasVersion = false;
+      for (Selection version : versions) {
+        hasVersion |= tryCopyVersion(version.replayFiles());
         if (hasNewChain(witness)) {
           break;
         }
       }
-      replica.applied.stateChanged.waitUntil(() -> hasNewChain(witness), IDLE_TIMEOUT);
+      // Older files are removed only once a selected version is complete.
+      if (hasVersion) {
+        removeOtherFiles(versions);
+      }
+      Signal stateChanged = replica.applied.stateChanged;
+      if (hasVersion
+          && stateChanged.waitUntil(() -> hasNewChain(witness) || !isInRound(), IDLE_TIMEOUT)
+          && !stateChanged.waitUntil(() -> hasNewChain(witness) || isInRound(), OPENING_TIMEOUT)) {
+        var _ = tryCopyVersion(versions.getFirst().modelFiles());
+      }
+      stateChanged.waitUntil(() -> hasNewChain(witness), IDLE_TIMEOUT);
     }
+  }
+
+  private boolean isInRound() {
+    RoundView view = nationalView.get();
+    return view.getRound() > 0 && view.getPhase() != Phase.PHASE_ENDED;
+  }
+
+  private void writeChunk(PayloadWriter writer, ByteBuffer chunk) throws IOException {
+    if (isInRound()) {
+      long rate =
+          getPhase() == Phase.PHASE_COLLECTING
+              ? COLLECTING_BYTES_PER_SECOND
+              : ROUND_BYTES_PER_SECOND;
+      LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(chunk.remaining()) / rate);
+    }
+    writer.write(chunk);
   }
 
   /** Returns false if the national group has lost one of {@code files}. */
@@ -96,7 +133,8 @@ public final class VersionFileCopier {
     replica.applied.stateChanged.waitUntil(() -> !isOpeningWithModel(file), IDLE_TIMEOUT);
     if (!replica.getPayloads().contains(id)) {
       try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
-        national.download(file, writer.getOffset(), writer::write, Witnesses.CALL_TIMEOUT);
+        national.download(
+            file, writer.getOffset(), chunk -> writeChunk(writer, chunk), Witnesses.CALL_TIMEOUT);
         writer.finish();
         commitFile(file);
       }
@@ -116,9 +154,12 @@ public final class VersionFileCopier {
     return view.getRound() > replica.getRound().getNumber() && view.getModel().equals(file);
   }
 
-  private void removeOtherFiles(List<List<BlobRef>> versions) throws InterruptedException {
+  private void removeOtherFiles(List<Selection> versions) throws InterruptedException {
     Set<BlobRef> otherFiles = new LinkedHashSet<>(getWitness().getFilesList());
-    versions.forEach(files -> files.forEach(otherFiles::remove));
+    for (Selection version : versions) {
+      version.replayFiles().forEach(otherFiles::remove);
+      version.modelFiles().forEach(otherFiles::remove);
+    }
     if (!otherFiles.isEmpty()) {
       replica.commit(
           Commands.createWitness(

@@ -1,8 +1,15 @@
 package org.nareva.aggregator.versions;
 
+import com.google.common.io.CountingOutputStream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,55 +23,75 @@ import org.nareva.model.TrainingCopy;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.replication.Payloads;
+import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.TaskFailures;
 
-/** Hashes, writes and fsyncs the files of one version concurrently. Used by one thread. */
-final class VersionFiles implements AutoCloseable {
-  private record PendingFile(BiConsumer<Version.Builder, BlobRef> setter, Future<BlobRef> blob) {}
+/**
+ * The contents of a version's files in memory. Each is hashed as it is added. Used by one thread.
+ */
+final class VersionFiles {
+  /** A virtual thread is not preempted, and would hold one of few carriers. */
+  static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("version-files").factory());
 
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final List<PendingFile> files = new ArrayList<>();
-  private final Payloads payloads;
-  private RiskCalibration riskCalibration = RiskCalibration.UNASSESSED;
+  private record Entry(
+      BiConsumer<Version.Builder, BlobRef> setter,
+      DurableFiles.Writer content,
+      Future<BlobRef> file) {}
 
-  VersionFiles(Payloads payloads) {
-    this.payloads = payloads;
+  private final List<Entry> entries = new ArrayList<>();
+
+  void addFile(BiConsumer<Version.Builder, BlobRef> setter, DurableFiles.Writer content) {
+    entries.add(new Entry(setter, content, THREADS.submit(() -> computeReference(content))));
   }
 
-  void startWrite(BiConsumer<Version.Builder, BlobRef> setter, DurableFiles.Writer writer) {
-    files.add(new PendingFile(setter, threads.submit(() -> Blobs.toRef(payloads.put(writer)))));
-  }
-
-  void startModelWrites(Checkpoint checkpoint) throws IOException {
-    riskCalibration = RiskCalibration.fromWeights(checkpoint.weights());
-    startWrite(
+  /** Adds the model files, and sets the risk_calibration of {@code version}. */
+  void addModel(Checkpoint checkpoint, Version.Builder version) throws IOException {
+    version.setRiskCalibration(RiskCalibration.fromWeights(checkpoint.weights()).getLabel());
+    addFile(
         Version.Builder::setWeights,
         output -> Safetensors.writeFloats(output, checkpoint.weights()));
-    startWrite(
+    addFile(
         Version.Builder::setOptimizerState,
         output -> Safetensors.writeFloats(output, checkpoint.optimizerState()));
     TrainingCopy.encode(checkpoint)
-        .ifPresent(
-            copy -> startWrite(Version.Builder::setTrainingCopy, output -> output.write(copy)));
+        .ifPresent(copy -> addFile(Version.Builder::setTrainingCopy, output -> output.write(copy)));
   }
 
-  /** Waits until every file is durable on this replica, and names each in {@code version}. */
-  Version.Builder awaitWrites(Version.Builder version) throws IOException, InterruptedException {
+  /** Names each file in {@code version}, and returns their contents. */
+  Map<BlobRef, DurableFiles.Writer> awaitHashes(Version.Builder version)
+      throws IOException, InterruptedException {
+    Map<BlobRef, DurableFiles.Writer> contents = new LinkedHashMap<>();
+    for (Entry entry : entries) {
+      BlobRef file = awaitResult(entry.file());
+      entry.setter().accept(version, file);
+      contents.put(file, entry.content());
+    }
+    return contents;
+  }
+
+  /** Starts to write and fsync every file. */
+  List<Future<BlobId>> startWrites(Payloads payloads) {
+    return entries.stream()
+        .map(entry -> THREADS.submit(() -> payloads.put(entry.content())))
+        .toList();
+  }
+
+  @CanIgnoreReturnValue
+  static <T> T awaitResult(Future<T> task) throws IOException, InterruptedException {
     try {
-      for (PendingFile file : files) {
-        file.setter().accept(version, file.blob().get());
-      }
-      return version.setRiskCalibration(riskCalibration.getLabel());
+      return task.get();
     } catch (ExecutionException e) {
       throw TaskFailures.unwrapCause(e);
     }
   }
 
-  /** Interrupts the writes that are still running, and waits for their threads. */
-  @Override
-  public void close() {
-    threads.shutdownNow();
-    threads.close();
+  static BlobRef computeReference(DurableFiles.Writer content) throws IOException {
+    MessageDigest digest = BlobId.createDigest();
+    var output =
+        new CountingOutputStream(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+    content.writeTo(output);
+    return Blobs.toRef(BlobId.of(digest.digest(), output.getCount()));
   }
 }

@@ -1,9 +1,9 @@
 package org.nareva.aggregator.versions;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.RecordValidator;
 import org.nareva.aggregator.state.Commands;
@@ -15,6 +15,7 @@ import org.nareva.aggregator.unmasking.ManifestUnmasking;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Initialize;
+import org.nareva.aggregator.v1.KeySum;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.model.Checkpoint;
@@ -25,7 +26,6 @@ import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ModelDescriptions;
-import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.Versions;
@@ -33,7 +33,6 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
-import org.nareva.storage.TaskFailures;
 
 /** Writes a version's files, and commits the version once a majority holds or can derive them. */
 public final class VersionWriter {
@@ -65,7 +64,7 @@ public final class VersionWriter {
     commitVersion(Commands.forRound(0).setInitialize(initialize).build(), version);
   }
 
-  /** Saves the version of the sealed round of {@code state}. Only its inputs are replicated. */
+  /** Saves the version of the sealed round of {@code state}. Only its key sum is replicated. */
   public void saveNext(GroupState state, ManifestUnmasking.Outcome outcome, VersionDeriver deriver)
       throws IOException, InterruptedException {
     Round round = state.getRound();
@@ -74,26 +73,25 @@ public final class VersionWriter {
       throw new IOException("roster " + roster.getVersion() + " is not the round's committed one");
     }
     RoundSpec spec = replica.getSpec(round.getSpec());
-    Version inputs = putInputs(state, spec, outcome);
-    var derivation = new FutureTask<>(() -> deriver.deriveVersion(state, inputs));
-    Thread.ofPlatform().daemon().name("leader-derivation").start(derivation);
-    List<BlobId> inputFiles = Derivations.getInputFiles(inputs).stream().map(Blobs::toId).toList();
-    replica.commit(
-        Commands.forRound(round.getNumber()).setSetVersionInputs(inputs).build(), inputFiles);
-    Version version;
-    try {
-      version = derivation.get();
-    } catch (ExecutionException e) {
-      throw TaskFailures.unwrapCause(e);
-    }
+    KeySum keySum = createKeySum(outcome);
+    Future<Version> derivation =
+        VersionFiles.THREADS.submit(
+            () -> deriver.deriveVersion(state, keySum, outcome.result().aggregate()));
+    // Followers start to derive on this entry. Without it, they start on the next one.
+    var _ =
+        replica.group.propose(
+            Commands.forRound(round.getNumber()).setAnnounceKeySum(keySum).build().toByteArray(),
+            List.of());
     // A committed record that no majority signs would block every later one.
     try {
-      deriver.verifyVersion(state, version, Derivations.getAcceptedSummaries(round));
+      VersionDeriver.verifySummaries(Derivations.getAcceptedSummaries(round), spec, roster);
     } catch (RefusedException e) {
       replica.commit(Commands.forRound(round.getNumber()).setRefuse(e.getRefusal()).build());
       return;
     }
-    Command.Builder save = Commands.forRound(round.getNumber()).setSave(version.toByteString());
+    Version version = VersionFiles.awaitResult(derivation);
+    Command.Builder save =
+        Commands.forRound(round.getNumber()).setSave(version.toByteString()).setKeySum(keySum);
     if (spec.hasFailureCoordinate()) {
       save.setFailureCount(
           TrainerFailures.readCount(
@@ -102,28 +100,16 @@ public final class VersionWriter {
               spec.getCalibration(),
               roster.getSettings().budget()));
     }
-    replica.commit(save.build(), inputFiles);
+    replica.commit(save.build());
   }
 
-  /** Stores the input files of the sealed round's version, and returns its incomplete record. */
-  public Version putInputs(GroupState state, RoundSpec spec, ManifestUnmasking.Outcome outcome)
-      throws IOException, InterruptedException {
-    try (var files = new VersionFiles(replica.getPayloads())) {
-      files.startWrite(
-          Version.Builder::setPackedAggregate,
-          output -> PayloadFormat.writeAggregate(output, spec, outcome.result().aggregate()));
-      files.startWrite(
-          Version.Builder::setKeySum,
-          output -> Safetensors.writeInts(output, "key_sum", outcome.result().keySum()));
-      files.startWrite(Version.Builder::setManifest, outcome.manifest()::writeTo);
-      files.startWrite(Version.Builder::setApprovals, outcome.approvals()::writeTo);
-      return files
-          .awaitWrites(createVersion())
-          .setNumber(state.getVersionsCount())
-          .setRound(spec.getRound())
-          .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
-          .build();
-    }
+  public static KeySum createKeySum(ManifestUnmasking.Outcome outcome) throws IOException {
+    ByteString.Output file = ByteString.newOutput();
+    Safetensors.writeInts(file, "key_sum", outcome.result().keySum());
+    return KeySum.newBuilder()
+        .setFile(file.toByteString())
+        .setApprovals(outcome.approvals().toByteString())
+        .build();
   }
 
   /** Commits an operator's version after the latest version of {@code state}. */
@@ -157,10 +143,14 @@ public final class VersionWriter {
   }
 
   private Version.Builder putModel(Checkpoint checkpoint) throws IOException, InterruptedException {
-    try (var files = new VersionFiles(replica.getPayloads())) {
-      files.startModelWrites(checkpoint);
-      return files.awaitWrites(createVersion());
+    Version.Builder version = createVersion();
+    var files = new VersionFiles();
+    files.addModel(checkpoint, version);
+    for (Future<BlobId> write : files.startWrites(replica.getPayloads())) {
+      VersionFiles.awaitResult(write);
     }
+    var _ = files.awaitHashes(version);
+    return version;
   }
 
   private void commitVersion(Command command, Version version) throws InterruptedException {

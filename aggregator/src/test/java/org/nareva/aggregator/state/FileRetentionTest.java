@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +20,8 @@ class FileRetentionTest {
 
     List<List<BlobRef>> copies =
         regionIds.stream()
-            .flatMap(id -> FileRetention.selectVersions(records, regionIds, id).stream())
+            .flatMap(id -> FileRetention.selectVersions(records, regionIds, id, Set.of()).stream())
+            .map(FileRetention.Selection::replayFiles)
             .toList();
 
     for (ByteString record : records) {
@@ -34,7 +36,8 @@ class FileRetentionTest {
   void regionKeepsNewestVersionsWithinLimits(long mebibytes, int expectedCount) {
     List<ByteString> records = TestChains.createChain(100, mebibytes << 20);
 
-    assertThat(FileRetention.selectVersions(records, List.of("north"), "north"))
+    assertThat(FileRetention.selectVersions(records, List.of("north"), "north", Set.of()))
+        .extracting(FileRetention.Selection::replayFiles)
         .isEqualTo(
             records.reversed().stream().limit(expectedCount).map(RecordChains::getFiles).toList());
   }

@@ -224,8 +224,7 @@ class NationalPolicyTest {
   void listIsSealedOnceEveryRegionHasDeliveredOrRefused() {
     national.openWithSpec(1, 2, 8);
     national.deliver(0, 8);
-    assertThat(decideActions(ZERO))
-        .containsExactly(new Action.Accumulate(1), new Action.ConfirmKeys(1));
+    assertThat(decideActions(ZERO)).containsExactly(new Action.ConfirmKeys(1));
 
     national.recordAnswer(1, createRegionRefusal());
 
@@ -264,7 +263,7 @@ class NationalPolicyTest {
     Duration limit = DEADLINE.plus(GRACE).plus(GRACE);
 
     assertThat(decideActions(Duration.ofDays(1), limit.minusNanos(1)))
-        .containsExactlyInAnyOrder(new Action.Accumulate(1), new Action.Publish(1));
+        .containsExactlyInAnyOrder(new Action.Publish(1));
     assertProposesRefusal(decideActions(limit, limit), Reason.DEADLINE_MISSED);
   }
 

@@ -1,7 +1,7 @@
 package org.nareva.bench.history;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -10,7 +10,8 @@ import org.nareva.bench.control.Parallel;
 import org.nareva.bench.history.HistoryEvent.DisksScanned;
 import org.nareva.bench.history.HistoryEvent.MarkerFound;
 import org.nareva.bench.history.NodeDisks.Artifact;
-import tools.jackson.databind.JsonNode;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
 
 /** Records what the nodes' disks hold. Thread-safe. */
 final class DiskScanner {
@@ -31,18 +32,29 @@ final class DiskScanner {
     this.nationalReplicas = nationalReplicas;
   }
 
-  /** Looks for the files of the version that {@code description} describes, if it is new. */
-  void scanNewVersion(JsonNode description) throws IOException, InterruptedException {
-    long number = description.required("version").asLong();
-    if (number == 0 || versions.containsKey(number)) {
-      return;
+  boolean isNewVersion(long number) {
+    return number > 0 && !versions.containsKey(number);
+  }
+
+  /** Looks for the files of {@code record} that cannot be derived, if its version is new. */
+  void scanNewVersion(Version record) throws IOException, InterruptedException {
+    long number = record.getNumber();
+    List<BlobRef> files =
+        Lists.newArrayList(
+            record.getPackedAggregate(),
+            record.getKeySum(),
+            record.getManifest(),
+            record.getApprovals(),
+            record.getRoster());
+    if (!record.hasPackedAggregate()) {
+      files.addAll(List.of(record.getWeights(), record.getOptimizerState(), record.getAggregate()));
     }
-    List<Artifact> artifacts = new ArrayList<>();
-    for (JsonNode artifact : description.required("artifacts")) {
-      artifacts.add(
-          new Artifact(artifact.required("sha256").asString(), artifact.required("size").asLong()));
-    }
-    var version = new SavedVersion(number, description.required("round").asLong(), artifacts);
+    List<Artifact> artifacts =
+        files.stream()
+            .filter(file -> !file.getHash().isEmpty())
+            .map(file -> new Artifact(Documents.toHex(file.getHash()), file.getSize()))
+            .toList();
+    var version = new SavedVersion(number, record.getRound(), artifacts);
     if (versions.putIfAbsent(number, version) == null) {
       scanVersion(version, false);
     }

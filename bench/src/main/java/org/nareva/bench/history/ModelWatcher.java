@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
@@ -20,6 +21,7 @@ import org.nareva.bench.history.HistoryEvent.ObserverFailed;
 import org.nareva.bench.history.HistoryEvent.Topology;
 import org.nareva.bench.history.HistoryEvent.VersionUnreadable;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.Version;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -149,7 +151,10 @@ public final class ModelWatcher implements AutoCloseable {
     if (highestVersion.getAndAccumulate(read.version(), Math::max) < read.version()) {
       listener.accept(read);
     }
-    disks.scanNewVersion(description);
+    if (disks.isNewVersion(read.version())) {
+      disks.scanNewVersion(
+          Version.parseFrom(replica.fetch(client, read.version() + "/record", READ_TIMEOUT)));
+    }
   }
 
   private void auditRemainingVersions() throws InterruptedException {
@@ -164,6 +169,15 @@ public final class ModelWatcher implements AutoCloseable {
       }
     } catch (IOException e) {
       recorder.append(new VersionUnreadable(auditedVersion + 1, e.toString()));
+    }
+    // By now, replicas must derive the older weights again.
+    for (long number : LongStream.range(1, auditedVersion).toArray()) {
+      try {
+        attemptUntilTimeout(replica -> auditor.auditWeights(replica, number));
+      } catch (IOException e) {
+        recorder.append(new VersionUnreadable(number, e.toString()));
+        return;
+      }
     }
   }
 

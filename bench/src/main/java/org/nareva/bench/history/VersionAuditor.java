@@ -35,13 +35,13 @@ final class VersionAuditor {
   void auditVersion(Replica replica, long number) throws IOException, InterruptedException {
     JsonNode description =
         History.MAPPER.readTree(replica.fetch(client, Long.toString(number), BASE_TIMEOUT));
-    disks.scanNewVersion(description);
     byte[] record = replica.fetch(client, number + "/record", BASE_TIMEOUT);
     Version version = Version.parseFrom(record);
     String hash = Documents.computeHash(record);
     boolean recordMatches =
         version.getNumber() == number && hash.equals(description.required("hash").asString());
     requireMatch(recordMatches, replica, number, "record");
+    disks.scanNewVersion(version);
 
     Manifest manifest =
         Manifest.parseFrom(fetchArtifact(replica, number, "manifest", version.getManifest()));
@@ -62,6 +62,11 @@ final class VersionAuditor {
             Documents.parseSpec(manifest.getSpec()),
             headersByRegion,
             recorder.getFingerprint().compute(aggregate)));
+  }
+
+  void auditWeights(Replica replica, long number) throws IOException, InterruptedException {
+    Version version = Version.parseFrom(replica.fetch(client, number + "/record", BASE_TIMEOUT));
+    fetchArtifact(replica, number, "weights", version.getWeights());
   }
 
   private byte[] fetchArtifact(Replica replica, long number, String name, BlobRef blob)

@@ -41,6 +41,7 @@ import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Channels;
 
 /** Three national replicas derive a round's version, under a scripted leader and after crashes. */
@@ -69,8 +70,9 @@ class DerivedVersionsTest {
   @ParameterizedTest
   @CsvSource({
     "OPTIMIZER_STATE, differs from the one that this replica derived",
-    "AGGREGATE, signed fingerprints",
-    "AGGREGATE_WITH_EQUAL_FINGERPRINT, is not the sum of the regions"
+    "KEY_SUM, the norm check",
+    "AGGREGATE, differs from the one that this replica derived",
+    "AGGREGATE_WITH_EQUAL_FINGERPRINT, differs from the one that this replica derived"
   })
   void noReplicaSignsAForgedVersion(Forgery forgery, String expectedMessage) throws Exception {
     assertNoReplicaSigns(suspendLeaderAtUnmasking().saveRound(forgery), expectedMessage);
@@ -161,14 +163,14 @@ class DerivedVersionsTest {
     ScriptedLeader leader = suspendLeaderAtUnmasking();
     federation.isMethodBlocked = "SignVersion"::equals;
     Version version = leader.saveRound(Forgery.NONE);
-    BlobRef summary = Derivations.getSummaries(leader.getState(), 1).getFirst().getPayload();
-    restartWithoutDerivedFiles(version);
+    BlobRef summary = Derivations.getPending(leader.getState(), 1).getSummaries(0).getPayload();
+    restartWithoutFiles(version, Derivations.getInputFiles(version));
     federation.isMethodBlocked = _ -> false;
     assertThat(federation.getLatestVersion()).isEqualTo(version);
 
     // The version is now witnessed, so it is signed and derived again without its summary.
     waitUntil(() -> NATIONAL_IDS.stream().noneMatch(id -> Files.exists(getFile(id, summary))));
-    restartWithoutDerivedFiles(version);
+    restartWithoutFiles(version, List.of());
     assertThat(federation.getLatestVersion()).isEqualTo(version);
     assertThat(
             AuditRunner.runAudit(federation, federation.getHttpUri("national-1"), "audit").status())
@@ -257,24 +259,28 @@ class DerivedVersionsTest {
     return id.get(InProcessFederation.TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 
-  private void restartWithoutDerivedFiles(Version version) throws Exception {
-    List<Path> files =
-        NATIONAL_IDS.stream()
-            .flatMap(
-                id -> Derivations.getDerivedFiles(version).stream().map(file -> getFile(id, file)))
-            .toList();
-    assertThat(files).hasSizeGreaterThanOrEqualTo(9);
-    waitUntil(() -> files.stream().allMatch(Files::exists));
+  /** Deletes every replica's cache and {@code inputFiles}. */
+  private void restartWithoutFiles(Version version, List<BlobRef> inputFiles) throws Exception {
+    for (String id : NATIONAL_IDS) {
+      waitUntil(
+          () ->
+              Derivations.getInputFiles(version).stream()
+                  .allMatch(file -> Files.exists(getFile(id, file))));
+    }
     for (String id : NATIONAL_IDS) {
       federation.stopNode(id);
     }
-    for (Path file : files) {
-      Files.delete(file);
+    for (String id : NATIONAL_IDS) {
+      assertThat(getFile(id, version.getWeights())).doesNotExist();
+      DurableFiles.deleteRecursively(
+          federation.getStartedConfig(id).getDataDirectory().resolve("cache"));
+      for (BlobRef file : inputFiles) {
+        Files.delete(getFile(id, file));
+      }
     }
     for (String id : NATIONAL_IDS) {
       federation.startNode(id);
     }
-    waitUntil(() -> files.stream().allMatch(Files::exists));
   }
 
   private Path getFile(String replicaId, BlobRef file) {

@@ -11,7 +11,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,9 +95,7 @@ class IncompleteBackupTest {
   @Test
   void lostVersionIsRecordedAndReturnsWithItsFiles() throws Exception {
     Version version = trainVersion();
-    // The region becomes unreachable for file listings after it has answered the recovery.
-    var hasAnswered = new AtomicBoolean();
-    federation.isMethodBlocked = name -> name.equals("ReadChain") && hasAnswered.getAndSet(true);
+    federation.isMethodBlocked = "Download"::equals;
 
     restartWithoutFiles();
 

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.recovery.GenerationSignatures;
-import org.nareva.aggregator.state.RecordChains;
+import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterWatcher;
@@ -417,7 +417,7 @@ class NationalRestoreTest {
   private void awaitCopies(List<Version> versions, String... regionIds) throws Exception {
     List<BlobRef> expectedFiles =
         versions.stream()
-            .flatMap(version -> RecordChains.getFiles(version.toByteString()).stream())
+            .flatMap(version -> StoredFiles.listReplayFiles(version.toByteString()).stream())
             .toList();
     waitUntil(
         () -> {

@@ -10,7 +10,9 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Roster;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -39,6 +42,37 @@ class StoredFormatsTest {
   @BeforeEach
   void extractFixture() throws IOException {
     fixture = Format1Fixture.extract(directory.resolve("fixture"), format);
+    if (format > 1) {
+      deleteDerivedFiles();
+    }
+  }
+
+  /** The replicas delete these soon after the upgrade, and must then derive the same bytes. */
+  private void deleteDerivedFiles() throws IOException {
+    Set<String> derivedNames = new HashSet<>();
+    Set<String> storedNames = new HashSet<>();
+    for (int number = 0; number <= LATEST_VERSION; number++) {
+      JsonNode artifacts = fixture.readExpectedJson("version-" + number).get("artifacts");
+      artifacts.forEachEntry(
+          (name, file) ->
+              (artifacts.has("manifest") && name.matches("weights|optimizer_state|aggregate")
+                      ? derivedNames
+                      : storedNames)
+                  .add(file.get("sha256").asString() + "-" + file.get("size").asLong()));
+    }
+    derivedNames.removeAll(storedNames);
+    assertThat(derivedNames).hasSizeGreaterThan(10);
+    for (Member replica :
+        fixture.getDirectory().loadOperator().getRoster().getReplicas(Roster.NATIONAL_GROUP)) {
+      for (String name : derivedNames) {
+        Files.delete(
+            fixture
+                .getDirectory()
+                .loadNode(replica.id())
+                .getDataDirectory()
+                .resolve("payloads", name));
+      }
+    }
   }
 
   @Test

@@ -1,0 +1,128 @@
+package org.nareva.aggregator.versions;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.serving.CachedFiles;
+import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.state.RecoveryTransitions;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
+import org.nareva.model.Safetensors;
+import org.nareva.model.TrainingCopy;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+
+/**
+ * The derived files of saved versions. They are cached, and otherwise replayed from the nearest
+ * optimizer state and the aggregates since. Thread-safe.
+ */
+final class DerivedFiles {
+  final CachedFiles cache;
+  private final LocalReplica replica;
+
+  DerivedFiles(LocalReplica replica) throws IOException {
+    this.replica = replica;
+    cache =
+        new CachedFiles(
+            replica.config.getDataDirectory().resolve("cache/files"),
+            CachedFiles.DEFAULT_CAPACITY,
+            this::copyFile);
+  }
+
+  /** Writes {@code file} on the caller's thread. The caller checks the hash. */
+  void copyFile(BlobRef file, OutputStream output) throws IOException {
+    Optional<FileLease> copy = findLocalCopy(file);
+    if (copy.isPresent()) {
+      try (FileLease lease = copy.get()) {
+        Files.copy(lease.path(), output);
+        return;
+      }
+    }
+    GroupState state = replica.getState();
+    int number =
+        replica
+            .applied
+            .files
+            .findDerivingVersion(Blobs.toId(file))
+            .filter(candidate -> candidate < state.getVersionsCount())
+            .orElseThrow(() -> new NoSuchFileException(Hashes.toHex(file.getHash())));
+    Version version = Rounds.parseVersion(state.getVersions(number));
+    RoundInputs inputs = RoundInputs.readFiles(replica, version);
+    if (file.equals(version.getAggregate())) {
+      inputs.writeAggregate(output);
+      return;
+    }
+    Checkpoint checkpoint = inputs.applyStep(readState(state, number - 1));
+    if (file.equals(version.getOptimizerState())) {
+      Safetensors.writeFloats(output, checkpoint.optimizerState());
+      return;
+    }
+    if (file.equals(version.getWeights())) {
+      Safetensors.writeFloats(output, checkpoint.weights());
+    } else {
+      output.write(TrainingCopy.encode(checkpoint).orElseThrow());
+    }
+    // A reader of consecutive versions then needs one step for each.
+    cache.startStore(
+        version.getOptimizerState(),
+        stream -> Safetensors.writeFloats(stream, checkpoint.optimizerState()),
+        VersionFiles.THREADS);
+  }
+
+  /** Returns the optimizer state of version {@code number}, in a new array. */
+  FloatTensors readState(GroupState state, int number) throws IOException {
+    Deque<Version> steps = new ArrayDeque<>();
+    FloatTensors optimizerState;
+    try (FileLease base = findBase(state, number, steps)) {
+      optimizerState = Safetensors.readFloats(base.path());
+    }
+    for (Version step : steps) {
+      optimizerState =
+          RoundInputs.readFiles(replica, step).applyStep(optimizerState).optimizerState();
+    }
+    FloatTensors result = optimizerState;
+    if (!steps.isEmpty()
+        && !VersionFiles.computeReference(output -> Safetensors.writeFloats(output, result))
+            .equals(steps.getLast().getOptimizerState())) {
+      throw new IOException(
+          "the replayed optimizer state of version " + number + " differs from its record");
+    }
+    return result;
+  }
+
+  /** Returns the nearest optimizer state, and adds the versions after it to {@code steps}. */
+  private FileLease findBase(GroupState state, int lastNumber, Deque<Version> steps)
+      throws IOException {
+    for (int number = lastNumber; ; number--) {
+      Version version = Rounds.parseVersion(state.getVersions(number));
+      Optional<FileLease> copy = findLocalCopy(version.getOptimizerState());
+      if (copy.isPresent()) {
+        return copy.get();
+      } else if (!RecoveryTransitions.hasFiles(state, number)) {
+        throw new NoSuchFileException("the optimizer state of lost version " + number);
+      } else if (!version.hasPackedAggregate()) {
+        return new FileLease(
+            replica.getPayloads().getVerified(Blobs.toId(version.getOptimizerState())));
+      }
+      steps.push(version);
+    }
+  }
+
+  private Optional<FileLease> findLocalCopy(BlobRef file) throws IOException {
+    BlobId id = Blobs.toId(file);
+    return replica.getPayloads().contains(id)
+        ? Optional.of(new FileLease(replica.getPayloads().getVerified(id)))
+        : cache.findFile(file);
+  }
+}
