@@ -99,7 +99,7 @@ public final class Futures {
     BlockingQueue<Boolean> results = new LinkedBlockingQueue<>();
     for (T target : targets) {
       var _ =
-          startTask(() -> call.apply(target))
+          startTask(Thread.ofPlatform().daemon(), () -> call.apply(target))
               .handle((result, failure) -> results.add(failure == null && !result.equals(false)));
     }
     int missingCount = requiredCount;
@@ -111,8 +111,13 @@ public final class Futures {
 
   /** Runs {@code task} on a virtual thread, which also runs the future's callbacks. */
   public static <T extends @Nullable Object> CompletableFuture<T> startTask(Callable<T> task) {
+    return startTask(Thread.ofVirtual(), task);
+  }
+
+  private static <T extends @Nullable Object> CompletableFuture<T> startTask(
+      Thread.Builder thread, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    Thread.startVirtualThread(
+    thread.start(
         () -> {
           try {
             result.complete(task.call());

@@ -39,7 +39,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private static final long COOLDOWN_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(250);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration STATUS_VALIDITY = Duration.ofSeconds(3);
+  private static final Duration UNLOADING_TIME = Duration.ofSeconds(2);
 
   // In bytes a second, to all peers. Between these rates a link may be capped; above them a leader
   // is busy, not slow.
@@ -98,9 +98,15 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   public byte[] answerPeer(ByteBuffer request) {
     replica.requireReady();
     steps.isRecovering = request.get() != 0;
+    Set<LeaderStep> slowSteps = EnumSet.noneOf(LeaderStep.class);
+    for (LeaderStep step : LeaderStep.values()) {
+      if (request.get() != 0) {
+        slowSteps.add(step);
+      }
+    }
     Map<LeaderStep, Duration> durations = new EnumMap<>(LeaderStep.class);
     trials
-        .startTrials(ALL_STEPS)
+        .startTrials(slowSteps)
         .forEach(
             (step, trial) -> {
               if (trial.awaitDone(LeaderSteps.TIMEOUT)) {
@@ -112,7 +118,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
 
   /** Tries {@code step} unless it has just succeeded, and returns within 2 s whether it works. */
   public boolean checkStep(LeaderStep step) {
-    return trials.startTrial(step, STATUS_VALIDITY).awaitDone(LeaderSteps.TIMEOUT)
+    return trials.startTrial(step, StepTrials.MAX_AGE).awaitDone(LeaderSteps.TIMEOUT)
         && !hasFailed(step);
   }
 
@@ -201,18 +207,21 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   /** Returns once the leader's steps are all fine, no peer is better, or the term is ending. */
   private void checkSteps(Set<LeaderStep> dueSteps) throws InterruptedException {
     steps.isRecovering = replica.confirmation.needsRecovery();
-    byte[] request = {(byte) (steps.isRecovering ? 1 : 0)};
     Stopwatch checkTime = Stopwatch.createStarted();
     var policy = new TransferPolicy();
     Map<String, Future<byte[]>> calls = new HashMap<>();
-    Map<LeaderStep, StepTrials.Trial> running = trials.startTrials(dueSteps);
+    Map<LeaderStep, StepTrials.Trial> running =
+        Maps.toMap(dueSteps, step -> trials.startTrial(step, Duration.ZERO));
     while (replica.group.isLeader() && !running.isEmpty()) {
       Thread.sleep(COMPARISON_INTERVAL);
       boolean isDone = running.values().stream().allMatch(StepTrials.Trial::isDone);
       var own = Map.copyOf(Maps.transformValues(running, StepTrials.Trial::getDuration));
       boolean isBusy = sampleSendRate() >= BUSY_RATE;
-      if (own.entrySet().stream()
-          .noneMatch(each -> isSlow(each.getKey(), each.getValue(), isBusy))) {
+      Set<LeaderStep> slowSteps =
+          Set.copyOf(
+              Maps.filterEntries(own, each -> isSlow(each.getKey(), each.getValue(), isBusy))
+                  .keySet());
+      if (slowSteps.isEmpty()) {
         if (isDone) {
           return;
         }
@@ -230,7 +239,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           }
         }
         if (call == null || call.isDone()) {
-          calls.put(peerId, probes.askPeer(peerId, request, PEER_TIMEOUT));
+          calls.put(peerId, probes.askPeer(peerId, createRequest(slowSteps), PEER_TIMEOUT));
         }
       }
       if (policy.hasNoBetterPeer(calls.size())) {
@@ -238,8 +247,17 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         toleranceEndNanos = System.nanoTime() + TOLERANCE_NANOS;
         return;
       }
-      running = trials.startTrials(ALL_STEPS);
+      running = trials.startTrials(slowSteps);
     }
+  }
+
+  private byte[] createRequest(Set<LeaderStep> slowSteps) {
+    ByteBuffer request = ByteBuffer.allocate(1 + ALL_STEPS.size());
+    request.put((byte) (steps.isRecovering ? 1 : 0));
+    for (LeaderStep step : LeaderStep.values()) {
+      request.put((byte) (slowSteps.contains(step) ? 1 : 0));
+    }
+    return request.array();
   }
 
   private boolean isSlow(LeaderStep step, Duration duration, boolean isBusy) {
@@ -261,11 +279,16 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         : HealthReport.EMPTY;
   }
 
-  private void transferLeadership(String peerId, LeaderStep step) {
+  private void transferLeadership(String peerId, LeaderStep step) throws InterruptedException {
     cooldownEndNanos = System.nanoTime() + COOLDOWN_NANOS;
     replica.group.transferLeadership(peerId);
     // Last, because the log file may be on the disk that has failed.
     replica.listener.accept(new AggregatorEvent.SteppingDown(peerId, step));
+    Thread.sleep(UNLOADING_TIME);
+    // The cooldown is for a step that is slow only under a leader's load.
+    if (!trials.startTrial(step, Duration.ZERO).awaitDone(step.threshold)) {
+      cooldownEndNanos = System.nanoTime();
+    }
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * A peer's durations for the steps that it has just tried.
  *
- * @param isRecentLeader whether this peer has itself given up the leadership within the last minute
+ * @param isRecentLeader whether this peer was itself too slow as the leader within the last minute
  * @param durations without the steps that it has not finished
  */
 record HealthReport(boolean isRecentLeader, Map<LeaderStep, Duration> durations) {

@@ -8,7 +8,7 @@ public enum LeaderStep {
   WITNESSES("reach a quorum of regions"),
   SIGNERS("reach the API ports of a majority of its group"),
   DISK("write to its disk", Duration.ofMillis(250)),
-  COPY("copy a payload to a majority", Duration.ofMillis(60)),
+  COPY("copy a payload to a majority", Duration.ofMillis(100)),
   CHILDREN("hear a child"),
   RECOVERY("reach every region during a recovery");
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,6 +23,7 @@ final class StepTrials implements AutoCloseable {
     boolean performStep(LeaderStep step) throws IOException, InterruptedException;
   }
 
+  static final Duration MAX_AGE = Duration.ofSeconds(3);
   private static final Duration RESULT_VALIDITY = Duration.ofSeconds(1);
 
   private final Performer performer;
@@ -92,11 +94,10 @@ final class StepTrials implements AutoCloseable {
     this.sentByteCount = sentByteCount;
   }
 
-  /** Returns a running trial, or one that has succeeded within {@code maxAge}. */
+  /** Returns a running trial, or one that has ended within {@code maxAge}, or else a new one. */
   synchronized Trial startTrial(LeaderStep step, Duration maxAge) {
     Trial last = trials.get(step);
-    if (last != null
-        && !last.isOlderThan(last.result.equals(LeaderStep.FAILED) ? Duration.ZERO : maxAge)) {
+    if (last != null && !last.isOlderThan(maxAge)) {
       return last;
     }
     var trial =
@@ -109,10 +110,15 @@ final class StepTrials implements AutoCloseable {
     return trial;
   }
 
-  /** Repeats every timed step, and the others unless they have just succeeded. */
-  Map<LeaderStep, Trial> startTrials(Set<LeaderStep> steps) {
+  /**
+   * Returns a trial of every step: a current one of {@code repeatedSteps}, and else a recent one.
+   */
+  Map<LeaderStep, Trial> startTrials(Set<LeaderStep> repeatedSteps) {
     return Maps.toMap(
-        steps, step -> startTrial(step, step.isTimed() ? Duration.ZERO : RESULT_VALIDITY));
+        List.of(LeaderStep.values()),
+        step ->
+            startTrial(
+                step, repeatedSteps.contains(step) || step.isTimed() ? Duration.ZERO : MAX_AGE));
   }
 
   /** Returns the duration of the newest trial of {@code step}, or zero. */

@@ -14,10 +14,10 @@ final class TransferPolicy {
   private static final int REQUIRED_WIN_COUNT = 3;
   private static final int MAX_LOSS_COUNT = 2;
   private static final int MIN_RATIO = 4;
-  private static final Duration MIN_SLOW_TIME = Duration.ofSeconds(1);
+  private static final Duration MIN_DISK_TIME = Duration.ofSeconds(1);
 
-  /** Longer than it takes a channel to reconnect after an outage. */
-  private static final Duration MIN_UNREACHABLE_TIME = Duration.ofMillis(2500);
+  /** Longer than a cold process's handshake, or a reconnection after an outage. */
+  private static final Duration MIN_NETWORK_TIME = Duration.ofMillis(2200);
 
   private static final Duration STUCK_THRESHOLD = Duration.ofSeconds(3);
   private static final int MIN_STUCK_RATIO = 16;
@@ -38,7 +38,8 @@ final class TransferPolicy {
     return better.filter(
         step ->
             streak >= REQUIRED_WIN_COUNT
-                && elapsed.compareTo(step.isTimed() ? MIN_SLOW_TIME : MIN_UNREACHABLE_TIME) >= 0);
+                && elapsed.compareTo(step == LeaderStep.DISK ? MIN_DISK_TIME : MIN_NETWORK_TIME)
+                    >= 0);
   }
 
   boolean hasNoBetterPeer(int peerCount) {

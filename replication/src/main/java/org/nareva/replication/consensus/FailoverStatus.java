@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * What a replica tells a peer that has missed a heartbeat, and the rule that selects the successor
@@ -15,6 +16,7 @@ import java.util.Map;
 record FailoverStatus(
     Role role, boolean isLeaderLost, LogPosition position, int missingPayloadCount) {
   enum Role {
+    /** Leads, or stands for election. */
     LEADER,
     /** May vote and stand for election. */
     ELIGIBLE,
@@ -34,7 +36,10 @@ record FailoverStatus(
    * @param statuses by replica id, of {@code selfId} and of the peers that have answered
    */
   static boolean isSuccessor(String selfId, Map<String, FailoverStatus> statuses, int majority) {
-    if (statuses.values().stream().anyMatch(status -> status.role == Role.LEADER)) {
+    // A later term means that an election is under way, whose vote a second candidate would split.
+    long term = Objects.requireNonNull(statuses.get(selfId)).position.term();
+    if (statuses.values().stream()
+        .anyMatch(status -> status.role == Role.LEADER || status.position.term() > term)) {
       return false;
     }
     List<Map.Entry<String, FailoverStatus>> voters =

@@ -235,7 +235,7 @@ public final class RaftNode implements AutoCloseable {
 
   FailoverStatus.Role getFailoverRole(LogPosition position) {
     Fence fence = prober.getFence();
-    if (hasQuorum()) {
+    if (hasQuorum() || isCandidate()) {
       return FailoverStatus.Role.LEADER;
     }
     if (fence.mark() == null || !(ready || payloads.allowsEarlyVote())) {

@@ -52,6 +52,12 @@ class FailoverStatusTest {
   }
 
   @Test
+  void peerInALaterTermIsNotOpposed() {
+    var later = new FailoverStatus(VOTER, true, new LogPosition(3, TermIndex.valueOf(2, 7)), 0);
+    assertThat(findSuccessors(TIMED_OUT, later)).isEmpty();
+  }
+
+  @Test
   void answeringLeaderIsNotReplaced() {
     var statuses = Map.of("a", TIMED_OUT, "b", TIMED_OUT, "c", createStatus(LEADER, true, 7, 0));
     assertThat(FailoverStatus.isSuccessor("b", statuses, 2)).isFalse();
