@@ -8,6 +8,7 @@ import java.util.List;
 import org.nareva.client.GroupClient;
 import org.nareva.client.NodeProber;
 import org.nareva.client.RosterRecovery;
+import org.nareva.client.status.FederationStatus;
 import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationDirectory;
@@ -74,8 +75,7 @@ final class ClientOptions {
 
   FederationStatus fetchStatus(NodeConfig operator) throws InterruptedException {
     try (NodeProber prober = new NodeProber(operator, MAX_STATUS_SIZE)) {
-      return FederationStatus.create(
-          operator.getRoster(), prober.probeNodes(getTimeout()), Instant.now());
+      return FederationStatus.create(prober.probeNodes(getTimeout()), Instant.now());
     }
   }
 

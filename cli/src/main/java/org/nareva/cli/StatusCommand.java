@@ -1,18 +1,24 @@
 package org.nareva.cli;
 
 import java.io.PrintWriter;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.nareva.cli.FederationStatus.Failure;
-import org.nareva.cli.FederationStatus.Group;
-import org.nareva.cli.FederationStatus.Holder;
-import org.nareva.cli.FederationStatus.Replica;
-import org.nareva.cli.FederationStatus.Round;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.status.FederationStatus;
+import org.nareva.client.status.FederationStatus.Failure;
+import org.nareva.client.status.FederationStatus.Group;
+import org.nareva.client.status.FederationStatus.Holder;
+import org.nareva.client.status.FederationStatus.Replica;
+import org.nareva.client.status.FederationStatus.Round;
+import org.nareva.client.status.Problem;
+import org.nareva.client.status.SiteStatus;
+import org.nareva.client.status.Timeline;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -22,7 +28,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
-    description = "Show leaders, rounds, refusals and which nodes are safe to restart.")
+    description = "Show problems, rounds, sites, and which nodes are safe to restart.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class StatusCommand implements Callable<Integer> {
   private static final int NATIONAL_ROUND_COUNT = 5;
@@ -33,48 +39,58 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print one JSON object.")
   boolean json;
 
+  @Option(names = "--sites", description = "List every site, and not only those with a problem.")
+  boolean allSites;
+
   @Override
   public Integer call() throws InterruptedException {
     FederationStatus status = options.fetchStatus(options.loadOperatorConfig());
     if (json) {
       Output.printJson(spec.commandLine().getOut(), status);
     } else {
-      printStatus(spec.commandLine().getOut(), status);
+      printStatus(spec.commandLine().getOut(), status, allSites);
     }
-    return status.getNationalGroup().leader() == null ? ExitCode.SOFTWARE : ExitCode.OK;
+    return status.canServeNewVersions() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  static void printStatus(PrintWriter out, FederationStatus status) {
+  static void printStatus(PrintWriter out, FederationStatus status, boolean allSites) {
     out.printf(
         "%s: roster %d, latest version %s%s%n",
         status.federation(),
         status.rosterVersion(),
         Objects.toString(status.latestVersion(), "unknown"),
         status.paused() ? ", paused (" + Output.toSingleLine(status.pauseCause()) + ")" : "");
-    if (status.recoveryProgress() != null) {
-      out.println("Not serving: " + Output.toSingleLine(status.recoveryProgress()) + ".");
+    if (status.problems().isEmpty()) {
+      out.println("Healthy: every server answers and every site is online.");
     }
-    if (status.delayCause() != null) {
-      out.println("The next round is delayed: " + Output.toSingleLine(status.delayCause()) + ".");
+    for (Problem problem : status.problems()) {
+      String line = problem.severity().name() + ": " + problem.summary() + " " + problem.action();
+      out.println(Output.toSingleLine(line).strip());
     }
-    if (status.finishCause() != null) {
-      out.println("Training has finished: " + status.finishCause() + ".");
-    }
+    Timeline timeline = status.timeline();
+    printTime(out, "Latest version saved", timeline.versionSavedAt());
+    printTime(out, "Next round", timeline.nextRoundAt());
+    printTime(out, "First site's budget ends", timeline.budgetEndsAt());
+    printTime(out, "End of training", timeline.trainingEndsAt());
     printFailureCount(out, status.getNationalGroup().recentRounds());
-    if (!status.barredSites().isEmpty()) {
-      out.println(Output.toSingleLine("Barred sites: " + String.join(", ", status.barredSites())));
-    }
     status.expiringCertificates().forEach(each -> out.println("Warning: " + each.warning() + "."));
     for (List<List<String>> table :
         List.of(
             createGroupTable(status),
             createNodeTable(status),
             createFailureTable(status),
-            createRoundTable(status))) {
+            createRoundTable(status),
+            createSiteTable(status, allSites))) {
       if (table.size() > 1) {
         out.println();
         Output.printTable(out, table);
       }
+    }
+  }
+
+  private static void printTime(PrintWriter out, String label, @Nullable Instant time) {
+    if (time != null) {
+      out.println(label + ": " + time);
     }
   }
 
@@ -119,7 +135,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static List<List<String>> createNodeTable(FederationStatus status) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "STATE", "POSITION", "SAFE TO RESTART"));
+    rows.add(List.of("NODE", "STATE", "POSITION", "SAFE TO RESTART", "VERSION"));
     for (Group group : status.groups()) {
       for (Replica replica : group.replicas()) {
         String position = "term " + replica.term() + ", index " + replica.appliedIndex();
@@ -128,13 +144,19 @@ final class StatusCommand implements Callable<Integer> {
                 replica.id(),
                 replica.state(),
                 replica.term() == 0 ? "-" : position,
-                replica.safeToRestart() ? "yes" : "no"));
+                replica.safeToRestart() ? "yes" : "no",
+                replica.softwareVersion()));
       }
     }
     for (Holder holder : status.keyHolders()) {
       String position = holder.round() == 0 ? "-" : "round " + holder.round();
       rows.add(
-          createRow(holder.id(), holder.state(), position, holder.safeToRestart() ? "yes" : "no"));
+          createRow(
+              holder.id(),
+              holder.state(),
+              position,
+              holder.safeToRestart() ? "yes" : "no",
+              holder.softwareVersion()));
     }
     return rows;
   }
@@ -148,24 +170,54 @@ final class StatusCommand implements Callable<Integer> {
     return rows;
   }
 
-  /** Shows the last few national rounds, and each region's last round. */
   private static List<List<String>> createRoundTable(FederationStatus status) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("ROUND", "GROUP", "RESULT"));
-    for (Group group : status.groups()) {
-      List<Round> rounds = group.recentRounds();
-      int count = group.equals(status.getNationalGroup()) ? NATIONAL_ROUND_COUNT : 1;
-      for (Round round : rounds.subList(Math.max(0, rounds.size() - count), rounds.size())) {
-        rows.add(createRow(round.round(), group.id(), round.describeOutcome()));
-        round
-            .refusedChildren()
-            .forEach((id, cause) -> rows.add(createRow("", "", "left out " + id + ": " + cause)));
+    rows.add(List.of("ROUND", "ENDED", "RESULT"));
+    List<Round> rounds = status.getNationalGroup().recentRounds();
+    for (Round round :
+        rounds.subList(Math.max(0, rounds.size() - NATIONAL_ROUND_COUNT), rounds.size())) {
+      rows.add(createRow(round.round(), round.endedAt(), round.describeOutcome()));
+      round
+          .refusedChildren()
+          .forEach((id, cause) -> rows.add(createRow("", "", "left out " + id + ": " + cause)));
+    }
+    return rows;
+  }
+
+  private static List<List<String>> createSiteTable(FederationStatus status, boolean allSites) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(
+        List.of(
+            "SITE",
+            "REGION",
+            "STATE",
+            "LAST CONTACT",
+            "LAST INCLUDED",
+            "EPSILON",
+            "ROUNDS LEFT",
+            "VERSION",
+            "LAST REFUSAL"));
+    for (SiteStatus site : status.sites()) {
+      if (allSites || site.state().compareTo(SiteStatus.State.UNKNOWN) < 0) {
+        rows.add(
+            createRow(
+                site.id(),
+                site.region(),
+                site.state(),
+                site.lastContactAt(),
+                site.lastIncludedRound(),
+                site.epsilonSpent() == null ? null : Output.formatEpsilon(site.epsilonSpent()),
+                site.remainingReleases(),
+                site.softwareVersion(),
+                site.lastRefusal() == null
+                    ? null
+                    : "round " + site.lastRefusedRound() + ": " + site.lastRefusal()));
       }
     }
     return rows;
   }
 
-  private static List<String> createRow(Object... cells) {
-    return Stream.of(cells).map(Object::toString).toList();
+  private static List<String> createRow(@Nullable Object... cells) {
+    return Arrays.stream(cells).map(cell -> Objects.toString(cell, "-")).toList();
   }
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterRecovery;
+import org.nareva.client.status.FederationStatus;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationDirectory;
@@ -20,6 +21,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.StatusDetails;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -142,7 +144,10 @@ final class UpCommand implements Callable<Integer> {
         reportedRound = result.getRound();
         out.printf(
             "Round %d: %s%n",
-            reportedRound, FederationStatus.createRound(result).describeOutcome());
+            reportedRound,
+            Output.toSingleLine(
+                FederationStatus.createRound(result, StatusDetails.getDefaultInstance())
+                    .describeOutcome()));
       }
     }
     if (leader.getPaused() && !reportedPaused) {

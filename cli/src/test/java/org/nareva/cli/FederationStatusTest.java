@@ -14,11 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.nareva.cli.FederationStatus.Holder;
-import org.nareva.cli.FederationStatus.Replica;
 import org.nareva.client.NodeStatuses;
 import org.nareva.client.ProbeFailure;
 import org.nareva.client.ProbeFailure.State;
+import org.nareva.client.status.FederationStatus;
+import org.nareva.client.status.FederationStatus.Holder;
+import org.nareva.client.status.FederationStatus.Replica;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.FederationFile;
@@ -66,7 +67,7 @@ class FederationStatusTest {
 
   private FederationStatus createStatus() {
     return FederationStatus.create(
-        roster, new NodeStatuses(replicas, holders, failures, List.of()), Instant.EPOCH);
+        new NodeStatuses(roster, replicas, holders, failures, List.of()), Instant.EPOCH);
   }
 
   private void failProbe(String id, State state) {
@@ -82,9 +83,9 @@ class FederationStatusTest {
     failProbe("keyholder-6", state);
 
     assertThat(createStatus().getNationalGroup().replicas().getLast())
-        .isEqualTo(new Replica("national-2", state.toString(), 0, 0, false));
+        .isEqualTo(new Replica("national-2", state.toString(), 0, 0, false, null, null));
     assertThat(createStatus().keyHolders().getLast())
-        .isEqualTo(new Holder("keyholder-6", state.toString(), 0, false));
+        .isEqualTo(new Holder("keyholder-6", state.toString(), 0, false, null));
   }
 
   @Test
@@ -142,9 +143,11 @@ class FederationStatusTest {
                 "region-0", RefusedException.createRefusal(Reason.REGION_TOO_SMALL, "a\n\033b"));
     replicas.put("national-0", createLeader(Phase.PHASE_OPEN).addRecentRounds(result).build());
     StringWriter text = new StringWriter();
-    StatusCommand.printStatus(new PrintWriter(text), createStatus());
+    StatusCommand.printStatus(new PrintWriter(text), createStatus(), /* allSites= */ false);
 
     assertThat(text.toString())
-        .contains("refused: BELOW_FLOOR (7 of 8)", "left out region-0: REGION_TOO_SMALL (a  b)");
+        .contains(
+            "refused: too few sites (7 of 8)",
+            "left out region-0: too few sites in the region (a  b)");
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatus;
@@ -34,7 +35,8 @@ public final class NodeProber implements AutoCloseable {
   }
 
   public NodeStatuses probeNodes(Duration timeout) throws InterruptedException {
-    List<Member> members = config.getRoster().getMembers();
+    Roster roster = config.getRoster();
+    List<Member> members = roster.getMembers();
     channels.forEach(
         (member, channel) -> {
           if (!members.contains(member)) {
@@ -53,7 +55,7 @@ public final class NodeProber implements AutoCloseable {
               AggregatorGrpc.newFutureStub(getChannel(member))
                   .withDeadlineAfter(timeout)
                   .withMaxInboundMessageSize(maxReplySize)
-                  .getStatus(StatusRequest.getDefaultInstance()));
+                  .getStatus(StatusRequest.newBuilder().setIncludeDetails(true).build()));
         } else if (member.role() == Role.KEY_HOLDER) {
           holders.put(
               member.id(),
@@ -77,6 +79,7 @@ public final class NodeProber implements AutoCloseable {
       }
     }
     return new NodeStatuses(
+        roster,
         replicaReplies,
         holderReplies,
         failures,

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.ReplicaStatus;
 
@@ -17,6 +18,7 @@ import org.nareva.protocol.v1.ReplicaStatus;
  * @param expiringCertificates the known certificates that need renewal, the earliest first
  */
 public record NodeStatuses(
+    Roster roster,
     Map<String, ReplicaStatus> replicas,
     Map<String, KeyHolderStatus> holders,
     Map<String, ProbeFailure> failures,
@@ -36,6 +38,11 @@ public record NodeStatuses(
         .max(
             Comparator.comparing(ReplicaStatus::getLeader)
                 .thenComparingLong(ReplicaStatus::getAppliedIndex));
+  }
+
+  /** As {@link #findNewest}, with an empty status if no replica answered. */
+  public ReplicaStatus getNewest(String groupId) {
+    return findNewest(roster.getReplicas(groupId)).orElse(ReplicaStatus.getDefaultInstance());
   }
 
   public static String describeState(ReplicaStatus status) {

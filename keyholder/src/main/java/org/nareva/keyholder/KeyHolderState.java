@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.NodeConfig.Membership;
 import org.nareva.protocol.config.Roster;
@@ -90,6 +91,7 @@ public final class KeyHolderState {
   public synchronized KeyHolderStatus getStatus() {
     KeyHolderStatus.Builder status =
         KeyHolderStatus.newBuilder()
+            .setSoftwareVersion(SoftwareVersion.CURRENT)
             .setNodeId(membership.get().self().id())
             .setRosterVersion(membership.get().roster().getVersion());
     if (current != null) {

@@ -1,6 +1,9 @@
 package org.nareva.site;
 
 import com.google.protobuf.ByteString;
+import java.util.Locale;
+import org.nareva.privacy.Accountant;
+import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -34,6 +37,7 @@ public final class SiteStateMachine {
   private final String siteId;
   private final Roster roster;
   private final int minSites;
+  private final Budget budget;
   private final long cap;
   private final boolean acceptsUnit;
 
@@ -45,6 +49,7 @@ public final class SiteStateMachine {
     this.roster = roster;
     this.minSites = policy.minSites();
     this.acceptsUnit = policy.acceptsUnit(roster.getSettings().unit());
+    this.budget = policy.budget();
     this.cap = policy.budget().getCap();
     this.maxCost =
         Math.min(policy.budget().getAllowance(), roster.getSettings().budget().getAllowance());
@@ -146,8 +151,13 @@ public final class SiteStateMachine {
     if (maxCost > cap - ledger.totalSpent()) {
       throw new RefusedException(
           Reason.BUDGET_EXHAUSTED,
-          "total %d plus a cost of up to %d exceeds the cap %d"
-              .formatted(ledger.totalSpent(), maxCost, cap));
+          String.format(
+              Locale.ROOT,
+              "epsilon %.3f is spent, and another round would pass the cap of %s",
+              Math.ceil(
+                      1000 * Accountant.computeEpsilonForUnits(ledger.totalSpent(), budget.delta()))
+                  / 1000,
+              budget.epsilon()));
     }
     if (progress.records() == RecordsState.UNAVAILABLE) {
       throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records");
@@ -205,7 +215,8 @@ public final class SiteStateMachine {
     if (calibration.getCost() > maxCost) {
       throw new RefusedException(
           Reason.POLICY_VIOLATION,
-          "cost %d exceeds the site's allowance %d".formatted(calibration.getCost(), maxCost));
+          "at this cost the site's budget would last %d rounds; its allowance requires %d"
+              .formatted(cap / calibration.getCost(), cap / maxCost));
     }
     return spec;
   }

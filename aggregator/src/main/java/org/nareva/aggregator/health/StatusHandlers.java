@@ -19,6 +19,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.transport.Callers;
 
 /** Reports this replica's status. */
@@ -40,10 +41,10 @@ public final class StatusHandlers {
   }
 
   public void bindMethods(MethodBinder binder) {
-    binder.bindUnary(AggregatorGrpc.getGetStatusMethod(), _ -> getStatus());
+    binder.bindUnary(AggregatorGrpc.getGetStatusMethod(), this::getStatus);
   }
 
-  private ReplicaStatus getStatus() {
+  private ReplicaStatus getStatus(StatusRequest request) {
     // National replicas show the status on their dashboard.
     Member caller = Callers.getCaller();
     boolean isMonitor = caller.role() == Role.NATIONAL || caller.role() == Role.OPERATOR;
@@ -53,6 +54,11 @@ public final class StatusHandlers {
     if (!isMonitor) {
       var _ = role.getChildId(caller);
       children.recordProbe();
+    }
+    if (isMonitor && request.getIncludeDetails()) {
+      return createStatus().toBuilder()
+          .setDetails(DetailsReport.createDetails(replica.config, replica.getState(), children))
+          .build();
     }
     return isMonitor ? createStatus() : createLeaderStatus().build();
   }

@@ -1,82 +1,59 @@
 package org.nareva.aggregator.http;
 
-import com.google.common.base.Ascii;
-import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.client.NodeStatuses;
+import org.nareva.client.status.FederationStatus;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
-import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.Refusal;
-import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.protocol.v1.RoundResult;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The dashboard's data. Where a region's reply and the national state differ, the state wins. */
 record DashboardJson(
-    Roster roster, GroupState state, NodeStatuses replies, ValidationScores.Scores scores) {
-  private static final int MAX_REFUSAL_COUNT = 200;
-  private static final int MAX_TEXT_LENGTH = 300;
+    Roster roster, GroupState state, FederationStatus status, ValidationScores.Scores scores) {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .build();
 
-  /** A refusal by {@code group} of {@code subject}, which is empty for a whole round. */
-  private record RefusalRow(long round, String group, String subject, Refusal refusal) {}
-
-  ObjectNode createTree(long nowMillis) {
+  ObjectNode createTree() {
     ObjectNode json =
-        JsonMapper.shared()
-            .createObjectNode()
-            .put("federation", roster.getFederation())
-            .put("site_count", roster.getSites().size())
-            .put("latest_version", Math.max(0, state.getVersionsCount() - 1))
-            .put("pause_cause", state.getPauseCause())
-            .put("finish_cause", OpeningPolicy.findFinishCause(state, roster).orElse(""))
-            .put("key_threshold", Roster.KEY_THRESHOLD)
-            .put("validation_problem", scores.problem());
-    state.getBarredSitesList().forEach(json.putArray("barred_sites")::add);
-    ArrayNode certificates = json.putArray("certificate_warnings");
-    replies
-        .expiringCertificates()
-        .forEach(expiry -> certificates.add(expiry.describeState(Instant.ofEpochMilli(nowMillis))));
-    addRound(json.putObject("round"), nowMillis);
+        MAPPER.valueToTree(
+            Map.of(
+                "problems", status.problems(),
+                "timeline", status.timeline(),
+                "national", status.getNationalGroup().replicas(),
+                "key_holders", status.keyHolders(),
+                "recent_rounds", status.getNationalGroup().recentRounds(),
+                "sites", status.sites()));
+    json.put("federation", roster.getFederation())
+        .put("latest_version", Math.max(0, state.getRecovery().getWitnessed().getCount() - 1))
+        .put("paused", status.paused())
+        .put("finished", status.finishCause() != null)
+        .put("validation_problem", scores.problem());
+    addRound(json.putObject("round"));
     addBudget(json.putObject("budget"));
     ArrayNode regions = json.putArray("regions");
-    roster.getRegionIds().forEach(id -> addRegion(regions.addObject(), id));
-    addReplicas(json.putArray("national"), Roster.NATIONAL_GROUP);
-    ArrayNode holders = json.putArray("key_holders");
-    for (Member holder : roster.getKeyHolders()) {
-      boolean isUp = replies.holders().containsKey(holder.id());
-      holders
-          .addObject()
-          .put("id", holder.id())
-          .put("state", isUp ? "up" : describeFailure(holder));
-    }
-    addRefusals(json.putArray("refusals"));
+    status.groups().stream().skip(1).forEach(region -> addRegion(regions.addObject(), region));
     addSeries(json);
     return json;
   }
 
-  private void addRound(ObjectNode json, long nowMillis) {
+  private void addRound(ObjectNode json) {
     Round round = state.getRound();
     json.put("number", round.getNumber())
         .put("phase", round.getPhase().name())
         .put("refused", round.hasRefusal());
-    if (Rounds.isInProgress(round)) {
-      json.put("elapsed_s", Math.max(0, nowMillis - state.getHistory().getOpenedAtMillis()) / 1e3);
-    }
     if (!round.getSpec().isEmpty()) {
       json.put("floor", Rounds.parseSpec(round).getFloor());
     }
@@ -91,29 +68,29 @@ record DashboardJson(
         .put("remaining_releases", Math.max(0, budget.getCap() - spent) / budget.getAllowance());
   }
 
-  private void addRegion(ObjectNode json, String id) {
+  private void addRegion(ObjectNode json, FederationStatus.Group region) {
+    String id = region.id();
     Round round = state.getRound();
     Child child =
         round.getChildrenList().stream()
             .filter(each -> each.getId().equals(id))
             .findAny()
             .orElse(Child.getDefaultInstance());
-    ReplicaStatus live =
-        replies
-            .findNewest(roster.getReplicas(id))
-            .filter(status -> status.getView().getRound() == round.getNumber())
-            .orElse(ReplicaStatus.getDefaultInstance());
+    boolean isInRound = region.round() == round.getNumber();
+    int acceptedCount = isInRound ? region.acceptedChildren() : 0;
     json.put("id", id)
         .put("site_count", roster.getSites(id).size())
-        .put("checked_in", Math.max(child.getCheckedInSiteCount(), live.getCheckedInSites()))
+        .put("connected", region.connectedChildren())
+        .put("accepted", child.hasOffer() ? child.getOffer().getHeadersCount() : acceptedCount)
         .put(
-            "accepted",
-            child.hasOffer() ? child.getOffer().getHeadersCount() : live.getAcceptedChildren())
-        .put("state", describeProgress(child, live.getView().getPhase()));
-    addReplicas(json.putArray("replicas"), id);
+            "state",
+            region.leader() == null
+                ? "no leader"
+                : describeProgress(child, isInRound && region.phase().equals("sealed")))
+        .set("replicas", MAPPER.valueToTree(region.replicas()));
   }
 
-  private String describeProgress(Child child, Phase regionalPhase) {
+  private String describeProgress(Child child, boolean isSealed) {
     if (child.getAccepted()) {
       return "delivered";
     }
@@ -123,83 +100,10 @@ record DashboardJson(
     return switch (state.getRound().getPhase()) {
       case PHASE_OPEN -> "checking in";
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED ->
-          child.hasOffer() || regionalPhase == Phase.PHASE_SEALED ? "sending" : "collecting";
+          child.hasOffer() || isSealed ? "sending" : "collecting";
       case PHASE_SEALED, PHASE_ENDED -> child.getId().isEmpty() ? "idle" : "left out";
       case PHASE_IDLE, UNRECOGNIZED -> "idle";
     };
-  }
-
-  private void addReplicas(ArrayNode json, String groupId) {
-    for (Member member : roster.getReplicas(groupId)) {
-      ReplicaStatus status = replies.replicas().get(member.id());
-      String health = status == null ? describeFailure(member) : NodeStatuses.describeState(status);
-      json.addObject().put("id", member.id()).put("state", health);
-    }
-  }
-
-  private String describeFailure(Member server) {
-    return switch (replies.getFailure(server.id()).state()) {
-      case DOWN, UNREACHABLE -> "unreachable";
-      case EXPIRED -> "expired";
-      case OUTDATED -> "outdated";
-      case UNKNOWN -> "unknown";
-    };
-  }
-
-  /** Lists the newest rounds first, and in a round the national refusals first. */
-  private void addRefusals(ArrayNode json) {
-    Stream<RefusalRow> national =
-        state.getRecentRoundsList().stream()
-            .flatMap(
-                result ->
-                    Stream.concat(
-                        result.hasRefusal()
-                            ? Stream.of(
-                                new RefusalRow(
-                                    result.getRound(),
-                                    Roster.NATIONAL_GROUP,
-                                    "",
-                                    result.getRefusal()))
-                            : Stream.empty(),
-                        listRefusedChildren(Roster.NATIONAL_GROUP, result)));
-    Round round = state.getRound();
-    Stream<RefusalRow> live =
-        round.getChildrenList().stream()
-            .filter(child -> Rounds.isInProgress(round) && child.hasRefusal())
-            .map(
-                child ->
-                    new RefusalRow(
-                        round.getNumber(),
-                        Roster.NATIONAL_GROUP,
-                        child.getId(),
-                        child.getRefusal()));
-    Stream<RefusalRow> regional =
-        roster.getRegionIds().stream()
-            .flatMap(
-                id ->
-                    replies.findNewest(roster.getReplicas(id)).stream()
-                        .flatMap(status -> status.getRecentRoundsList().stream())
-                        .filter(result -> result.getRound() <= round.getNumber())
-                        .flatMap(result -> listRefusedChildren(id, result)));
-    Stream.concat(Stream.concat(live, national), regional)
-        .sorted(Comparator.comparingLong(RefusalRow::round).reversed())
-        .limit(MAX_REFUSAL_COUNT)
-        .forEach(
-            row ->
-                json.addObject()
-                    .put("round", row.round())
-                    .put("group", row.group())
-                    .put("subject", Ascii.truncate(row.subject(), MAX_TEXT_LENGTH, "..."))
-                    .put("reason", row.refusal().getReason().name())
-                    .put(
-                        "detail",
-                        Ascii.truncate(row.refusal().getDetail(), MAX_TEXT_LENGTH, "...")));
-  }
-
-  private static Stream<RefusalRow> listRefusedChildren(String groupId, RoundResult result) {
-    Map<String, Refusal> sorted = new TreeMap<>(result.getRefusedChildrenMap());
-    return sorted.entrySet().stream()
-        .map(entry -> new RefusalRow(result.getRound(), groupId, entry.getKey(), entry.getValue()));
   }
 
   private void addSeries(ObjectNode json) {

@@ -139,7 +139,7 @@ public final class ReadApi implements AutoCloseable {
     }
     return isApi || dashboard == null
         ? versions.getReply(request, headers)
-        : dashboard.getReply(path, headers);
+        : dashboard.getReply(request, headers);
   }
 
   /** Returns the bearer token, or the password that a browser sends with any user name. */

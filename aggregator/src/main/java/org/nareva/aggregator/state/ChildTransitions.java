@@ -131,8 +131,7 @@ final class ChildTransitions {
     if (header.getTotalSpent() - header.getCost() < highestTotal) {
       throw new RefusedException(
           Reason.STALE_TOTAL,
-          "%s reports total_spent=%d with cost=%d, but it has already reserved a total of %d"
-              .formatted(site.getId(), header.getTotalSpent(), header.getCost(), highestTotal));
+          "the total of %s omits a release that it sent earlier".formatted(site.getId()));
     }
     return state.toBuilder().putHighestHeaders(site.getId(), signedHeader).build();
   }

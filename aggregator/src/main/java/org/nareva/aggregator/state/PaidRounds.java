@@ -42,7 +42,7 @@ public final class PaidRounds {
   }
 
   /** Returns the number of periods from one opening to the next: 1, 2 or 4. */
-  static int getPeriodCount(GroupState state) {
+  public static int getPeriodCount(GroupState state) {
     return 1 << Math.clamp(state.getUnservedPaidRounds() - UNSERVED_ROUND_LIMIT + 1L, 0, 2);
   }
 

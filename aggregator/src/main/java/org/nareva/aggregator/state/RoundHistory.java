@@ -6,8 +6,9 @@ import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.History;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.RoundResult;
-import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SiteHistory;
 
 /**
  * Maintains the dashboard's part of the replicated state, so that every replica shows the same
@@ -21,13 +22,22 @@ public final class RoundHistory {
   /** Returns {@code after}, with the opening or the end of a round that {@code command} caused. */
   public static GroupState update(GroupState before, GroupState after, Command command) {
     Round round = after.getRound();
-    History.Builder history = after.getHistory().toBuilder();
-    if (round.getNumber() != before.getRound().getNumber()) {
-      history.setOpenedAtMillis(command.getProposedAtMillis());
-    } else if (Rounds.isInProgress(before.getRound()) && !Rounds.isInProgress(round)) {
-      addEndedRound(history, after, command.getProposedAtMillis());
-    } else {
+    boolean hasOpened = round.getNumber() != before.getRound().getNumber();
+    boolean hasEnded =
+        !hasOpened && Rounds.isInProgress(before.getRound()) && !Rounds.isInProgress(round);
+    boolean hasSaved = after.getVersionsCount() > before.getVersionsCount();
+    if (!hasOpened && !hasEnded && !hasSaved) {
       return after;
+    }
+    History.Builder history = after.getHistory().toBuilder();
+    if (hasOpened) {
+      history.setOpenedAtMillis(command.getProposedAtMillis());
+    }
+    if (hasEnded) {
+      addEndedRound(history, after, command.getProposedAtMillis());
+    }
+    if (hasSaved) {
+      history.setVersionSavedAtMillis(command.getProposedAtMillis());
     }
     return after.toBuilder().setHistory(history).build();
   }
@@ -39,13 +49,23 @@ public final class RoundHistory {
             .setRound(result.getRound())
             .setVersion(result.getVersion())
             .setSiteCount(result.getSiteCount())
+            .setEndedAtMillis(endedAtMillis)
             .setDurationMillis(Math.max(0, endedAtMillis - history.getOpenedAtMillis())));
     if (history.getRoundsCount() > MAX_ROUND_COUNT) {
       history.removeRounds(0);
     }
-    for (Signed header : Rounds.getAcceptedHeaders(state.getRound())) {
+    for (Header header : SiteHeader.parseAll(Rounds.getAcceptedHeaders(state.getRound()))) {
       history.setHighestTotalSpent(
-          Math.max(history.getHighestTotalSpent(), SiteHeader.parse(header).getTotalSpent()));
+          Math.max(history.getHighestTotalSpent(), header.getTotalSpent()));
+      if (!result.hasRefusal()) {
+        history.putSites(
+            header.getSiteId(),
+            SiteHistory.newBuilder()
+                .setIncludedRound(result.getRound())
+                .setIncludedAtMillis(endedAtMillis)
+                .setTotalSpent(header.getTotalSpent())
+                .build());
+      }
     }
   }
 }

@@ -1,11 +1,19 @@
-// Renders dashboard/state.json. Text from other nodes is inserted only as text nodes.
+// Renders dashboard/state.json.
+import { createElement, setContent, Table } from "./dom.js";
 import { createPlot } from "./plot.js";
 
 const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 15000;
-const NODE_SYMBOLS = { leader: "L", follower: "✓", up: "✓", starting: "…", unreachable: "✕", expired: "!", outdated: "!", unknown: "?" };
-const FAILED_STATES = ["unreachable", "expired", "outdated"];
-const MAX_CERTIFICATE_WARNINGS = 5;
+/** Above the age that a hung server causes: two probe timeouts of 2 s, and two poll intervals. */
+const MAX_AGE_MS = 8000;
+/** A replica answers at once, unless it has stopped collecting after 10 s without a request. */
+const MAX_RESPONSE_MS = 3000;
+const UP_STATES = ["leader", "follower", "idle", "key issued", "approved", "unmasked"];
+const BAD_STATES = ["no leader", "refused", "offline", "barred", "suspended", "down", "unreachable", "expired", "outdated"];
+const WARNING_STATES = ["left out", "unknown", "starting"];
+const TIME_UNITS = [["day", 86400], ["hour", 3600], ["minute", 60], ["second", 1]];
+const RELATIVE_TIME = new Intl.RelativeTimeFormat("en", { numeric: "auto" });
+const ABSOLUTE_TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 const PHASE_NAMES = {
   PHASE_IDLE: "No round has opened",
   PHASE_OPEN: "Checking in",
@@ -15,85 +23,111 @@ const PHASE_NAMES = {
   PHASE_ENDED: "Saved",
 };
 
-function createElement(name, properties, ...children) {
-  const element = Object.assign(document.createElement(name), properties);
-  element.append(...children);
-  return element;
-}
+let state = null;
+let serverClockOffset = 0;
+let requestFailure = "";
+/** True from when the page is hidden, and stops polling, until its next response. */
+let isResuming = true;
 
-/** Leaves unchanged content in the document, which preserves a selection or an open tooltip. */
-function setContent(id, ...children) {
-  const element = document.getElementById(id);
-  const replacement = element.cloneNode(false);
-  replacement.append(...children);
-  if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
-}
-
-function createRow(...cells) {
-  return createElement("tr", {}, ...cells.map((cell) => (cell.tagName === "TD" ? cell : createElement("td", {}, ...[cell].flat()))));
-}
-
-function createNodeSymbols(nodes) {
-  return nodes.map(({ id, state }) => {
-    const title = `${id}: ${state}`;
-    return createElement("span", { className: `node ${state}`, title, role: "img", ariaLabel: title }, NODE_SYMBOLS[state]);
-  });
-}
-
+const getServerTime = () => Date.now() + serverClockOffset;
 const formatCount = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
-const countReachable = (nodes) => nodes.filter((node) => node.state === "up").length;
-const countNotFailed = (nodes) => nodes.filter((node) => !FAILED_STATES.includes(node.state)).length;
+const formatDate = (time) => ABSOLUTE_TIME.format(new Date(time));
+/** Rounds up, so that a displayed spend is never too low. */
+const formatEpsilon = (epsilon) => `ε ${Math.ceil(epsilon * 100) / 100}`;
+const isUp = (node) => UP_STATES.includes(node.state);
 
-function describeCertificates(warnings) {
-  const omittedCount = warnings.length - MAX_CERTIFICATE_WARNINGS;
-  const suffix = omittedCount > 0 ? `; the status command lists ${omittedCount} more` : "";
-  return warnings.length > 0 && `Renewal is due: ${warnings.slice(0, MAX_CERTIFICATE_WARNINGS).join("; ")}${suffix}.`;
+function createTime(time) {
+  const seconds = (new Date(time) - getServerTime()) / 1000;
+  if (Number.isNaN(seconds)) return "unknown";
+  const [unit, size] = TIME_UNITS.find(([, size]) => Math.abs(seconds) >= 2 * size) ?? TIME_UNITS.at(-1);
+  return createElement("span", { title: formatDate(time) }, RELATIVE_TIME.format(Math.trunc(seconds / size), unit));
 }
 
-function renderNotices(notices, isStale) {
-  setContent("notices", ...notices.filter(Boolean).map((text) => createElement("p", {}, text)));
-  document.querySelector("main").classList.toggle("stale", isStale);
+function createBadge(badgeState, text = badgeState) {
+  const level = BAD_STATES.includes(badgeState) ? "critical" : WARNING_STATES.includes(badgeState) ? "warning" : "good";
+  return createElement("span", { className: `badge ${level}` }, text);
 }
 
-function listNotices(state) {
-  const newestRefusal = state.refusals.find((row) => row.round === state.history.at(-1)?.round && !row.subject);
-  return [
-    !state.current && `${state.served_by} cannot reach a national leader, so this page may be out of date.`,
-    state.finish_cause && `Training has finished: ${state.finish_cause}.`,
-    state.pause_cause && `Training is paused: ${state.pause_cause}.`,
-    newestRefusal && `Round ${newestRefusal.round} was refused: ${newestRefusal.detail}.`,
-    describeCertificates(state.certificate_warnings),
-    countNotFailed(state.key_holders) < state.key_threshold && `Fewer than ${state.key_threshold} key holders answer, so no round can be saved.`,
-    state.barred_sites.length > 0 && `Barred until an operator readmits them: ${state.barred_sites.join(", ")}.`,
-  ];
+const createNodeBadge = (node) => createBadge(node.state, isUp(node) && node.state !== "leader" ? node.id : `${node.id}: ${node.state}`);
+
+/** Each line is a node, a string or an array of them. A falsy line is omitted. */
+function setLines(id, ...lines) {
+  setContent(id, ...lines.filter(Boolean).map((line) => createElement("p", {}, ...[line].flat())));
 }
 
-function renderSummary(state) {
-  const { round, budget } = state;
-  document.title = `Nareva: ${state.federation}`;
+const regionTable = new Table("regions", 6, (region) => [
+  region.id,
+  createBadge(region.state),
+  region.state === "no leader" ? `unknown, of ${region.site_count}` : `${region.connected} of ${region.site_count}`,
+  [createElement("progress", { max: Math.max(1, region.site_count), value: region.accepted, ariaHidden: true }), region.accepted],
+  region.replicas.map(createNodeBadge),
+]);
+
+const siteTable = new Table("sites", 10, (site) => [
+  site.id,
+  site.region,
+  createBadge(site.state),
+  site.last_contact_at ? createTime(site.last_contact_at) : "none recorded",
+  site.last_included_round
+    ? [`round ${site.last_included_round}`, ...(site.last_included_at ? [", ", createTime(site.last_included_at)] : [])]
+    : site.epsilon_spent === 0 ? "never" : "unknown",
+  site.epsilon_spent === null ? "unknown" : `${formatEpsilon(site.epsilon_spent)} spent, ${formatCount(site.remaining_releases, "round")} left`,
+  site.software_version ?? "unknown",
+  site.last_refusal && `Round ${site.last_refused_round}: ${site.last_refusal.summary} (${site.last_refusal.detail})`,
+]);
+
+const refusalTable = new Table("refusals", 6, ({ round, subject, cause }) => [
+  `Round ${round.round}`,
+  round.ended_at && createTime(round.ended_at),
+  subject,
+  `${cause.summary} (${cause.detail})`,
+]);
+
+function renderHealth() {
+  const healthy = { severity: "good", summary: "Healthy: every server answers and every site is online.", action: "" };
+  const problems = state.problems.length > 0 ? state.problems : [healthy];
+  setContent("health", ...problems.map(({ severity, summary, action }) => createElement("p", { className: `problem ${severity}` }, createElement("b", {}, summary), " ", action)));
+  document.title = `${problems[0].severity === "critical" ? "(!) " : ""}Nareva: ${state.federation}`;
+}
+
+function renderSummary() {
+  const { round, budget, timeline } = state;
   setContent("federation", state.federation);
-  setContent("source", `${formatCount(state.site_count, "site")} in ${formatCount(state.regions.length, "region")} · served by ${state.served_by}`);
+  setContent("source", `${formatCount(state.sites.length, "site")} in ${formatCount(state.regions.length, "region")} · from ${state.served_by}, `, createTime(state.collected_at_millis));
   setContent("round", round.number);
-  const roundNotes = [
-    round.refused ? "Refused" : PHASE_NAMES[round.phase],
-    "elapsed_s" in round && `open for ${Math.round(round.elapsed_s)} s`,
-    round.floor && `needs ${round.floor} sites`,
-  ];
-  setContent("round-note", roundNotes.filter(Boolean).join(" · "));
+  setLines(
+    "round-note",
+    [round.refused ? "Refused" : PHASE_NAMES[round.phase], round.floor ? `, needs ${formatCount(round.floor, "site")}` : ""],
+    timeline.round_opened_at && ["Opened ", createTime(timeline.round_opened_at)],
+    timeline.next_round_at && (new Date(timeline.next_round_at) > getServerTime() ? ["Next round ", createTime(timeline.next_round_at)] : "Next round is due"),
+  );
   const saved = state.history.findLast((entry) => entry.version > 0 && entry.version === state.latest_version);
   const score = state.auc.find((entry) => entry.version === state.latest_version);
   setContent("model", `Version ${state.latest_version}`);
-  setContent("model-note", [saved && formatCount(saved.site_count, "site"), score && `AUC ${score.auc.toFixed(3)}`].filter(Boolean).join(" · "));
-  // A displayed spend is rounded up, so that it is never too low.
-  const epsilonSpent = Math.ceil(budget.epsilon_spent * 100) / 100;
+  setLines(
+    "model-note",
+    [saved && formatCount(saved.site_count, "site"), score && `AUC ${score.auc.toFixed(3)}`].filter(Boolean).join(", "),
+    timeline.version_saved_at && ["Saved ", createTime(timeline.version_saved_at)],
+  );
+  Object.assign(document.getElementById("download"), {
+    href: createUrl(`v1/models/${state.latest_version}/weights`),
+    download: `${state.federation}-version-${state.latest_version}.safetensors`,
+  });
   setContent("budget", formatCount(budget.remaining_releases, "round"));
-  setContent("budget-note", `of ${budget.planned_releases.toLocaleString("en")} · highest spend ε ${epsilonSpent} of ${budget.epsilon_cap}`);
-  setContent("national", ...createNodeSymbols(state.national));
-  setContent("holders-title", `Key holders: ${countReachable(state.key_holders)} up, ${state.key_threshold} needed`);
-  setContent("holders", ...createNodeSymbols(state.key_holders));
+  setLines(
+    "budget-note",
+    `of ${budget.planned_releases.toLocaleString("en")} planned`,
+    `${formatEpsilon(budget.epsilon_spent)} of ${budget.epsilon_cap} spent`,
+    timeline.budget_ends_at && `Ends ${formatDate(timeline.budget_ends_at)}`,
+  );
+  const end = timeline.training_ends_at;
+  setContent("end", state.finished ? "Finished" : state.paused ? "Paused" : end ? createTime(end) : "Unknown");
+  setLines("end-note", end && formatDate(end), end && !state.finished && "if every site joins every round");
+  setContent("national", ...state.national.map(createNodeBadge));
+  setContent("holders", ...state.key_holders.map(createNodeBadge));
 }
 
-function renderPlots(state) {
+function renderPlots() {
   const listPoints = (key, unit) =>
     state.history.map((entry) => ({
       x: entry.round,
@@ -103,48 +137,86 @@ function renderPlots(state) {
     }));
   const scores = state.auc.map(({ version, auc }) => ({ x: version, y: auc, label: `Version ${version}: ${auc.toFixed(4)}` }));
   setContent("time-plot", createPlot(listPoints("duration_s", "s"), { title: "Round time", xLabel: "round", yRange: [0], minStep: 0.1 }));
-  setContent("sites-plot", createPlot(listPoints("site_count", "sites"), { title: "Sites included", xLabel: "round", yRange: [0, state.site_count], minStep: 1 }));
+  setContent("sites-plot", createPlot(listPoints("site_count", "sites"), { title: "Sites included", xLabel: "round", yRange: [0, state.sites.length], minStep: 1 }));
   setContent("auc-plot", createPlot(scores, { title: "AUC", xLabel: "version", yRange: [], minStep: 0.01 }));
   setContent("auc-note", state.validation_problem);
 }
 
-function renderTables(state) {
-  const regions = state.regions.map((region) =>
-    createRow(
-      region.id,
-      createElement("span", { className: `badge ${region.state.replace(" ", "-")}` }, region.state),
-      region.checked_in,
-      `${region.accepted} of ${region.site_count}`,
-      createElement("progress", { max: Math.max(1, region.site_count), value: region.accepted, ariaLabel: "Accepted sites" }),
-      createNodeSymbols(region.replicas),
+/** Returns a higher number for a region in more trouble. */
+function rankRegion(region) {
+  const symptoms = [region.connected < region.site_count, !region.replicas.every(isUp), ["refused", "left out"].includes(region.state), region.state === "no leader"];
+  return symptoms.lastIndexOf(true);
+}
+
+function renderTables() {
+  regionTable.renderRows(state.regions.toSorted((first, second) => rankRegion(second) - rankRegion(first)));
+  const terms = document.getElementById("search").value.toLowerCase().split(/\s+/);
+  const getSearchText = (site) => [site.id, site.region, site.state, site.software_version].join(" ").toLowerCase();
+  siteTable.renderRows(state.sites.filter((site) => terms.every((term) => getSearchText(site).includes(term))));
+  setContent("refusals-title", `Refused rounds and regions in the last ${formatCount(state.recent_rounds.length, "round")}`);
+  refusalTable.renderRows(
+    state.recent_rounds.toReversed().flatMap((round) =>
+      [["the whole round", round.refusal], ...Object.entries(round.refused_children)].filter(([, cause]) => cause).map(([subject, cause]) => ({ round, subject, cause })),
     ),
   );
-  setContent("regions", ...regions);
-  const refusals = state.refusals.map((row) =>
-    createRow(row.round, row.subject || "the whole round", createElement("td", { className: "reason", title: `Reported by ${row.group}` }, createElement("b", {}, row.reason), " ", row.detail)),
-  );
-  setContent("refusals", ...(refusals.length > 0 ? refusals : [createRow(createElement("td", { colSpan: 3, className: "note" }, "None in recent rounds"))]));
 }
 
-async function refreshPage() {
+function findStaleCause() {
+  const replica = state?.served_by ?? "This replica";
+  if (requestFailure) return `${replica} does not answer (${requestFailure}).`;
+  if (!state) return "";
+  if (!state.current) return `${replica} cannot reach a national leader, so its data may be out of date.`;
+  return !isResuming && getServerTime() - state.collected_at_millis > MAX_AGE_MS ? `${replica} is slow to update its data.` : "";
+}
+
+function renderStaleNotice() {
+  const cause = findStaleCause();
+  document.getElementById("stale").hidden = !cause;
+  document.querySelector("main").classList.toggle("stale", Boolean(cause) || isResuming);
+  setContent("stale-cause", cause);
+  if (!state) return;
+  const links = state.national
+    .filter((node) => node.id !== state.served_by && /^https?:\/\//.test(node.dashboard_url))
+    .flatMap((node) => [" ", createElement("a", { href: node.dashboard_url }, node.id)]);
+  setContent("stale-detail", "This page was updated ", createTime(state.collected_at_millis), links.length > 0 ? ". Other replicas:" : ".", ...links);
+}
+
+function renderPage() {
+  renderStaleNotice();
+  if (!state) return;
+  document.querySelector("main").hidden = false;
+  renderHealth();
+  renderSummary();
+  renderTables();
+}
+
+/** A request fails if its URL inherits a user name from the page's address; the origin has none. */
+const createUrl = (path) => new URL(path, location.origin + location.pathname);
+
+async function fetchState() {
+  const timer = isResuming ? null : setTimeout(() => (requestFailure ||= "timeout"), MAX_RESPONSE_MS);
   try {
-    // A request fails if its URL inherits a user name from the page's address; the origin has none.
-    const url = new URL("dashboard/state.json", location.origin + location.pathname);
-    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetch(createUrl("dashboard/state.json"), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok) throw new Error(`status ${response.status}`);
-    const state = await response.json();
-    renderNotices(listNotices(state), !state.current);
-    renderSummary(state);
-    renderPlots(state);
-    renderTables(state);
+    serverClockOffset = Number(response.headers.get("Nareva-Time-Millis")) - Date.now();
+    state = await response.json();
+    requestFailure = "";
+    renderPlots();
   } catch (error) {
-    renderNotices([`This replica does not answer (${error.message}). Any other national replica serves the same page.`], true);
+    requestFailure = error.name === "TimeoutError" ? "timeout" : error.message;
   }
+  clearTimeout(timer);
+  isResuming = false;
 }
 
+document.getElementById("search").addEventListener("input", renderTables);
+// Ages advance while a request hangs.
+setInterval(() => document.hidden || renderPage(), POLL_INTERVAL_MS);
 for (;;) {
-  await refreshPage();
+  await fetchState();
+  renderPage();
   do {
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    isResuming ||= document.hidden;
   } while (document.hidden);
 }

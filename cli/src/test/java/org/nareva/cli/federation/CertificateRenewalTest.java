@@ -81,8 +81,8 @@ class CertificateRenewalTest {
     }
     assertThat(runSuccessfully("status", operator))
         .contains("Warning: the certificate of north-site-0 expires at");
-    assertThat(fetchJson("national-0", "/dashboard/state.json").get("certificate_warnings"))
-        .hasSameSizeAs(listIds(_ -> true));
+    assertThat(fetchJson("national-0", "/dashboard/state.json").get("problems").toString())
+        .contains("Certificate renewal is due for " + listIds(_ -> true).size() + " nodes");
 
     consortium.publishRoster("--replace", renewKeys(listIds(_ -> true), computeExpiry(31)));
     long version = consortium.readRoster().getVersion();

@@ -28,9 +28,11 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.v1.Reason;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -62,9 +64,12 @@ class DashboardTest {
       federation.stopNode(leaderId);
       List<String> survivors = NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId)).toList();
       for (String id : survivors) {
+        waitUntil(
+            () -> fetchState(federation, id).get("problems").toString(),
+            problems -> problems.contains("No answer from 1 replica: " + leaderId));
         JsonNode state = waitForScores(federation, id);
         assertThat(state.at("/national/" + NATIONAL_IDS.indexOf(leaderId) + "/state").asString())
-            .isEqualTo("unreachable");
+            .isIn("down", "unreachable");
         assertSameHistory(state, expected);
       }
 
@@ -115,12 +120,12 @@ class DashboardTest {
       federation.startNodes(DECLINING_SITE, "keyholder-6");
       browser.get(
           "http://user:" + TOKEN + "@" + federation.getHttpUri("national-0").getAuthority());
-      waitForText(browser, "#notices", "Training is paused");
-      waitForText(browser, "#holders-title", "6 up");
+      waitForText(browser, "#health", "Training is paused");
+      waitForText(browser, "#health", "No answer from 1 key holder: keyholder-6");
 
       federation.resumeTraining();
       // The round waits for the ninth site.
-      waitForText(browser, "#regions td:nth-child(3)", "8");
+      waitForText(browser, "#regions td:nth-child(3)", " of 9");
       waitForText(browser, "#round-note", "Checking in");
       for (long round = 1; round <= 2; round++) {
         site.declineRound(round, RefusedException.createRefusal(Reason.POLICY_VIOLATION, MARKUP));
@@ -128,8 +133,21 @@ class DashboardTest {
 
       waitForText(browser, "#model-note", "AUC");
       waitForText(browser, "#model", "Version 2");
-      waitForText(browser, "#regions", "delivered88 of 9");
-      waitForText(browser, "#refusals", DECLINING_SITE + "POLICY_VIOLATION " + MARKUP);
+      waitForText(browser, "#regions", "delivered");
+      waitForText(browser, "#end", "Finished");
+      new Actions(browser).sendKeys(Keys.TAB, Keys.TAB, "SITE-0").perform();
+      waitForText(browser, "#sites-count", "Showing 1 of 1");
+      waitForText(browser, "#sites td:nth-child(5)", "never");
+      waitForText(browser, "#sites", "Round 2: against the site's policy (" + MARKUP + ")");
+      browser.executeCdpCommand(
+          "Emulation.setDeviceMetricsOverride",
+          Map.of("width", 360, "height", 740, "deviceScaleFactor", 1, "mobile", false));
+      assertThat((Long) browser.executeScript("return document.documentElement.scrollWidth"))
+          .isLessThanOrEqualTo(360);
+      assertThat(
+              browser.executeScript(
+                  "return fetch(document.getElementById('download').href).then(reply => reply.status)"))
+          .isEqualTo(200L);
       waitForText(browser, "#sites-plot", "Round 2: 8 sites");
       waitForText(browser, "#time-plot", "Round 2: ");
       waitForText(browser, "#auc-plot", "Version 2: 0.");
@@ -138,7 +156,7 @@ class DashboardTest {
           .isEmpty();
 
       federation.stopNode("national-0");
-      waitForText(browser, "#notices", "does not answer");
+      waitForText(browser, "#stale", "does not answer");
     } finally {
       browser.quit();
     }

@@ -1,24 +1,29 @@
-package org.nareva.cli;
+package org.nareva.client.status;
 
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.NodeStatuses;
 import org.nareva.client.ProbeFailure.State;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.Phase;
-import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.StatusDetails;
 
 /**
  * A summary of the nodes' answers, in the form that {@code status --json} prints.
@@ -27,7 +32,7 @@ import org.nareva.protocol.v1.RoundView;
  * No restart loses saved data. A node that gave no status is safe only if it is down and the others
  * suffice without it, because a firewall can refuse a connection too.
  */
-record FederationStatus(
+public record FederationStatus(
     String federation,
     long rosterVersion,
     @Nullable Long latestVersion,
@@ -40,10 +45,13 @@ record FederationStatus(
     List<Group> groups,
     List<Holder> keyHolders,
     List<Failure> failures,
-    List<Certificate> expiringCertificates) {
+    List<Certificate> expiringCertificates,
+    List<Problem> problems,
+    Timeline timeline,
+    List<SiteStatus> sites) {
 
   /** The round's fields are the leader's, or else those of the replica that has applied most. */
-  record Group(
+  public record Group(
       String id,
       @Nullable String leader,
       long round,
@@ -54,19 +62,27 @@ record FederationStatus(
       List<Replica> replicas,
       List<Round> recentRounds) {}
 
-  record Replica(String id, String state, long term, long appliedIndex, boolean safeToRestart) {}
+  public record Replica(
+      String id,
+      String state,
+      long term,
+      long appliedIndex,
+      boolean safeToRestart,
+      @Nullable String softwareVersion,
+      @Nullable String dashboardUrl) {}
 
   /** The noised number of listed sites whose training failed. The estimate may be negative. */
-  record FailedTrainers(double estimate, double standardDeviation) {}
+  public record FailedTrainers(double estimate, double standardDeviation) {}
 
-  record Round(
+  public record Round(
       long round,
       long version,
       int siteCount,
       @Nullable FailedTrainers failedTrainers,
       @Nullable Cause refusal,
-      Map<String, Cause> refusedChildren) {
-    String describeOutcome() {
+      Map<String, Cause> refusedChildren,
+      @Nullable Instant endedAt) {
+    public String describeOutcome() {
       if (refusal != null) {
         return "refused: " + refusal;
       }
@@ -77,23 +93,18 @@ record FederationStatus(
     }
   }
 
-  record Cause(String reason, String detail) {
-    Cause(Refusal refusal) {
-      this(refusal.getReason().name(), refusal.getDetail());
-    }
-
-    @Override
-    public String toString() {
-      return Output.toSingleLine(reason + " (" + detail + ")");
-    }
-  }
-
-  record Holder(String id, String state, long round, boolean safeToRestart) {}
+  public record Holder(
+      String id,
+      String state,
+      long round,
+      boolean safeToRestart,
+      @Nullable String softwareVersion) {}
 
   /** Why the server {@code id} gave no status, or what it cannot do. */
-  record Failure(String id, String cause) {}
+  public record Failure(String id, String cause) {}
 
-  record Certificate(String id, String kind, String expiry, boolean expired, String warning) {
+  public record Certificate(
+      String id, String kind, String expiry, boolean expired, String warning) {
     Certificate(CertificateExpiry expiry, Instant now) {
       this(
           expiry.memberId(),
@@ -104,9 +115,25 @@ record FederationStatus(
     }
   }
 
-  static FederationStatus create(Roster roster, NodeStatuses replies, Instant now) {
+  public static FederationStatus create(NodeStatuses replies, Instant now) {
+    Roster roster = replies.roster();
     Optional<ReplicaStatus> newest = replies.findNewest(roster.getReplicas(Roster.NATIONAL_GROUP));
     ReplicaStatus national = newest.orElse(ReplicaStatus.getDefaultInstance());
+    Map<String, ReplicaStatus> regions =
+        Maps.toMap(roster.getRegionIds(), id -> replies.getNewest(id));
+    Budget budget = roster.getSettings().budget();
+    List<SiteStatus> sites =
+        roster.getSites().stream()
+            .map(
+                site ->
+                    SiteStatus.create(
+                        site,
+                        budget,
+                        national,
+                        Objects.requireNonNull(regions.get(site.group())),
+                        now))
+            .sorted(Comparator.comparing(SiteStatus::state))
+            .toList();
     return new FederationStatus(
         roster.getFederation(),
         roster.getVersion(),
@@ -129,7 +156,10 @@ record FederationStatus(
         listFailures(replies),
         replies.expiringCertificates().stream()
             .map(expiry -> new Certificate(expiry, now))
-            .toList());
+            .toList(),
+        new ProblemFinder(replies, sites).findProblems(now),
+        Timeline.create(roster.getSettings(), national, sites),
+        sites);
   }
 
   private static List<Failure> listFailures(NodeStatuses replies) {
@@ -146,11 +176,19 @@ record FederationStatus(
         .toList();
   }
 
-  Group getNationalGroup() {
+  /** Returns whether the national tier serves, and half of the regions can witness a version. */
+  public boolean canServeNewVersions() {
+    long upCount = groups.stream().skip(1).filter(region -> region.leader() != null).count();
+    return getNationalGroup().leader() != null
+        && recoveryProgress == null
+        && 2 * upCount >= groups.size() - 1;
+  }
+
+  public Group getNationalGroup() {
     return groups.getFirst();
   }
 
-  static Round createRound(RoundResult result) {
+  public static Round createRound(RoundResult result, StatusDetails details) {
     Map<String, Cause> refusedChildren = new TreeMap<>();
     result
         .getRefusedChildrenMap()
@@ -165,7 +203,8 @@ record FederationStatus(
                 result.getFailureCount().getStandardDeviation())
             : null,
         result.hasRefusal() ? new Cause(result.getRefusal()) : null,
-        refusedChildren);
+        refusedChildren,
+        Timeline.toInstant(details.getEndedAtMillisOrDefault(result.getRound(), 0)));
   }
 
   private static Group createGroup(String id, List<Member> members, NodeStatuses replies) {
@@ -179,7 +218,9 @@ record FederationStatus(
         newest.getCheckedInSites(),
         newest.getAcceptedChildren(),
         members.stream().map(member -> createReplica(member, members, replies)).toList(),
-        newest.getRecentRoundsList().stream().map(FederationStatus::createRound).toList());
+        newest.getRecentRoundsList().stream()
+            .map(result -> createRound(result, newest.getDetails()))
+            .toList());
   }
 
   /** The others must be a majority, and the start-up fence needs an answer from each of them. */
@@ -194,14 +235,17 @@ record FederationStatus(
     ReplicaStatus status = replicas.get(member.id());
     if (status == null) {
       State state = replies.getFailure(member.id()).state();
-      return new Replica(member.id(), state.toString(), 0, 0, isSafe && state == State.DOWN);
+      return new Replica(
+          member.id(), state.toString(), 0, 0, isSafe && state == State.DOWN, null, null);
     }
     return new Replica(
         member.id(),
         NodeStatuses.describeState(status),
         status.getTerm(),
         status.getAppliedIndex(),
-        isSafe);
+        isSafe,
+        status.getDetails().getSoftwareVersion(),
+        Strings.emptyToNull(status.getDetails().getDashboardUrl()));
   }
 
   /** A restart erases the holder's key, so in a round 5 others must have theirs. */
@@ -223,7 +267,8 @@ record FederationStatus(
           id,
           state.toString(),
           0,
-          state == State.DOWN && newest.isPresent() && usableCount >= Roster.KEY_THRESHOLD);
+          state == State.DOWN && newest.isPresent() && usableCount >= Roster.KEY_THRESHOLD,
+          null);
     }
     boolean isKeyInUse =
         status.getRound() > 0
@@ -239,6 +284,11 @@ record FederationStatus(
         status.getUnmasked()
             ? "unmasked"
             : status.getApproved() ? "approved" : status.getRound() > 0 ? "key issued" : "idle";
-    return new Holder(id, state, status.getRound(), usableCount >= Roster.KEY_THRESHOLD);
+    return new Holder(
+        id,
+        state,
+        status.getRound(),
+        usableCount >= Roster.KEY_THRESHOLD,
+        status.getSoftwareVersion());
   }
 }

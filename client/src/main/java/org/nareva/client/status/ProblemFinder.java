@@ -1,0 +1,193 @@
+package org.nareva.client.status;
+
+import static org.nareva.client.status.Problem.Severity.CRITICAL;
+import static org.nareva.client.status.Problem.Severity.INFO;
+import static org.nareva.client.status.Problem.Severity.WARNING;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.nareva.client.NodeStatuses;
+import org.nareva.client.status.Problem.Severity;
+import org.nareva.client.status.SiteStatus.State;
+import org.nareva.protocol.config.CertificateExpiry;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RoundResult;
+
+/** Names what is wrong in a federation. Within a severity, a cause precedes its effects. */
+final class ProblemFinder {
+  private static final int MAX_NAME_COUNT = 5;
+
+  /** Every version is briefly unserved. */
+  private static final Duration SERVING_DELAY = Duration.ofSeconds(10);
+
+  private final Roster roster;
+  private final NodeStatuses replies;
+  private final List<SiteStatus> sites;
+  private final ReplicaStatus national;
+  private final List<Problem> problems = new ArrayList<>();
+
+  ProblemFinder(NodeStatuses replies, List<SiteStatus> sites) {
+    this.roster = replies.roster();
+    this.replies = replies;
+    this.sites = sites;
+    national = replies.getNewest(Roster.NATIONAL_GROUP);
+  }
+
+  List<Problem> findProblems(Instant now) {
+    List<String> downRegionIds =
+        roster.getRegionIds().stream().filter(id -> !replies.getNewest(id).getLeader()).toList();
+    checkServers(downRegionIds);
+    checkSites(downRegionIds);
+    checkTraining(downRegionIds, now);
+    addProblem(
+        WARNING,
+        replies.expiringCertificates().stream().map(CertificateExpiry::memberId).distinct(),
+        "Certificate renewal is due for",
+        "node",
+        "'nareva status' shows the dates and the commands.");
+    problems.sort(Comparator.comparing(Problem::severity));
+    return problems;
+  }
+
+  private void checkServers(List<String> downRegionIds) {
+    if (!national.getLeader()) {
+      problems.add(
+          new Problem(
+              CRITICAL,
+              "No national leader answers, so no round can run.",
+              "Start every national replica, or repair the network to them."));
+    }
+    boolean lacksHolders = replies.holders().size() < Roster.KEY_THRESHOLD;
+    addProblem(
+        lacksHolders ? CRITICAL : WARNING,
+        listFailedIds(roster.getKeyHolders().stream()),
+        "No answer from",
+        "key holder",
+        "A round needs %d. Start each, or repair its network.".formatted(Roster.KEY_THRESHOLD));
+    if (2 * downRegionIds.size() > roster.getRegionIds().size()) {
+      addCause(CRITICAL, "No round can run", "under half of the regions can store a version", "");
+    }
+    addProblem(
+        CRITICAL,
+        downRegionIds.stream(),
+        "No leader answers in",
+        "region",
+        "%d sites cannot train. Start the replicas, or repair the network to them."
+            .formatted(
+                sites.stream().filter(site -> downRegionIds.contains(site.region())).count()));
+    addProblem(
+        WARNING,
+        listFailedIds(
+            roster.getMembers().stream()
+                .filter(
+                    node -> node.role().isAggregator() && !downRegionIds.contains(node.group()))),
+        "No answer from",
+        "replica",
+        "Start each before you restart another of its group.");
+    addProblem(
+        WARNING,
+        replies.replicas().values().stream()
+            .filter(status -> status.getFailedStepsCount() > 0)
+            .map(status -> status.getNodeId() + " cannot " + status.getFailedSteps(0))
+            .sorted(),
+        "A step fails on",
+        "replica",
+        "Check its log, disk and network.");
+  }
+
+  private void checkSites(List<String> downRegionIds) {
+    addProblem(
+        CRITICAL,
+        roster.getRegionIds().stream().filter(id -> !downRegionIds.contains(id) && lacksSites(id)),
+        "Fewer than %d sites are online in".formatted(Roster.MIN_REGION_SITES),
+        "region",
+        "No site there can train until more return.");
+    addProblem(
+        WARNING,
+        listSiteIds(State.OFFLINE),
+        "No contact with",
+        "site",
+        "Ask each hospital to run 'nareva doctor'.");
+    addProblem(
+        WARNING,
+        listSiteIds(State.LEFT_OUT),
+        "The last round left out",
+        "connected site",
+        "The list of sites has the reasons.");
+    addProblem(
+        WARNING,
+        Stream.concat(listSiteIds(State.BARRED), listSiteIds(State.SUSPENDED)),
+        "Faulty key shares have excluded",
+        "site",
+        "Once the fault is repaired, run 'nareva readmit'.");
+  }
+
+  private void checkTraining(List<String> downRegionIds, Instant now) {
+    addCause(CRITICAL, "Not serving", national.getRecoveryProgress(), "");
+    addCause(
+        WARNING, "Training is paused", national.getPauseCause(), "'nareva resume' continues it.");
+    addCause(INFO, "Training has finished", national.getFinishCause(), "");
+    Instant savedAt = Instant.ofEpochMilli(national.getDetails().getVersionSavedAtMillis());
+    if (now.isAfter(savedAt.plus(SERVING_DELAY))) {
+      addCause(
+          CRITICAL,
+          "The next round is delayed",
+          national.getDelayCause(),
+          "The national leader's log has the cause.");
+    }
+    if (national.getRecentRoundsCount() == 0 || !national.getFinishCause().isEmpty()) {
+      return;
+    }
+    RoundResult last = national.getRecentRoundsList().getLast();
+    if (last.hasRefusal()) {
+      String cause = new Cause(last.getRefusal()).toString();
+      addCause(CRITICAL, "Round %d was refused".formatted(last.getRound()), cause, "");
+    }
+    addProblem(
+        WARNING,
+        roster.getRegionIds().stream()
+            .filter(last::containsRefusedChildren)
+            .filter(id -> !downRegionIds.contains(id) && !lacksSites(id)),
+        "Round %d left out".formatted(last.getRound()),
+        "region",
+        "The list of refusals has the reasons.");
+  }
+
+  /** A region whose roster is too small is not an outage. */
+  private boolean lacksSites(String regionId) {
+    return roster.getSites(regionId).size() >= Roster.MIN_REGION_SITES
+        && replies.getNewest(regionId).getConnectedChildren() < Roster.MIN_REGION_SITES;
+  }
+
+  private Stream<String> listFailedIds(Stream<Member> servers) {
+    return servers.map(Member::id).filter(replies.failures()::containsKey);
+  }
+
+  private Stream<String> listSiteIds(State state) {
+    return sites.stream().filter(site -> site.state() == state).map(SiteStatus::id);
+  }
+
+  private void addCause(Severity severity, String summary, String cause, String action) {
+    if (!cause.isEmpty()) {
+      problems.add(new Problem(severity, summary + ": " + cause + ".", action));
+    }
+  }
+
+  private void addProblem(
+      Severity severity, Stream<String> subjects, String prefix, String noun, String action) {
+    List<String> names = subjects.toList();
+    int count = names.size();
+    String suffix = count > MAX_NAME_COUNT ? " and %d more".formatted(count - MAX_NAME_COUNT) : "";
+    addCause(
+        severity,
+        "%s %d %s%s".formatted(prefix, count, noun, count == 1 ? "" : "s"),
+        String.join(", ", names.subList(0, Math.min(count, MAX_NAME_COUNT))) + suffix,
+        action);
+  }
+}

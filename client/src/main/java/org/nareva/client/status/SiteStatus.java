@@ -1,0 +1,102 @@
+package org.nareva.client.status;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.nareva.privacy.Accountant;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.SiteContact;
+import org.nareva.protocol.v1.SiteHistory;
+
+/**
+ * One hospital, as its region and the national tier know it.
+ *
+ * @param lastContactAt its last message to the region's current leader, or else its last inclusion
+ * @param epsilonSpent null if no national replica answered
+ * @param remainingReleases against the roster's cap, from which the site's own may differ
+ * @param lastRefusal the newest reason for which a recent round left it out
+ */
+public record SiteStatus(
+    String id,
+    String region,
+    State state,
+    @Nullable Instant lastContactAt,
+    @Nullable Long lastIncludedRound,
+    @Nullable Instant lastIncludedAt,
+    @Nullable Double epsilonSpent,
+    @Nullable Long remainingReleases,
+    @Nullable String softwareVersion,
+    @Nullable Long lastRefusedRound,
+    @Nullable Cause lastRefusal) {
+  private static final int MAX_VERSION_LENGTH = 40;
+
+  /** In decreasing order of urgency. */
+  public enum State {
+    BARRED,
+    SUSPENDED,
+    /** It is connected, but its region's last round left it out. */
+    LEFT_OUT,
+    OFFLINE,
+    /** Its region has no leader that answers. */
+    UNKNOWN,
+    BUDGET_SPENT,
+    ONLINE;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+  }
+
+  static SiteStatus create(
+      Member site, Budget budget, ReplicaStatus national, ReplicaStatus region, Instant now) {
+    String id = site.id();
+    SiteHistory history =
+        national.getDetails().getSiteHistoriesOrDefault(id, SiteHistory.getDefaultInstance());
+    SiteContact contact =
+        region.getDetails().getSiteContactsOrDefault(id, SiteContact.getDefaultInstance());
+    Optional<RoundResult> refused =
+        region.getRecentRoundsList().reversed().stream()
+            .filter(result -> result.containsRefusedChildren(id))
+            .findFirst();
+    long remainingCount =
+        Math.max(0, budget.getCap() - history.getTotalSpent()) / budget.getAllowance();
+    State state;
+    if (national.getView().getBarredSitesList().contains(id)) {
+      state = State.BARRED;
+    } else if (national.getView().containsSuspendedSites(id)) {
+      state = State.SUSPENDED;
+    } else if (!contact.getConnected()) {
+      state = region.getLeader() ? State.OFFLINE : State.UNKNOWN;
+    } else if (refused.isPresent()
+        && refused.get().equals(region.getRecentRoundsList().getLast())) {
+      state = remainingCount == 0 ? State.BUDGET_SPENT : State.LEFT_OUT;
+    } else {
+      state = State.ONLINE;
+    }
+    return new SiteStatus(
+        id,
+        site.group(),
+        state,
+        Timeline.toInstant(
+            region.getDetails().containsSiteContacts(id)
+                ? now.toEpochMilli() - contact.getAgeMillis()
+                : history.getIncludedAtMillis()),
+        history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
+        Timeline.toInstant(history.getIncludedAtMillis()),
+        national.hasDetails()
+            ? Accountant.computeEpsilonForUnits(history.getTotalSpent(), budget.delta())
+            : null,
+        national.hasDetails() ? remainingCount : null,
+        Strings.emptyToNull(
+            Ascii.truncate(contact.getSoftwareVersion(), MAX_VERSION_LENGTH, "...")),
+        refused.map(RoundResult::getRound).orElse(null),
+        refused.map(result -> new Cause(result.getRefusedChildrenOrThrow(id))).orElse(null));
+  }
+}

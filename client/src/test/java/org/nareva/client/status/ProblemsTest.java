@@ -1,0 +1,169 @@
+package org.nareva.client.status;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.NodeStatuses;
+import org.nareva.client.ProbeFailure;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaStatus;
+
+@SuppressWarnings("NullAway.Init")
+class ProblemsTest {
+  private static final Instant NOW = Instant.parse("2030-01-01T00:00:00Z");
+  private static final Duration PERIOD = Duration.ofMinutes(20);
+  private static final Budget BUDGET = new Budget(8, 1e-6, 100);
+  private static Roster roster;
+
+  private final ReplicaStatus.Builder national = ReplicaStatus.newBuilder().setLeader(true);
+  private final ReplicaStatus.Builder region = ReplicaStatus.newBuilder().setLeader(true);
+
+  @BeforeAll
+  static void createRoster(@TempDir Path directory) {
+    Settings settings = Settings.create(10, BUDGET, 8, Schedule.DEFAULT);
+    roster =
+        Provisioner.create(FederationFile.createLocal(settings, List.of(12), 1, 1), directory)
+            .loadOperator()
+            .getRoster();
+  }
+
+  @BeforeEach
+  void includeEverySiteInRound36() {
+    national.getViewBuilder().setRound(36);
+    national
+        .getDetailsBuilder()
+        .setOpenedAtMillis(NOW.toEpochMilli())
+        .setRoundIntervalMillis(PERIOD.toMillis());
+    region.setConnectedChildren(12);
+    for (Member site : roster.getSites()) {
+      region.getDetailsBuilder().putSiteContactsBuilderIfAbsent(site.id()).setConnected(true);
+      national
+          .getDetailsBuilder()
+          .putSiteHistoriesBuilderIfAbsent(site.id())
+          .setIncludedRound(36)
+          .setTotalSpent(36 * BUDGET.getAllowance());
+    }
+  }
+
+  @Test
+  void forecastsTheEndFromTheBudgetsThatARoundNeeds() {
+    national
+        .getDetailsBuilder()
+        .putSiteHistoriesBuilderIfAbsent("region-0-site-0")
+        .setTotalSpent(90 * BUDGET.getAllowance());
+
+    assertThat(createStatus().problems()).isEmpty();
+    assertThat(createStatus().timeline())
+        .isEqualTo(
+            new Timeline(
+                null,
+                NOW,
+                NOW.plus(PERIOD),
+                NOW.plus(PERIOD.multipliedBy(10)),
+                NOW.plus(PERIOD.multipliedBy(64))));
+    national.setPaused(true);
+    assertThat(createStatus().timeline()).isEqualTo(new Timeline(null, NOW, null, null, null));
+  }
+
+  @Test
+  void namesADownRegionFirstAndDoesNotBlameItsSites() {
+    FederationStatus status = createStatus("keyholder-3", "region-0-replica-0");
+
+    assertThat(status.problems())
+        .map(Problem::summary)
+        .containsExactly(
+            "No round can run: under half of the regions can store a version.",
+            "No leader answers in 1 region: region-0.",
+            "No answer from 1 key holder: keyholder-3.");
+    assertThat(status.sites()).map(SiteStatus::state).containsOnly(SiteStatus.State.UNKNOWN);
+  }
+
+  @Test
+  void namesOfflineSitesWithTheirTrueTimes() {
+    region.setConnectedChildren(7);
+    for (int index = 7; index < 11; index++) {
+      region
+          .getDetailsBuilder()
+          .putSiteContactsBuilderIfAbsent("region-0-site-" + index)
+          .setConnected(false)
+          .setAgeMillis(60_000);
+    }
+    region.getDetailsBuilder().removeSiteContacts("region-0-site-11");
+    national.getDetailsBuilder().removeSiteHistories("region-0-site-11");
+
+    FederationStatus status = createStatus();
+
+    assertThat(status.problems().getFirst().summary())
+        .isEqualTo("Fewer than 8 sites are online in 1 region: region-0.");
+    assertThat(status.problems().getLast().summary())
+        .startsWith("No contact with 5 sites: region-0-site-7, ");
+    assertThat(status.sites().getFirst().lastContactAt()).isEqualTo(NOW.minusSeconds(60));
+    assertThat(status.sites().getFirst().lastIncludedRound()).isEqualTo(36);
+    assertThat(status.sites().get(4))
+        .isEqualTo(
+            new SiteStatus(
+                "region-0-site-11",
+                "region-0",
+                SiteStatus.State.OFFLINE,
+                null,
+                null,
+                null,
+                0.0,
+                100L,
+                null,
+                null,
+                null));
+  }
+
+  @Test
+  void connectedSiteIsAProblemOnlyWhileItsRoundsLeaveItOut() {
+    region
+        .addRecentRoundsBuilder()
+        .setRound(35)
+        .putRefusedChildren(
+            "region-0-site-2", RefusedException.createRefusal(Reason.SPEND_IN_DOUBT, "x"));
+    assertThat(createStatus().problems())
+        .map(Problem::summary)
+        .containsExactly("The last round left out 1 connected site: region-0-site-2.");
+
+    region.addRecentRoundsBuilder().setRound(36);
+
+    assertThat(createStatus().problems()).isEmpty();
+    assertThat(createStatus().sites().get(2).lastRefusal()).hasToString("spend in doubt (x)");
+  }
+
+  private FederationStatus createStatus(String... downIds) {
+    var replicas =
+        new HashMap<>(Map.of("national-0", national.build(), "region-0-replica-0", region.build()));
+    Map<String, KeyHolderStatus> holders = new HashMap<>();
+    roster
+        .getKeyHolders()
+        .forEach(holder -> holders.put(holder.id(), KeyHolderStatus.getDefaultInstance()));
+    Map<String, ProbeFailure> failures = new HashMap<>();
+    for (String id : downIds) {
+      replicas.remove(id);
+      holders.remove(id);
+      failures.put(id, new ProbeFailure(ProbeFailure.State.DOWN, ""));
+    }
+    return FederationStatus.create(
+        new NodeStatuses(roster, replicas, holders, failures, List.of()), NOW);
+  }
+}
