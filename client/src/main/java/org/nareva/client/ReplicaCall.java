@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A slow replica is not a failed one: an upload can delay any answer on its connection by
  * seconds. So a wait that is overdue only starts probes. It fails when another replica leads with a
  * higher term, when its connection is unresponsive and another route works, or after {@link
- * Target#stallTimeout} without progress.
+ * Target#stallTimeout} without progress. An upload keeps its route until the transport resets the
+ * connection: the leader may only be overloaded, and a new route repeats the bytes in flight.
  */
 final class ReplicaCall<Q, R> implements AutoCloseable {
   /**
@@ -45,6 +46,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
 
   private final Target target;
   private final ClientCall<Q, R> call;
+  private final boolean keepsRoute;
   private final Thread owner = Thread.currentThread();
   private final Queue<R> responses = new ConcurrentLinkedQueue<>();
   private volatile @Nullable Completion completion;
@@ -54,6 +56,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
   /** Starts a call that ends after {@code timeout} at the latest. */
   ReplicaCall(Target target, MethodDescriptor<Q, R> method, Duration timeout) {
     this.target = target;
+    keepsRoute = method.getType() == MethodDescriptor.MethodType.CLIENT_STREAMING;
     this.call = target.replica().createCall(method, timeout);
     call.start(new Listener(), new Metadata());
     call.request(BUFFERED_RESPONSE_COUNT);
@@ -144,7 +147,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     long startNanos = System.nanoTime();
     BooleanSupplier isSuperseded =
         () ->
-            tracker.hasBetterRoute(target.replica())
+            (!keepsRoute && tracker.hasBetterRoute(target.replica()))
                 || (tracker.hasSuccessor(target.replica(), target.term())
                     && System.nanoTime() - startNanos >= target.successorGrace().toNanos());
     Duration timeout =

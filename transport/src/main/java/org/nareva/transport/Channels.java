@@ -17,7 +17,7 @@ import org.nareva.protocol.config.NodeConfig;
 public final class Channels {
   private static final int KEEPALIVE_SECONDS = 15;
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 15;
-  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 7500;
   private static final Executor CALLBACKS = Thread::startVirtualThread;
 
   private Channels() {}
@@ -60,12 +60,13 @@ public final class Channels {
       StallPolicy stalls) {
     Address address = config.getApiDialAddress(target);
     Reconnector reconnector = new Reconnector();
+    var subscriptions = new Subscriptions.ClientCounter();
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(address.host(), address.port())
             .sslContext(tls)
             .eventLoopGroup(EventLoops.GROUP)
             .channelFactory(
-                () -> StallDetector.install(EventLoops.createChannel(), stalls),
+                () -> StallDetector.install(EventLoops.createChannel(), stalls, subscriptions::getCount),
                 InetSocketAddress.class)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .executor(CALLBACKS)
@@ -78,6 +79,7 @@ public final class Channels {
             .keepAliveTimeout(KEEPALIVE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .keepAliveWithoutCalls(true)
             .intercept(
+                subscriptions,
                 reconnector,
                 interceptor,
                 new ProtocolVersion.ClientCheck(config.getSelf().id(), target.id()))

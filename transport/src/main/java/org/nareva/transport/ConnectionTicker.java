@@ -1,42 +1,58 @@
 package org.nareva.transport;
 
-import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
 
 /**
  * A handler between a socket and TLS, with a timer on the connection's event loop. The loop reads
- * its sockets between two ticks, so a pause of this process counts as one tick.
+ * its sockets between two ticks, so a pause of this process counts as one tick. An idle connection
+ * has no timer.
  */
 abstract class ConnectionTicker extends ChannelDuplexHandler {
   static final int TICK_MILLIS = 200;
 
-  private @Nullable Future<?> timer;
+  private final IntSupplier subscriptionCount;
+  private boolean isTicking;
 
-  /** {@code http2} is the context of gRPC's handler, or null until the TLS handshake completes. */
-  abstract void handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2);
-
-  static boolean hasActiveCalls(ChannelHandlerContext http2) {
-    return ((Http2ConnectionHandler) http2.handler()).connection().numActiveStreams() > 0;
+  ConnectionTicker(IntSupplier subscriptionCount) {
+    this.subscriptionCount = subscriptionCount;
   }
 
-  @Override
-  public final void handlerAdded(ChannelHandlerContext context) {
+  /**
+   * Returns whether another tick must follow. {@code http2} is the context of gRPC's handler, or null
+   * until the TLS handshake completes.
+   */
+  abstract boolean handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2);
+
+  static @Nullable ChannelHandlerContext findHttp2(ChannelHandlerContext context) {
+    return context.pipeline().context(Http2ConnectionHandler.class);
+  }
+
+  /** {@link Subscriptions} do not count. */
+  final boolean hasActiveCalls(@Nullable ChannelHandlerContext http2) {
+    return http2 != null
+        && ((Http2ConnectionHandler) http2.handler()).connection().numActiveStreams()
+            > subscriptionCount.getAsInt();
+  }
+
+  final boolean isTicking() {
+    return isTicking;
+  }
+
+  final void scheduleTick(ChannelHandlerContext context) {
+    isTicking = true;
     Runnable tick =
-        () -> handleTick(context, context.pipeline().context(Http2ConnectionHandler.class));
-    timer =
-        context
-            .executor()
-            .scheduleWithFixedDelay(tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
-  }
-
-  @Override
-  public final void handlerRemoved(ChannelHandlerContext context) {
-    if (timer != null) {
-      timer.cancel(false);
-    }
+        () -> {
+          if (context.channel().isOpen() && handleTick(context, findHttp2(context))) {
+            scheduleTick(context);
+          } else {
+            isTicking = false;
+          }
+        };
+    var _ = context.executor().schedule(tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 }

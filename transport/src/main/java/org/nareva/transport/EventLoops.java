@@ -26,10 +26,10 @@ public final class EventLoops {
 
   private EventLoops() {}
 
-  static ServerChannel createServerChannel() {
+  static ServerChannel createServerChannel(Subscriptions.ServerCounter subscriptions) {
     return HeartbeatSender.install(
         FrameSizeHandler.install(
-            Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel()));
+            Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel()), subscriptions);
   }
 
   static Channel createChannel() {

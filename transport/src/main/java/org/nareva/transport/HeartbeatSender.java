@@ -1,5 +1,6 @@
 package org.nareva.transport;
 
+import java.util.function.IntSupplier;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -19,20 +20,26 @@ final class HeartbeatSender extends ConnectionTicker {
   /** Unassigned, so a receiver discards the frame (RFC 9113, section 5.5). */
   private static final byte FRAME_TYPE = (byte) 0xf0;
 
+  /** Exceeds a subscription's messages. */
+  private static final int MIN_BULK_READ_SIZE = 512;
+
   private boolean readSinceTick;
   private boolean wroteSinceTick;
 
-  private HeartbeatSender() {}
+  private HeartbeatSender(IntSupplier subscriptionCount) {
+    super(subscriptionCount);
+  }
 
   /** Applies to each connection that {@code listener} accepts. */
-  static <C extends Channel> C install(C listener) {
+  static <C extends Channel> C install(C listener, Subscriptions.ServerCounter subscriptions) {
     listener
         .pipeline()
         .addFirst(
             new ChannelInboundHandlerAdapter() {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
-                ((Channel) accepted).pipeline().addFirst(new HeartbeatSender());
+                var socket = (Channel) accepted;
+ socket.pipeline().addFirst(new HeartbeatSender(() -> subscriptions.getCount(socket.remoteAddress())));
                 context.fireChannelRead(accepted);
               }
             });
@@ -41,8 +48,12 @@ final class HeartbeatSender extends ConnectionTicker {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    readSinceTick = true;
+    // A new call may be waiting behind the rest of a cancelled upload.
+    readSinceTick |= message instanceof ByteBuf bytes && bytes.isReadable(MIN_BULK_READ_SIZE);
     context.fireChannelRead(message);
+    if (!isTicking() && (readSinceTick || hasActiveCalls(findHttp2(context)))) {
+      scheduleTick(context);
+    }
   }
 
   @Override
@@ -53,8 +64,9 @@ final class HeartbeatSender extends ConnectionTicker {
   }
 
   @Override
-  void handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
-    boolean isDue = http2 != null && !wroteSinceTick && (readSinceTick || hasActiveCalls(http2));
+  boolean handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
+    boolean isInUse = readSinceTick || hasActiveCalls(http2);
+ boolean isDue = isInUse && !wroteSinceTick;
     readSinceTick = false;
     wroteSinceTick = false;
     if (http2 != null && isDue) {
@@ -71,5 +83,6 @@ final class HeartbeatSender extends ConnectionTicker {
                   http2.newPromise());
       http2.flush();
     }
+    return isInUse;
   }
 }

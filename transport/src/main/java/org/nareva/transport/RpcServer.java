@@ -46,12 +46,13 @@ public final class RpcServer implements AutoCloseable {
     ServerLimits limits = ServerLimits.getForRole(config.getSelf().role());
     ExecutorService handlers =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("nareva-rpc").factory());
+    var subscriptions = new Subscriptions.ServerCounter();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address.toSocketAddress())
             .sslContext(Tls.createServerContext(config))
             .bossEventLoopGroup(EventLoops.GROUP)
             .workerEventLoopGroup(EventLoops.GROUP)
-            .channelFactory(EventLoops::createServerChannel)
+            .channelFactory(() -> EventLoops.createServerChannel(subscriptions))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .executor(task -> executeHandler(handlers, task))
             .flowControlWindow(ServerLimits.getFlowControlWindow(config.getSelf().role()))
@@ -67,6 +68,7 @@ public final class RpcServer implements AutoCloseable {
     interceptors.reversed().forEach(builder::intercept);
     var forwarder = new ForwardingInterceptor(config, limits);
     builder.intercept(forwarder);
+    builder.intercept(subscriptions);
     builder.intercept(new ProtocolVersion.ServerCheck(config.getSelf().id()));
     builder.intercept(new AdmissionInterceptor(config, limits));
     builder.intercept(new RefusalInterceptor());

@@ -1,5 +1,6 @@
 package org.nareva.transport;
 
+import java.util.function.IntSupplier;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
@@ -16,12 +17,13 @@ final class StallDetector extends ConnectionTicker {
 
   private final StallPolicy policy;
 
-  private StallDetector(StallPolicy policy) {
+  private StallDetector(StallPolicy policy, IntSupplier subscriptionCount) {
+ super(subscriptionCount);
     this.policy = policy;
   }
 
-  static Channel install(Channel socket, StallPolicy policy) {
-    socket.pipeline().addFirst(new StallDetector(policy));
+  static Channel install(Channel socket, StallPolicy policy, IntSupplier subscriptionCount) {
+    socket.pipeline().addFirst(new StallDetector(policy, subscriptionCount));
     return socket;
   }
 
@@ -32,8 +34,21 @@ final class StallDetector extends ConnectionTicker {
   }
 
   @Override
-  void handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
-    boolean hasCalls = http2 != null && hasActiveCalls(http2);
+  public void handlerAdded(ChannelHandlerContext context) {
+    scheduleTick(context);
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    context.flush();
+    if (!isTicking() && hasActiveCalls(findHttp2(context))) {
+      scheduleTick(context);
+    }
+  }
+
+  @Override
+  boolean handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
+    boolean hasCalls = hasActiveCalls(http2);
     policy.recordTick(http2 == null || hasCalls);
     // A handshake keeps its longer timeout, since a repeated one adds to a slow server's load.
     if (hasCalls && policy.isStalled()) {
@@ -43,5 +58,6 @@ final class StallDetector extends ConnectionTicker {
       context.channel().config().setOption(ChannelOption.SO_LINGER, 0);
       var _ = context.close();
     }
+    return http2 == null || hasCalls;
   }
 }

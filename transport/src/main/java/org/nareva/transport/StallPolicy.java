@@ -10,7 +10,7 @@ final class StallPolicy {
   static final int MIN_TIMEOUT_TICKS = 3_000 / ConnectionTicker.TICK_MILLIS;
   static final int MAX_TIMEOUT_TICKS = 4 * MIN_TIMEOUT_TICKS;
 
-  /** The timeout returns to its minimum after this long without an unresponsive tick. */
+  /** The timeout returns to its minimum after this many responsive ticks in a row. */
   static final int RESET_TICKS = 30_000 / ConnectionTicker.TICK_MILLIS;
 
   private int timeoutTicks = MIN_TIMEOUT_TICKS;

@@ -56,6 +56,7 @@ class StalledConnectionTest {
   private final List<RpcServer> servers = new ArrayList<>();
   private final AtomicInteger reservationCount = new AtomicInteger();
   private volatile Duration reservationDelay = Duration.ZERO;
+  private volatile Runnable uploadListener = () -> {};
   private volatile Offer offer;
   private NodeConfig site;
   private GroupClient client;
@@ -115,6 +116,21 @@ class StalledConnectionTest {
 
     assertThat(reservationCount).hasValue(1);
     assertThat(getSiteLink(LEADER_ID).connectionCount).hasValue(1);
+  }
+
+  @Test
+  void keepsUploadAndRouteThroughAShortStall() throws Exception {
+    Link direct = getSiteLink(LEADER_ID);
+    uploadListener =
+        () -> {
+          direct.fault = Fault.DROP;
+          Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
+          direct.fault = Fault.NONE;
+        };
+
+    deliverPayload(3_000_000);
+
+    assertThat(reservationCount).hasValue(1);
   }
 
   @Test
@@ -214,6 +230,7 @@ class StalledConnectionTest {
 
     @Override
     public StreamObserver<UploadChunk> upload(StreamObserver<Receipt> response) {
+      uploadListener.run();
       return new StreamObserver<>() {
         private long size;
 
