@@ -33,8 +33,6 @@ import org.nareva.aggregator.transfers.Downloads;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.transfers.TransferHandlers;
 import org.nareva.aggregator.transfers.UploadChunkMarshaller;
-import org.nareva.aggregator.transfers.UploadValidator;
-import org.nareva.aggregator.transfers.Uploads;
 import org.nareva.aggregator.versions.VersionHandlers;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -108,8 +106,6 @@ public final class AggregatorNode implements AutoCloseable {
     TierRole role =
         replica.tier == Tier.NATIONAL ? new NationalRole(replica) : new RegionalRole(replica, sum);
     closers.push(role::close);
-    UploadValidator validator = new UploadValidator(replica, role);
-    Uploads uploads = new Uploads(replica, validator, children);
     RosterUpdates rosters = new RosterUpdates(replica, role);
     closers.push(rosters::close);
     HealthMonitor health = new HealthMonitor(replica, role, children);
@@ -130,7 +126,7 @@ public final class AggregatorNode implements AutoCloseable {
     statusHandlers.bindMethods(binder);
     var marshaller = new UploadChunkMarshaller();
     new TransferHandlers(
-            replica, authorizer, children, validator, uploads, new Downloads(replica, files))
+            replica, authorizer, children, role, new Downloads(replica, files))
         .bindMethods(binder, marshaller);
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);

@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import org.nareva.protocol.config.Roster;
 import com.google.protobuf.ByteString;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
@@ -36,7 +37,6 @@ import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.HeaderBatchReply;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.PublishRequest;
-import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.Reservation;
@@ -49,11 +49,9 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
 import org.nareva.protocol.v1.VersionReply;
 import org.nareva.protocol.v1.VersionRequest;
-import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Forwarding;
 import org.nareva.transport.MemberChannel;
-import org.nareva.transport.Refusals;
 
 /**
  * The gRPC client of one aggregator group. After {@link #close}, or once a roster has moved the
@@ -157,7 +155,9 @@ public final class GroupClient implements Upstream {
   @Override
   public Receipt deliver(Offer offer, Path payload) throws IOException, InterruptedException {
     Operation operation = createOperation("Upload", Operation.NO_TIMEOUT);
-    return operation.callLeader(target -> reserveAndUpload(operation, target, offer, payload));
+    // Every national replica checks every summary, and they all arrive within about a second.
+    boolean copiesToFollowers = groupId.equals(Roster.NATIONAL_GROUP);
+    return operation.callLeader(new Delivery(offer, payload, copiesToFollowers, operation::recordProgress)::sendTo);
   }
 
   @Override
@@ -353,39 +353,6 @@ public final class GroupClient implements Upstream {
       failure = e.getRefusal().getDetail();
     }
     throw Status.DATA_LOSS.withDescription(failure).asException();
-  }
-
-  private Receipt reserveAndUpload(Operation operation, Target target, Offer offer, Path payload)
-      throws IOException, StatusException, InterruptedException {
-    Reservation reservation =
-        ReplicaCall.callUnary(
-            target, AggregatorGrpc.getReserveMethod(), offer, Duration.ZERO, UNARY_TIMEOUT);
-    Receipt receipt =
-        reservation.hasReceipt()
-            ? reservation.getReceipt()
-            : uploadPayload(operation, target, offer, payload, reservation.getOffset());
-    if (receipt.getRound() != offer.getRound()
-        || !receipt.getPayload().equals(offer.getPayload())) {
-      throw new RefusedException(
-          Reason.MALFORMED, "the receipt does not match the offer of round " + offer.getRound());
-    }
-    return receipt;
-  }
-
-  private static Receipt uploadPayload(
-      Operation operation, Target target, Offer offer, Path payload, long offset)
-      throws IOException, StatusException, InterruptedException {
-    try {
-      return Transfers.uploadPayload(target, offer, payload, offset, operation::recordProgress);
-    } catch (StatusException failure) {
-      // A group answers a first hash mismatch with WRONG_OFFSET, and a second with HASH_MISMATCH.
-      Reason reason = Refusals.find(failure).map(RefusedException::getReason).orElse(null);
-      if ((reason == Reason.WRONG_OFFSET || reason == Reason.HASH_MISMATCH)
-          && !BlobId.compute(payload).equals(Blobs.toId(offer.getPayload()))) {
-        throw new IOException(payload + " does not have the offered hash", failure);
-      }
-      throw failure;
-    }
   }
 
   private <Q, R> R callLeader(

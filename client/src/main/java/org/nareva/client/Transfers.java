@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import io.grpc.MethodDescriptor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -37,7 +38,7 @@ final class Transfers {
    * Uploads {@code payload} from {@code startOffset}, running {@code onProgress} for each chunk.
    */
   static Receipt uploadPayload(
-      Target target, Offer offer, Path payload, long startOffset, Runnable onProgress)
+      Target target, MethodDescriptor<UploadChunk, Receipt> method, Offer offer, Path payload, long startOffset, Runnable onProgress)
       throws IOException, StatusException, InterruptedException {
     long size = offer.getPayload().getSize();
     if (startOffset < 0 || startOffset > size) {
@@ -49,10 +50,12 @@ final class Transfers {
             "%s has %d bytes, expected %d".formatted(payload, file.length(), size));
       }
       file.seek(startOffset);
-      try (var call = new ReplicaCall<>(target, AggregatorGrpc.getUploadMethod(), STREAM_TIMEOUT)) {
+      try (var call = new ReplicaCall<>(target, method, STREAM_TIMEOUT)) {
+        // A call that is ready serializes a request before it returns, so one array suffices.
+        byte[] buffer = new byte[(int) Math.min(CHUNK_SIZE, size)];
         boolean open;
         do {
-          open = call.sendRequest(readChunk(file, offer));
+          open = call.sendRequest(readChunk(file, offer, buffer));
           if (open) {
             onProgress.run();
           }
@@ -103,17 +106,14 @@ final class Transfers {
     }
   }
 
-  /**
-   * Each chunk gets its own array, because a message is immutable and an interceptor may keep it.
-   */
-  private static UploadChunk readChunk(RandomAccessFile file, Offer offer) throws IOException {
+  private static UploadChunk readChunk(RandomAccessFile file, Offer offer, byte[] buffer) throws IOException {
     long offset = file.getFilePointer();
-    byte[] data = new byte[(int) Math.min(CHUNK_SIZE, offer.getPayload().getSize() - offset)];
-    file.readFully(data);
+    int length = (int) Math.min(buffer.length, offer.getPayload().getSize() - offset);
+    file.readFully(buffer, 0, length);
     return UploadChunk.newBuilder()
         .setRound(offer.getRound())
         .setOffset(offset)
-        .setData(UnsafeByteOperations.unsafeWrap(data))
+        .setData(UnsafeByteOperations.unsafeWrap(buffer, 0, length))
         .build();
   }
 

@@ -26,6 +26,9 @@ public interface PayloadWriter extends AutoCloseable {
    */
   Path finish() throws IOException;
 
+  /** After {@link #finish}, waits until a majority has fsynced the payload. */
+  void awaitMajority() throws IOException;
+
   /** Keeps the prefix of an unfinished upload. */
   @Override
   void close();

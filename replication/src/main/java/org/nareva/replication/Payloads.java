@@ -2,7 +2,6 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -18,14 +17,17 @@ public interface Payloads {
   /** Extends every read and the background repair to {@code fallback}. */
   void setFallback(Fallback fallback);
 
-  /**
-   * Resumes at the longest prefix held here or at a reachable peer, and supersedes an earlier
-   * writer of {@code id}.
-   */
+  /** Resumes at the local prefix, and supersedes an earlier writer of {@code id}. */
   PayloadWriter openWriter(BlobId id) throws IOException;
 
-  /** Returns the length of the longest prefix held here or at a reachable peer. */
-  long getResumeOffset(BlobId id) throws IOException;
+  /**
+   * As {@link #openWriter}, on any replica, for an uploader that sends the payload to each of them.
+   * The leader pushes only what a follower lacks at the end, and never blocks a write.
+   */
+  PayloadWriter openDirectWriter(BlobId id) throws IOException;
+
+  /** Extends the local prefix to the longest among a majority, and returns its length. */
+  long fetchLongestPrefix(BlobId id) throws IOException;
 
   /**
    * Stores content locally. It is kept until a command that names it is applied, until {@link
@@ -51,12 +53,6 @@ public interface Payloads {
 
   /** Returns whether a complete local copy exists, without verifying it. */
   boolean contains(BlobId id);
-
-  /**
-   * Returns the peers to which an open upload is pushed directly. A command whose payloads have
-   * different targets commits later, since a follower needs all of them.
-   */
-  Set<String> getPushTargets(BlobId id);
 
   /** Deletes a rejected upload, unless it is in use or a pending log entry names it. */
   void discard(BlobId id);

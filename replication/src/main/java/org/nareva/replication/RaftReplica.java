@@ -1,5 +1,8 @@
 package org.nareva.replication;
 
+import org.nareva.replication.payloads.PushBarrier;
+import org.nareva.replication.consensus.RaftNode;
+import org.nareva.replication.consensus.PayloadHooks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,23 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.consensus.EntryFormat;
-import org.nareva.replication.consensus.PayloadHooks;
-import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.RaftSettings;
-import org.nareva.replication.payloads.AppendAdmission;
 import org.nareva.replication.payloads.BlobStore;
 import org.nareva.replication.payloads.PayloadBacklog;
 import org.nareva.replication.payloads.PayloadMaintenance;
-import org.nareva.replication.payloads.PayloadRelays;
 import org.nareva.replication.payloads.PayloadService;
 import org.nareva.replication.payloads.ReplicatedPayloads;
 import org.nareva.replication.peers.PeerMethod;
@@ -37,13 +32,7 @@ import org.slf4j.LoggerFactory;
 /** Wires consensus, the payload store and the network together, and owns their life cycle. */
 final class RaftReplica implements ReplicaGroup, PayloadHooks {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
-  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
   private static final int ENTRY_OVERHEAD = 1024;
-  private static final int MAX_PARALLEL_FETCHES = 8;
-
-  /** Bounds what a follower may have to fetch before a new leader can commit. */
-  private static final int MAX_UNCOMMITTED_PAYLOAD_BYTES = 32 << 20;
 
   private final GroupConfig config;
   private final Deque<AutoCloseable> resources;
@@ -51,13 +40,12 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   private final PeerNetwork network;
   private final ReplicatedPayloads payloads;
   private final PayloadBacklog backlog;
-  private final AppendAdmission admission;
   private final HealthProbes health;
   private final RaftNode node;
 
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final AtomicBoolean stopping = new AtomicBoolean();
-  private final Semaphore uncommittedBytes = new Semaphore(MAX_UNCOMMITTED_PAYLOAD_BYTES, true);
+
 
   @FunctionalInterface
   private interface Step {
@@ -89,25 +77,19 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     network = new PeerNetwork(config);
     resources.push(network);
     health = new HealthProbes(config, network);
-    payloads = new ReplicatedPayloads(store, network.getPeers(), config, this::isLeader);
+    payloads = new ReplicatedPayloads(store, network.getPeers(), config, this::getLeaderTerm);
     resources.push(payloads::close);
     node = new RaftNode(config, network, application, this, this::handleFatalError);
     resources.push(node);
     resources.push(network); // Again, so that no call reaches Ratis while it closes.
-    backlog =
-        new PayloadBacklog(
-            store,
-            network.getPeers(),
-            config.getMajority(),
-            node.getState(),
-            application.getArchive());
-    admission = new AppendAdmission(store, network.getPeers());
+    backlog = new PayloadBacklog(store, network.getPeers(), config.getMajority(), node.getState(), application);
   }
 
   private void startServices() throws IOException {
     Map<PeerMethod, PeerNetwork.Handler> handlers = node.start();
-    PayloadService payloadService =
-        new PayloadService(store, network, new PayloadRelays(store, this::getTerm));
+    var payloadService = new PayloadService(store);
+    var barrier = new PushBarrier(config.selfId(), node, network, payloads);
+    handlers.put(PeerMethod.LIST_PUSHES, _ -> barrier.listPushes());
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
     handlers.put(PeerMethod.PUSH_PAYLOAD, payloadService);
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
@@ -117,38 +99,10 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
       LOGGER.warn(
           "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
     }
-    startThread(Thread.ofVirtual(), "catch-up", this::runCatchUp);
-    PayloadMaintenance maintenance =
-        new PayloadMaintenance(store, payloads, backlog, node.getLog());
-    // A full disk must be able to free space for the catch-up.
-    startMaintenance("deletion", node::hasAppliedMark, maintenance::deleteUnused);
-    // A follower's backlog delays no commit, so it leaves the bandwidth to the pushes.
-    startMaintenance(
-        "repair",
-        this::isReady,
-        () -> maintenance.repairPayloads(isLeader() ? MAX_PARALLEL_FETCHES : 1));
-    startMaintenance("scrub", this::isReady, maintenance::scrubPayloads);
-  }
-
-  /** Fetches before the mark is applied too, since a leader may need this replica's vote first. */
-  private void runCatchUp() throws InterruptedException {
-    while (!node.isReady()) {
-      boolean markApplied = node.hasAppliedMark();
-      try {
-        long absentCount = backlog.fetchMissing(MAX_PARALLEL_FETCHES);
-        if (markApplied) {
-          if (absentCount > 0) {
-            LOGGER.warn(
-                "{}: {} payloads in use are on no answering peer", config.selfId(), absentCount);
-          }
-          node.markReady();
-        }
-        Thread.sleep(PROBE_INTERVAL);
-      } catch (IOException e) {
-        LOGGER.warn("{}: cannot catch up yet: {}", config.selfId(), e.getMessage());
-        Thread.sleep(MAINTENANCE_INTERVAL);
-      }
-    }
+    var maintenance = new PayloadMaintenance(config.selfId(), store, payloads, backlog, barrier, node);
+    startThread("repair", maintenance::runRepair);
+    startThread("deletion", maintenance::runDeletion);
+    startThread("scrub", maintenance::runScrub);
   }
 
   @Override
@@ -161,43 +115,9 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     return backlog.findMissing().size();
   }
 
-  @Override
-  public void handleApplied(List<BlobId> ids) {
-    ids.forEach(store::endLease);
-  }
-
-  @Override
-  public AppendEntriesReplyProto admitEntries(
-      AppendEntriesRequestProto request,
-      CheckedFunction<AppendEntriesRequestProto, AppendEntriesReplyProto, IOException> append)
-      throws IOException {
-    try (BlobStore.Pins _ = admission.acquirePins(request)) {
-      var entries = request.getEntriesList().subList(0, admission.countAdmissible(request));
-      return append.apply(request.toBuilder().clearEntries().addAllEntries(entries).build());
-    }
-  }
-
-  private void startMaintenance(String name, BooleanSupplier condition, Step step) {
-    startThread(
-        Thread.ofVirtual(),
-        name,
-        () -> {
-          while (!stopping.get()) {
-            Thread.sleep(MAINTENANCE_INTERVAL);
-            try {
-              if (condition.getAsBoolean()) {
-                step.run();
-              }
-            } catch (IOException e) {
-              LOGGER.warn("{}: payload {} failed: {}", config.selfId(), name, e.toString());
-            }
-          }
-        });
-  }
-
-  private void startThread(Thread.Builder builder, String name, Step body) {
+  private void startThread(String name, Step body) {
     Thread thread =
-        builder
+        Thread.ofVirtual()
             .name(config.selfId() + "-" + name)
             .start(
                 () -> {
@@ -216,37 +136,21 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
 
   @Override
   public CompletableFuture<byte[]> propose(byte[] command, List<BlobId> payloadIds) {
-    List<BlobId> ids = List.copyOf(payloadIds);
-    ByteString data = EntryFormat.encode(command, ids);
+    ByteString data = EntryFormat.encode(command);
     if (data.size() > RaftSettings.MAX_ENTRY_SIZE - ENTRY_OVERHEAD) {
       return CompletableFuture.failedFuture(
           new IOException("an entry of " + data.size() + " bytes exceeds the limit of 4 MiB"));
     }
-    long term = getTerm();
-    if (!isLeader()) {
+    long term = getLeaderTerm();
+    if (term < 0) {
       return CompletableFuture.failedFuture(
           new NotLeaderException(config.selfId() + " is not the leader"));
     }
-    BlobStore.Pins pins = store.acquirePins(ids);
+    BlobStore.Pins pins = store.acquirePins(payloadIds);
     return Futures.startTask(
         () -> {
           try (pins) {
-            payloads.replicateToMajority(pins);
-            int permits =
-                Math.clamp(
-                    ids.stream().mapToLong(BlobId::size).sum(), 0, MAX_UNCOMMITTED_PAYLOAD_BYTES);
-            if (permits > 0) {
-              uncommittedBytes.acquire(permits);
-            }
-            try {
-              return node.getCalls()
-                  .commitEntry(data, term, health::reportSlowStep)
-                  .getMessage()
-                  .getContent()
-                  .toByteArray();
-            } finally {
-              uncommittedBytes.release(permits);
-            }
+            return payloads.commitWithCopies(pins, term, () -> node.getCalls().commitEntry(data, term, health::reportSlowStep)).getMessage().getContent().toByteArray();
           }
         });
   }
@@ -266,6 +170,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   @Override
   public boolean isLeader() {
     return isReady() && node.isLeader();
+  }
+
+  private long getLeaderTerm() {
+    long term = getTerm();
+    return isLeader() ? term : -1;
   }
 
   @Override

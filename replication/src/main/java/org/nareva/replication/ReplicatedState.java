@@ -32,6 +32,14 @@ public interface ReplicatedState {
     return Set.of();
   }
 
+  /**
+   * Returns how long a follower waits before it fetches a payload in use. Until then only a majority
+   * may have it. The archive's payloads are fetched at once.
+   */
+  default Duration getBackgroundCopyDelay() {
+    return Duration.ofMinutes(1);
+  }
+
   /** Returns further payloads in use. It is called once, and the state updates the result. */
   default PayloadArchive getArchive() {
     return new PayloadArchive();

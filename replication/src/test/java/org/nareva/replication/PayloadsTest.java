@@ -110,7 +110,7 @@ class PayloadsTest {
         oldLeader.stop();
       }
       Node newLeader = cluster.awaitLeader();
-      assertThat(behind.getPayloads().getResumeOffset(ID))
+      assertThat(behind.getPayloads().fetchLongestPrefix(ID))
           .isBetween(3_000_000L - 512 * 1024, 3_000_000L);
       try (PayloadWriter writer = behind.getPayloads().openWriter(ID)) {
         assertThat(writer.getOffset()).isBetween(3_000_000L - 512 * 1024, 3_000_000L);
@@ -153,7 +153,7 @@ class PayloadsTest {
       }
       node.stop();
       node.start();
-      assertThat(node.getPayloads().getResumeOffset(ID)).isEqualTo(700_000);
+      assertThat(node.getPayloads().fetchLongestPrefix(ID)).isEqualTo(700_000);
       uploadContent(node, CONTENT);
     }
   }
@@ -172,7 +172,7 @@ class PayloadsTest {
                 }
               })
           .isInstanceOf(CorruptPayloadException.class);
-      assertThat(leader.getPayloads().getResumeOffset(ID)).isZero();
+      assertThat(leader.getPayloads().fetchLongestPrefix(ID)).isZero();
       assertThatThrownBy(leader.propose(USE_COMMAND, ID)::get)
           .hasCauseInstanceOf(IOException.class);
 
@@ -304,24 +304,17 @@ class PayloadsTest {
   }
 
   @Test
-  void uncommittedEntryWaitsForUnreachableCopyButNotForLostPayload() throws Exception {
+  void entryWhosePayloadIsLostDoesNotStopTheGroup() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       cluster.nodes.forEach(Node::stop);
       Node holder = cluster.nodes.getFirst();
-      Node unreachable = cluster.nodes.getLast();
-      Node follower = cluster.nodes.get(1);
-      // The entry is in one log, as after a crash before replication. Its payload is on no disk.
-      TestLogs.appendEntries(
-          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), List.of(ID)), 1);
+      TestLogs.appendEntries(holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8)), 1);
       holder.start(true);
-      follower.start(true);
-      TestCluster.assertRemainsTrue(
-          () -> !holder.state.getCommands().contains(USE_COMMAND), TestCluster.ELECTION_WINDOW);
+      cluster.nodes.get(1).start(true);
 
-      unreachable.start();
       assertThat(cluster.commit("later").state.getCommands()).contains(USE_COMMAND);
-      assertThatThrownBy(() -> holder.getPayloads().getVerified(ID))
-          .isInstanceOf(IOException.class);
+      assertThat(holder.group.hasAllPayloads()).isFalse();
+      assertThatThrownBy(() -> holder.getPayloads().getVerified(ID)).isInstanceOf(IOException.class);
     }
   }
 
@@ -336,24 +329,21 @@ class PayloadsTest {
   }
 
   @Test
-  void followerAcknowledgesNoUncommittedEntryWhosePayloadItCannotStore() throws Exception {
+  void commandIsNotCommittedWhileNoFollowerCanStoreItsPayload() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      cluster.nodes.forEach(Node::stop);
-      Node holder = cluster.nodes.getFirst();
-      Node failing = cluster.nodes.getLast();
-      // The entry and its payload are on one disk, as after a wipe between the push and the append.
-      TestLogs.appendEntries(
-          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), List.of(ID)), 1);
-      Files.write(holder.getPayloadFile(ID), CONTENT);
-      failing.start(true);
-      setUploadsWritable(failing, false);
-      holder.start(true);
+      Node leader = cluster.awaitLeader();
+      for (Node follower : cluster.getOthers(leader)) {
+        setUploadsWritable(follower, false);
+      }
+      leader.getPayloads().put(output -> output.write(CONTENT));
+      var proposal = leader.propose(USE_COMMAND, ID);
       TestCluster.assertRemainsTrue(
-          () -> !holder.state.getCommands().contains(USE_COMMAND), TestCluster.ELECTION_WINDOW);
+          () -> !leader.state.getCommands().contains(USE_COMMAND), TestCluster.ELECTION_WINDOW);
 
-      setUploadsWritable(failing, true);
-      holder.awaitCommand(USE_COMMAND);
-      assertThat(failing.getPayloadFile(ID)).hasBinaryContent(CONTENT);
+      Node repaired = cluster.getOthers(leader).getFirst();
+      setUploadsWritable(repaired, true);
+      proposal.get();
+      assertThat(repaired.getPayloadFile(ID)).hasBinaryContent(CONTENT);
     }
   }
 

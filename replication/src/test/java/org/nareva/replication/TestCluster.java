@@ -37,6 +37,7 @@ public final class TestCluster implements AutoCloseable {
 
   final List<Node> nodes = new ArrayList<>();
   private final Path directory;
+  private Duration backgroundCopyDelay = Duration.ZERO;
 
   // Ratis registers its metrics by group and replica id, once for the whole process.
   private final String groupId = UUID.randomUUID().toString();
@@ -83,7 +84,7 @@ public final class TestCluster implements AutoCloseable {
       try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         freePort = socket.getLocalPort();
       }
-      state = new TestState();
+      state = new TestState(backgroundCopyDelay);
       group =
           ReplicaGroup.start(
               new GroupConfig(
@@ -162,7 +163,12 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public static TestCluster start(Path directory, int size) throws Exception {
+    return start(directory, size, Duration.ZERO);
+  }
+
+  static TestCluster start(Path directory, int size, Duration backgroundCopyDelay) throws Exception {
     TestCluster cluster = new TestCluster(directory, size);
+    cluster.backgroundCopyDelay = backgroundCopyDelay;
     for (Node node : cluster.nodes) {
       node.start();
     }

@@ -1,13 +1,13 @@
 package org.nareva.replication;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.storage.BlobId;
 
@@ -25,6 +25,17 @@ final class TestState implements ReplicatedState {
   private final Set<BlobId> inUse = new HashSet<>();
   private final Set<BlobId> reserved = new HashSet<>();
   private final PayloadArchive archive = new PayloadArchive();
+
+  private final Duration backgroundCopyDelay;
+
+  TestState(Duration backgroundCopyDelay) {
+    this.backgroundCopyDelay = backgroundCopyDelay;
+  }
+
+  @Override
+  public Duration getBackgroundCopyDelay() {
+    return backgroundCopyDelay;
+  }
 
   static String formatCommand(String verb, BlobId id) {
     return verb + " " + id.hash() + " " + id.size();

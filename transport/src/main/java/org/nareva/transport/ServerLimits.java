@@ -15,7 +15,7 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   static final int FLOW_CONTROL_WINDOW = 1 << 20;
 
   /**
-   * A region buffers this for each of 128 uploads when its disk or network is the bottleneck. gRPC
+   * A region buffers this for each upload that is paused, or waits for a disk or a follower. gRPC
    * renews a window when half is used, so a site with a round trip of 30 ms gets 70 Mbit/s or more.
    */
   private static final int REGIONAL_FLOW_CONTROL_WINDOW = 512 << 10;
@@ -26,7 +26,8 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   /** Over all of one site's connections, including lost ones that keepalive has yet to close. */
   static final int MAX_CALLS_PER_SITE = 32;
 
-  static int getFlowControlWindow(Role role) {
+  /** Returns the unread bytes that a server of {@code role} buffers for one call. */
+  public static int getFlowControlWindow(Role role) {
     return role == Role.REGION ? REGIONAL_FLOW_CONTROL_WINDOW : NATIONAL_FLOW_CONTROL_WINDOW;
   }
 

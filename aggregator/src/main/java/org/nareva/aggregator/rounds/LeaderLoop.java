@@ -14,7 +14,6 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.transfers.RunningSum;
-import org.nareva.aggregator.transfers.Uploads;
 import org.nareva.aggregator.unmasking.WarmUp;
 
 /**
@@ -32,7 +31,6 @@ public final class LeaderLoop implements AutoCloseable {
   private final LocalReplica replica;
   private final TierRole role;
   private final RunningSum sum;
-  private final Uploads uploads;
   private final WarmUp warmUp;
   private final ChildMonitor children;
   private final Subscriptions subscriptions;
@@ -49,7 +47,6 @@ public final class LeaderLoop implements AutoCloseable {
     this.replica = replica;
     this.role = role;
     this.sum = sum;
-    this.uploads = uploads;
     warmUp = new WarmUp(replica);
     this.children = children;
     this.subscriptions = subscriptions;

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.transfers;
 
+import org.nareva.aggregator.rounds.TierRole;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
@@ -31,14 +32,13 @@ public final class TransferHandlers {
       LocalReplica replica,
       Authorizer authorizer,
       ChildMonitor children,
-      UploadValidator validator,
-      Uploads uploads,
+      TierRole role,
       Downloads downloads) {
     this.replica = replica;
     this.authorizer = authorizer;
     this.children = children;
-    this.validator = validator;
-    this.uploads = uploads;
+    validator = new UploadValidator(replica, role);
+    uploads = new Uploads(replica, validator, children::recordActivity);
     this.downloads = downloads;
   }
 
@@ -47,16 +47,18 @@ public final class TransferHandlers {
         AggregatorGrpc.getReserveMethod(),
         offer -> validator.reserveOffer(authorizer.requireChildAtLeader(), offer));
     binder.bindMethod(
-        marshaller.getUploadMethod(), ServerCalls.asyncClientStreamingCall(this::upload));
+        marshaller.attachTo(AggregatorGrpc.getUploadMethod()), ServerCalls.asyncClientStreamingCall(response -> uploads.openStream(authorizer.requireChildAtLeader(), response, /* isCopy= */ false)));
+    if (replica.tier == Tier.NATIONAL) {
+      binder.bindMethod(
+        marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()), ServerCalls.asyncClientStreamingCall(this::receiveCopy));
+    }
     binder.bindMethod(
         AggregatorGrpc.getDownloadMethod(), ServerCalls.asyncServerStreamingCall(this::download));
   }
 
-  private StreamObserver<UploadChunk> upload(StreamObserver<Receipt> response) {
-    String childId = authorizer.requireChildAtLeader();
-    // With a handler, replying to a cancelled call is a no-op instead of an exception.
-    ((ServerCallStreamObserver<Receipt>) response).setOnCancelHandler(() -> {});
-    return uploads.openStream(childId, response);
+  private StreamObserver<UploadChunk> receiveCopy(StreamObserver<Receipt> response) {
+    String regionId = Callers.require(caller -> caller.role() == Role.REGION).group();
+    return uploads.openStream(regionId, response, /* isCopy= */ true);
   }
 
   private void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {

@@ -38,9 +38,8 @@ public final class UploadChunkMarshaller
   @SuppressWarnings("ThreadLocalUsage") // Each value is removed after its message.
   private final ThreadLocal<byte @Nullable []> currentArray = new ThreadLocal<>();
 
-  /** Returns the {@code Upload} method with this marshaller for its requests. */
-  MethodDescriptor<UploadChunk, Receipt> getUploadMethod() {
-    var upload = AggregatorGrpc.getUploadMethod();
+  /** Returns {@code upload} with this marshaller for its requests. */
+  MethodDescriptor<UploadChunk, Receipt> attachTo(MethodDescriptor<UploadChunk, Receipt> upload) {
     return upload.toBuilder(this, upload.getResponseMarshaller()).build();
   }
 

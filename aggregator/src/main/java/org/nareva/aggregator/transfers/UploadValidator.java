@@ -1,5 +1,6 @@
 package org.nareva.aggregator.transfers;
 
+import org.nareva.replication.PayloadWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +31,7 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.storage.BlobId;
 
 /** Checks a child's offer and payload, and commits the reservation, acceptance or rejection. */
-public final class UploadValidator {
+final class UploadValidator {
   /** A summary's verification mostly waits for the key holders. */
   private static final int NATIONAL_PERMIT_COUNT = 32;
 
@@ -40,7 +41,7 @@ public final class UploadValidator {
   private final LocalReplica replica;
   private final TierRole role;
 
-  public UploadValidator(LocalReplica replica, TierRole role) {
+  UploadValidator(LocalReplica replica, TierRole role) {
     this.replica = replica;
     this.role = role;
     verificationPermits =
@@ -65,7 +66,7 @@ public final class UploadValidator {
     Child child = Rounds.getChild(round, childId);
     boolean repeated = Rounds.hasReserved(child, offer) && !child.hasRefusal();
     // Only a repeated reservation can have bytes; the upload's first chunk corrects a wrong guess.
-    long offset = repeated ? replica.getPayloads().getResumeOffset(getPayloadId(offer)) : 0;
+    long offset = repeated ? replica.getPayloads().fetchLongestPrefix(getPayloadId(offer)) : 0;
     if (!repeated) {
       commitOffer(round, child, offer);
     } else if (offset == 0) {
@@ -92,9 +93,10 @@ public final class UploadValidator {
     }
   }
 
-  /** Verifies a complete payload whose hash matches its offer, and commits its acceptance. */
-  Receipt acceptPayload(Round round, Child child, Path payload)
+  /** Finishes and verifies an upload, and commits its acceptance. */
+  Receipt acceptPayload(Round round, Child child, PayloadWriter writer)
       throws IOException, InterruptedException {
+    Path payload = writer.finish();
     Offer offer = child.getOffer();
     RoundSpec spec = replica.getSpec(round.getSpec());
     List<Header> headers = SiteHeader.parseAll(offer.getHeadersList());
@@ -106,6 +108,7 @@ public final class UploadValidator {
     } finally {
       verificationPermits.release();
     }
+    writer.awaitMajority(); // Here, so that the other commands of a batch do not wait for it.
     replica.commit(
         Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build(),
         List.of(getPayloadId(offer)));

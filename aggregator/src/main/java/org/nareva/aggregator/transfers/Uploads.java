@@ -1,42 +1,57 @@
 package org.nareva.aggregator.transfers;
 
-import io.grpc.stub.StreamObserver;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
-import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.rounds.ChildMonitor;
-import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.v1.Child;
-import org.nareva.aggregator.v1.Round;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.nareva.storage.BlobId;
 import org.nareva.client.Blobs;
-import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.Phase;
+import org.nareva.aggregator.v1.Child;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.nareva.replication.CorruptPayloadException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import org.nareva.aggregator.group.LocalReplica;
+import java.util.Map;
+import org.nareva.replication.NotLeaderException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import org.nareva.replication.PayloadWriter;
+import org.nareva.replication.Payloads;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
-import org.nareva.protocol.v1.UploadChunk;
-import org.nareva.replication.CorruptPayloadException;
-import org.nareva.replication.NotLeaderException;
-import org.nareva.replication.PayloadWriter;
 import org.nareva.transport.Refusals;
+import org.nareva.protocol.RefusedException;
+import org.nareva.aggregator.state.Rounds;
+import io.grpc.stub.ServerCallStreamObserver;
 import org.nareva.transport.ServerLimits;
+import org.nareva.aggregator.group.Signal;
+import io.grpc.stub.StreamObserver;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.v1.Phase;
 
 /**
  * The upload streams in progress: at most one for each child and {@link #MAX_STREAMS} in all. A
  * stream buffers one flow-control window, so memory does not grow with the number of children.
  */
-public final class Uploads {
-  private static final int MAX_STREAMS = 128;
+final class Uploads {
+  private static final int MAX_STREAMS = 160;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PAUSE_CHECK_INTERVAL = Duration.ofMillis(50);
 
-  private record OpenUpload(Round round, Child child, PayloadWriter writer) {}
+  /** A region sends its copies while the leader is still committing the reservation. */
+  private static final Duration COPY_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
+
+  private record OpenUpload(Round round, Child child, PayloadWriter writer) {
+    long getSize() {
+      return child.getOffer().getPayload().getSize();
+    }
+  }
 
   @FunctionalInterface
   private interface Step {
@@ -45,112 +60,150 @@ public final class Uploads {
 
   private final LocalReplica replica;
   private final UploadValidator validator;
-  private final ChildMonitor children;
-  private final Map<String, Stream> streams = new ConcurrentHashMap<>();
+  private final Consumer<String> activityListener;
+  private final UploadScheduler<UploadStream> scheduler;
+  private final Map<String, UploadStream> streams = new HashMap<>();
+  private boolean isMonitoring;
 
   /** For each child, the last round in which its bytes did not match their hash. */
   private final Map<String, Long> mismatchRounds = new ConcurrentHashMap<>();
 
-  public Uploads(LocalReplica replica, UploadValidator validator, ChildMonitor children) {
+  /** {@code activityListener} receives a child's id for each of its chunks. */
+  Uploads(LocalReplica replica, UploadValidator validator, Consumer<String> activityListener) {
     this.replica = replica;
     this.validator = validator;
-    this.children = children;
+    this.activityListener = activityListener;
+    scheduler =
+        new UploadScheduler<>(ServerLimits.getFlowControlWindow(replica.config.getSelf().role()));
   }
 
-  StreamObserver<UploadChunk> openStream(String childId, StreamObserver<Receipt> response) {
-    Stream stream = new Stream(childId, response);
-    Stream previous;
-    synchronized (streams) {
-      if (streams.size() >= MAX_STREAMS && !streams.containsKey(childId)) {
-        throw new RefusedException(Reason.BUSY, MAX_STREAMS + " uploads are in progress");
-      }
-      previous = streams.put(childId, stream);
-    }
+  /** A copy is only stored, so that the leader need not push it. Its receipt is empty. */
+  StreamObserver<UploadChunk> openStream(
+      String childId, StreamObserver<Receipt> response, boolean isCopy) {
+    var stream = new UploadStream(childId, (ServerCallStreamObserver<Receipt>) response, isCopy);
+    // With a handler, replying to a cancelled call is a no-op instead of an exception.
+    stream.response.setOnCancelHandler(() -> {});
+    stream.response.disableAutoRequest();
+    UploadStream previous = addStream(stream);
     if (previous != null) {
-      // The previous stream may be in the middle of a step, which this one must not wait for.
-      Thread.startVirtualThread(
-          () ->
-              previous.runStep(
-                  () -> previous.sendRefusal(Reason.BUSY, "superseded by a newer upload")));
+      previous.sendRefusal(new RefusedException(Reason.BUSY, "superseded by a newer upload"));
     }
+    stream.response.request(1);
     return stream;
   }
 
-  /** Ends the streams that are idle, or that can no longer be accepted here. Does not block. */
-  public void abortStale() {
-    streams.values().forEach(Stream::abortIfStale);
+  private synchronized @Nullable UploadStream addStream(UploadStream stream) {
+    if (streams.containsKey(stream.childId) ? stream.isCopy : streams.size() >= MAX_STREAMS) {
+      throw new RefusedException(Reason.BUSY, streams.size() + " uploads are in progress");
+    }
+    if (!isMonitoring) {
+      isMonitoring = true;
+      Thread.ofVirtual().name("upload-monitor").start(this::monitorStreams);
+    }
+    return streams.put(stream.childId, stream);
   }
 
-  private final class Stream implements StreamObserver<UploadChunk> {
-    private final String childId;
-    private final StreamObserver<Receipt> response;
-    private final ReentrantLock lock = new ReentrantLock();
-    private @Nullable OpenUpload upload;
-    private long lastActiveNanos = System.nanoTime();
-    private long nextOffset;
-    private boolean ended;
+  private synchronized void removeStream(UploadStream stream) {
+    streams.remove(stream.childId, stream);
+    scheduler.removeUpload(stream);
+  }
 
-    Stream(String childId, StreamObserver<Receipt> response) {
+  private synchronized List<UploadStream> listStreamsOrStopMonitor() {
+    isMonitoring = !streams.isEmpty();
+    return List.copyOf(streams.values());
+  }
+
+  private void monitorStreams() {
+    try {
+      while (true) {
+        Signal.Subscription change = replica.applied.viewChanged.subscribe();
+        List<UploadStream> openStreams = listStreamsOrStopMonitor();
+        if (openStreams.isEmpty()) {
+          return;
+        }
+        openStreams.forEach(stream -> stream.runStep(stream::requireUseful));
+        resumeUploads();
+        change.await(scheduler.hasPausedUploads() ? PAUSE_CHECK_INTERVAL : IDLE_CHECK_INTERVAL);
+      }
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("nothing interrupts the upload monitor", e);
+    }
+  }
+
+  private void resumeUploads() {
+    scheduler.resumeUploads(System.nanoTime()).forEach(stream -> stream.response.request(1));
+  }
+
+  /** gRPC serializes its callbacks. Any thread may end it, also while one is blocked on the disk. */
+  private final class UploadStream implements StreamObserver<UploadChunk> {
+    private final String childId;
+    private final ServerCallStreamObserver<Receipt> response;
+    private final boolean isCopy;
+    private final AtomicBoolean ended = new AtomicBoolean();
+    private volatile @Nullable OpenUpload upload;
+    private final long startNanos = System.nanoTime();
+    private volatile long lastChunkNanos = startNanos;
+    private volatile boolean isFinishing;
+    private long nextOffset;
+
+    UploadStream(String childId, ServerCallStreamObserver<Receipt> response, boolean isCopy) {
       this.childId = childId;
       this.response = response;
+      this.isCopy = isCopy;
     }
 
     @Override
     public void onNext(UploadChunk chunk) {
-      children.recordActivity(childId);
+      lastChunkNanos = System.nanoTime();
+      activityListener.accept(childId);
       runStep(() -> receiveChunk(chunk));
     }
 
     @Override
     public void onCompleted() {
+      isFinishing = true;
       runStep(this::finishUpload);
     }
 
     @Override
     public void onError(Throwable cause) {
-      runStep(this::release);
+      var _ = tryEnd();
     }
 
-    private void receiveChunk(UploadChunk chunk) throws IOException {
+    private void receiveChunk(UploadChunk chunk) throws IOException, InterruptedException {
       if (upload == null) {
-        Round round = replica.getRound();
-        Optional<Receipt> receipt = UploadValidator.findReceipt(round, chunk.getRound(), childId);
-        if (receipt.isPresent()) {
+        Optional<Receipt> receipt =
+            UploadValidator.findReceipt(replica.getRound(), chunk.getRound(), childId);
+        if (receipt.isPresent() && !isCopy) {
           sendReceipt(receipt.get());
           return;
         }
-        upload = openUpload(round, chunk.getRound());
+        upload = openUpload(chunk.getRound());
         nextOffset = chunk.getOffset();
-      }
-      PayloadWriter writer = upload.writer();
-      long size = upload.child().getOffer().getPayload().getSize();
-      int length = chunk.getData().size();
-      if (chunk.getRound() != upload.round().getNumber()
-          || chunk.getOffset() != nextOffset
-          || length > ServerLimits.MAX_UPLOAD_CHUNK_SIZE
-          || nextOffset < 0
-          || nextOffset > size - length) {
-        throw new RefusedException(
-            Reason.MALFORMED,
-            "chunk with offset=%d and length=%d does not continue a payload of size=%d"
-                .formatted(chunk.getOffset(), length, size));
-      }
-      if (nextOffset > writer.getOffset()) {
-        throw new RefusedException(
-            Reason.WRONG_OFFSET, "the group has only " + writer.getOffset() + " bytes");
-      }
-      int storedLength = (int) Math.min(length, writer.getOffset() - nextOffset);
-      for (ByteBuffer data : chunk.getData().substring(storedLength).asReadOnlyByteBufferList()) {
-        if (data.hasRemaining()) {
-          writer.write(data);
+        if (replica.tier == Tier.REGIONAL) {
+          scheduler.addUpload(this, 1 - (double) nextOffset / upload.getSize(), startNanos);
+        }
+        if (ended.get()) {
+          releaseResources();
         }
       }
-      nextOffset += length;
-      replica.listener.accept(
-          new AggregatorEvent.UploadProgressed(chunk.getRound(), childId, nextOffset, size));
+      writeChunk(upload, chunk);
+      long size = upload.getSize();
+      if (!isCopy) {
+        replica.listener.accept(
+            new AggregatorEvent.UploadProgressed(chunk.getRound(), childId, nextOffset, size));
+      }
+      if (scheduler.recordChunk(this, chunk.getData().size(), size - nextOffset, System.nanoTime())) {
+        response.request(1);
+      }
+      resumeUploads();
     }
 
-    private OpenUpload openUpload(Round round, long number) throws IOException {
+    private OpenUpload openUpload(long number) throws IOException, InterruptedException {
+      if (isCopy) {
+        replica.applied.stateChanged.waitUntil(() -> hasOffer(number), COPY_RESERVATION_TIMEOUT);
+      }
+      Round round = replica.getRound();
       Rounds.requireCollecting(round, number);
       Child child = Rounds.getChild(round, childId);
       if (child.hasRefusal()) {
@@ -159,102 +212,129 @@ public final class Uploads {
       if (!child.hasOffer()) {
         throw new RefusedException(Reason.NOT_RESERVED, childId + " has no reservation");
       }
+      BlobId id = Blobs.toId(child.getOffer().getPayload());
+      Payloads payloads = replica.getPayloads();
       return new OpenUpload(
           round,
           child,
-          replica.getPayloads().openWriter(Blobs.toId(child.getOffer().getPayload())));
+          replica.tier == Tier.NATIONAL ? payloads.openDirectWriter(id) : payloads.openWriter(id));
+    }
+
+    private boolean hasOffer(long number) {
+      Round round = replica.getRound();
+      return round.getNumber() == number && Rounds.getChild(round, childId).hasOffer();
+    }
+
+    /** Skips the bytes that this replica already has. */
+    private void writeChunk(OpenUpload open, UploadChunk chunk) throws IOException {
+      PayloadWriter writer = open.writer();
+      int length = chunk.getData().size();
+      if (chunk.getRound() != open.round().getNumber()
+          || chunk.getOffset() != nextOffset
+          || length > ServerLimits.MAX_UPLOAD_CHUNK_SIZE
+          || nextOffset < 0
+          || nextOffset > open.getSize() - length) {
+        throw new RefusedException(
+            Reason.MALFORMED,
+            "chunk with offset=%d and length=%d does not continue a payload of size=%d"
+                .formatted(chunk.getOffset(), length, open.getSize()));
+      }
+      if (nextOffset > writer.getOffset()) {
+        throw new RefusedException(
+            Reason.WRONG_OFFSET, "the group has only " + writer.getOffset() + " bytes");
+      }
+      int storedLength = (int) Math.min(length, writer.getOffset() - nextOffset);
+      if (storedLength < length) {
+        writer.write(chunk.getData().substring(storedLength).asReadOnlyByteBuffer());
+      }
+      nextOffset += length;
     }
 
     private void finishUpload() throws IOException, InterruptedException {
-      if (upload == null) {
+      OpenUpload open = upload;
+      if (open == null) {
         throw new RefusedException(Reason.MALFORMED, "the upload has no chunk");
       }
-      long number = upload.round().getNumber();
-      if (upload.writer().getOffset() < upload.child().getOffer().getPayload().getSize()) {
+      long number = open.round().getNumber();
+      if (open.writer().getOffset() < open.getSize()) {
         throw new RefusedException(Reason.WRONG_OFFSET, "the upload ended before its last byte");
       }
-      Path payload;
       try {
-        payload = upload.writer().finish();
+        if (isCopy) {
+          open.writer().finish();
+          sendReceipt(Receipt.getDefaultInstance());
+        } else {
+          sendReceipt(validator.acceptPayload(open.round(), open.child(), open.writer()));
+        }
       } catch (CorruptPayloadException e) {
         // The first mismatch may be this group's own stored prefix, so the child starts again.
-        Long previousRound = mismatchRounds.put(childId, number);
+        boolean isRepeated = !isCopy && Objects.equals(mismatchRounds.put(childId, number), number);
         String detail = "the uploaded bytes do not match the payload's hash";
-        throw previousRound != null && previousRound == number
+        throw isRepeated
             ? validator.rejectChild(
                 number, childId, new RefusedException(Reason.HASH_MISMATCH, detail))
             : new RefusedException(Reason.WRONG_OFFSET, detail);
       }
-      sendReceipt(validator.acceptPayload(upload.round(), upload.child(), payload));
     }
 
-    void abortIfStale() {
-      if (!lock.tryLock()) {
+    /** Refuses a stream that is idle, or that can no longer be accepted here. */
+    private void requireUseful() {
+      if (!isCopy) {
+        replica.requireLeader();
+      }
+      if (isFinishing) {
         return;
       }
-      try {
-        if (ended) {
-          return;
-        }
-        replica.requireLeader();
-        if (upload != null) {
-          // A sealed round still answers a child that it has accepted, so the child must ask again.
-          Round round = replica.getRound();
-          if (round.getNumber() != upload.round().getNumber()
-              || Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
-            throw new RefusedException(Reason.WRONG_OFFSET, "the round's list is sealed");
-          }
-        }
-        if (System.nanoTime() - lastActiveNanos > IDLE_TIMEOUT.toNanos()) {
-          sendRefusal(Reason.BUSY, "no chunk for " + IDLE_TIMEOUT.toSeconds() + " s");
-        }
-      } catch (RefusedException e) {
-        sendRefusal(e);
-      } finally {
-        lock.unlock();
+      // A sealed round still answers a child that it has accepted, so the child must ask again.
+      OpenUpload open = upload;
+      Round round = replica.getRound();
+      if (open != null
+          && (round.getNumber() != open.round().getNumber()
+              || Rounds.isAtLeast(round.getPhase(), isCopy ? Phase.PHASE_ENDED : Phase.PHASE_SEALED))) {
+        throw new RefusedException(Reason.WRONG_OFFSET, "the round's list is sealed");
+      }
+      if (System.nanoTime() - lastChunkNanos > IDLE_TIMEOUT.toNanos()) {
+        throw new RefusedException(Reason.BUSY, "no chunk for " + IDLE_TIMEOUT.toSeconds() + " s");
       }
     }
 
     private void runStep(Step step) {
-      lock.lock();
       try {
-        if (!ended) {
+        if (!ended.get()) {
           step.run();
-          lastActiveNanos = System.nanoTime();
         }
-      } catch (RefusedException | NotLeaderException e) {
-        sendRefusal(LocalReplica.convertToRefusal(e));
       } catch (IOException | InterruptedException | RuntimeException e) {
-        replica.listener.accept(new AggregatorEvent.StepFailed("Upload from " + childId, e));
+        if (!(ended.get() || e instanceof RefusedException || e instanceof NotLeaderException)) {
+          replica.listener.accept(new AggregatorEvent.StepFailed("Upload from " + childId, e));
+        }
         sendRefusal(LocalReplica.convertToRefusal(e));
-      } finally {
-        lock.unlock();
       }
     }
 
     private void sendReceipt(Receipt receipt) {
-      release();
-      response.onNext(receipt);
-      response.onCompleted();
-    }
-
-    private void sendRefusal(Reason reason, String detail) {
-      sendRefusal(new RefusedException(reason, detail));
+      if (tryEnd()) {
+        response.onNext(receipt);
+        response.onCompleted();
+      }
     }
 
     private void sendRefusal(RefusedException refusal) {
-      if (!ended) {
-        release();
+      if (tryEnd()) {
         response.onError(Refusals.toStatusException(refusal));
       }
     }
 
-    private void release() {
-      ended = true;
-      streams.remove(childId, this);
-      if (upload != null) {
-        upload.writer().close();
+    private boolean tryEnd() {
+      if (ended.getAndSet(true)) {
+        return false;
       }
+      releaseResources();
+      return true;
+    }
+
+    private void releaseResources() {
+      removeStream(this);
+      Optional.ofNullable(upload).ifPresent(open -> open.writer().close());
     }
   }
 }

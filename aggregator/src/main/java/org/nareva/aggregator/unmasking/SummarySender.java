@@ -1,5 +1,10 @@
 package org.nareva.aggregator.unmasking;
 
+import java.security.DigestOutputStream;
+import java.nio.file.Files;
+import java.security.MessageDigest;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.io.IOException;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
@@ -22,6 +27,9 @@ import org.nareva.storage.BlobId;
 
 /** Writes a sealed region's summary and delivers it to the national tier. */
 public final class SummarySender {
+  /** It is not fsynced, since any leader can write it again. */
+  private static final String FILE_NAME = "summary.tmp";
+
   private final LocalReplica replica;
   private final GroupClient national;
   private final RunningSum sum;
@@ -35,7 +43,8 @@ public final class SummarySender {
   public void deliverSummary(long number) throws IOException, InterruptedException {
     Round round = replica.getRound();
     Rounds.requireSealed(round, number);
-    BlobId summary = writeSummary(round);
+    Path file = replica.config.getDataDirectory().resolve(FILE_NAME);
+    BlobId summary = writeSummary(round, file);
     ReplicaSignature signature =
         SummarySignatures.signSummary(
             replica.config.getIdentity(), Blobs.toRef(summary), replica.getSpec(round.getSpec()));
@@ -48,30 +57,29 @@ public final class SummarySender {
               .setSignature(signature)
               .addAllHeaders(Rounds.getAcceptedHeaders(round))
               .build(),
-          replica.getPayloads().getFile(summary));
+          file);
       outcome.setConfirmDelivery(Commands.MARKER);
     } catch (RefusedException e) {
       outcome.setRefuse(e.getRefusal());
     } finally {
-      replica.getPayloads().discard(summary);
+      Files.deleteIfExists(file);
     }
     replica.commit(outcome.build());
   }
 
   /** Every leader writes the same bytes, so a successor resumes its predecessor's upload. */
-  private BlobId writeSummary(Round round) throws IOException, InterruptedException {
+  private BlobId writeSummary(Round round, Path file) throws IOException, InterruptedException {
     RoundSpec spec = replica.getSpec(round.getSpec());
     int[] total = sum.getTotal(round);
-    return replica
-        .getPayloads()
-        .put(
-            output -> {
-              PayloadFormat.write(
-                  output, spec, PayloadKind.SUMMARY, total, ShareBundle.getDefaultInstance());
-              // Concatenated bundles are one bundle, so only one site's shares are in memory.
-              for (Child site : Rounds.getAcceptedChildren(round)) {
-                replica.readShares(site, spec).writeTo(output);
-              }
-            });
+    MessageDigest digest = BlobId.createDigest();
+    Files.deleteIfExists(file); // An earlier attempt's copies may still be reading it.
+    try (var output = new DigestOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), digest)) {
+      PayloadFormat.write(output, spec, PayloadKind.SUMMARY, total, ShareBundle.getDefaultInstance());
+      // Concatenated bundles are one bundle, so only one site's shares are in memory.
+      for (Child site : Rounds.getAcceptedChildren(round)) {
+        output.write(replica.readShares(site, spec).toByteArray());
+      }
+    }
+    return BlobId.of(digest.digest(), Files.size(file));
   }
 }

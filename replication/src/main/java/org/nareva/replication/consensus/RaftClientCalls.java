@@ -85,7 +85,7 @@ public final class RaftClientCalls {
    * not used: it skips the heartbeats if the commit index is unchanged since the previous read, so
    * a deposed leader would answer from its old state.
    */
-  long confirmReadIndex() throws IOException {
+  public long confirmReadIndex() throws IOException {
     long term = division.getInfo().getCurrentTerm();
     checkLeaderInTerm(term);
     long readIndex = division.getRaftLog().getLastCommittedIndex();

@@ -132,8 +132,7 @@ final class RaftReceiver {
     }
   }
 
-  AppendEntriesReplyProto handleAppend(AppendEntriesRequestProto request, PayloadHooks payloads)
-      throws IOException {
+  AppendEntriesReplyProto handleAppend(AppendEntriesRequestProto request) throws IOException {
     checkRecipient(request.getServerRequest());
     if (!fence.get().allowsLeader(request.getLeaderTerm())) {
       return createNotLeaderReply(request);
@@ -143,17 +142,14 @@ final class RaftReceiver {
     }
     if (getTerm() != request.getLeaderTerm() || !division.getInfo().isFollower()) {
       // Adopts the term within the gate, which must not be held across the entries' fsync.
-      var reply =
-          handleAppend(
-              request.toBuilder().clearEntries().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build(),
-              payloads);
+      var reply = handleAppend(request.toBuilder().clearEntries().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
       if (reply.getResult() != AppendResult.SUCCESS) {
         return reply;
       }
     }
     var reply =
         Futures.runLocked(
-            logLock, LOCK_TIMEOUT, () -> payloads.admitEntries(request, this::appendEntries));
+            logLock, LOCK_TIMEOUT, () -> appendEntries(request));
     // Ratis appends outside the lock under which it votes, so a vote can overtake an append.
     return electionGate.runCall(
         () -> getTerm() == request.getLeaderTerm() ? reply : createNotLeaderReply(request));

@@ -52,7 +52,6 @@ public final class StateAdapter extends BaseStateMachine {
   record Proposal(ByteString getContent, long term) implements Message {}
 
   private final ReplicatedState state;
-  private final PayloadHooks payloads;
   private final StaleMarker staleMarker;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Runnable changeListener;
@@ -67,12 +66,10 @@ public final class StateAdapter extends BaseStateMachine {
 
   StateAdapter(
       ReplicatedState state,
-      PayloadHooks payloads,
       StaleMarker staleMarker,
       Consumer<Throwable> fatalErrorHandler,
       Runnable changeListener) {
     this.state = state;
-    this.payloads = payloads;
     this.staleMarker = staleMarker;
     this.fatalErrorHandler = fatalErrorHandler;
     this.changeListener = changeListener;
@@ -92,7 +89,7 @@ public final class StateAdapter extends BaseStateMachine {
   }
 
   /** Returns whether the entry {@code index} is applied within {@code timeout}. */
-  boolean awaitApplied(long index, Duration timeout) throws IOException {
+  public boolean awaitApplied(long index, Duration timeout) throws IOException {
     synchronized (appliedMonitor) {
       try {
         return Monitors.waitUntil(appliedMonitor, () -> getAppliedIndex() >= index, timeout);
@@ -216,7 +213,6 @@ public final class StateAdapter extends BaseStateMachine {
       fatalErrorHandler.accept(e);
       throw e;
     }
-    payloads.handleApplied(EntryFormat.readPayloads(entry));
     notifyApplied();
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
   }

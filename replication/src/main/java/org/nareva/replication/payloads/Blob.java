@@ -1,9 +1,9 @@
 package org.nareva.replication.payloads;
 
+import org.nareva.replication.Futures;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -299,16 +299,20 @@ final class Blob {
   }
 
   /** Returns once the prefix has {@code minimum} bytes, or after {@code timeout}. */
-  synchronized void awaitLength(long minimum, Duration timeout) throws InterruptedException {
-    Monitors.waitUntil(
-        this,
-        () -> {
-          if (length < minimum) {
-            awaitedLength = Math.min(awaitedLength, minimum);
-          }
-          return length >= minimum;
-        },
-        timeout);
+  synchronized void awaitLength(long minimum, Duration timeout) throws IOException {
+    try {
+      Monitors.waitUntil(
+          this,
+          () -> {
+            if (length < minimum) {
+              awaitedLength = Math.min(awaitedLength, minimum);
+            }
+            return length >= minimum;
+          },
+          timeout);
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
   }
 
   /** Returns whether a byte has arrived within the last {@code interval}. */

@@ -1,5 +1,6 @@
 package org.nareva.replication.payloads;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
@@ -26,7 +27,7 @@ import org.nareva.storage.DurableFiles;
 
 /**
  * The payloads on this disk, and what protects each from deletion: a pin while a thread works on
- * it, a lease until an applied command names it, or the caller of {@link #deleteUnused}.
+ * it, or a lease until the state uses it.
  */
 public final class BlobStore {
   /** Covers the gap between a payload's arrival and the command that reserves or names it. */
@@ -54,6 +55,10 @@ public final class BlobStore {
 
     Slot(Blob blob) {
       this.blob = blob;
+    }
+
+    boolean isIdleSince(long nanos) {
+      return pinCount == 0 && lastUnpinNanos - nanos < 0 && leaseEndNanos - nanos < 0;
     }
   }
 
@@ -232,15 +237,11 @@ public final class BlobStore {
   }
 
   /**
-   * Deletes every unprotected payload. One that leaves {@code archive} must be pinned once before
-   * it is considered again.
-   *
-   * @param sinceNanos a time before {@code needed} was computed. A payload that was pinned after it
-   *     is kept, since the pin's holder may have appended an entry that {@code needed} misses.
+   * Returns the payloads that the state does not need, and that were not pinned or leased after {@code
+   * sinceNanos}. One that leaves {@code archive} must be pinned once before it is considered again.
    */
-  public void deleteUnused(
-      PayloadArchive archive, Set<BlobId> needed, Set<BlobId> reserved, long sinceNanos)
-      throws IOException {
+  List<BlobId> findUnused(PayloadArchive archive, Set<BlobId> inUse, Set<BlobId> reserved, long sinceNanos) {
+    List<BlobId> unusedIds = new ArrayList<>();
     for (BlobId id : List.copyOf(deletionCandidates)) {
       // Removed before the check, so that a concurrent pin adds it again.
       deletionCandidates.remove(id);
@@ -249,21 +250,24 @@ public final class BlobStore {
         continue;
       }
       deletionCandidates.add(id);
-      if (needed.contains(id)) {
-        continue;
-      }
       synchronized (slot) {
-        if (slot.pinCount > 0
-            || slot.lastUnpinNanos - sinceNanos >= 0
-            || slot.leaseEndNanos - sinceNanos >= 0) {
-          continue;
+        if (!inUse.contains(id) && (slot.discarded || !reserved.contains(id)) && slot.isIdleSince(sinceNanos)) {
+          unusedIds.add(id);
         }
-        if (!reserved.contains(id)) {
+      }
+    }
+    return unusedIds;
+  }
+
+  /** Deletes the payload, unless it was pinned or leased after {@code sinceNanos}. */
+  void deleteIfIdle(BlobId id, long sinceNanos) throws IOException {
+    Slot slot = slots.get(id);
+    if (slot != null) {
+      synchronized (slot) {
+        if (slot.isIdleSince(sinceNanos)) {
           slot.blob.deleteFiles();
           slot.removed = true;
           slots.remove(id);
-        } else if (slot.discarded) {
-          slot.blob.deleteFiles();
         }
       }
     }

@@ -1,12 +1,16 @@
 package org.nareva.replication.payloads;
 
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.nareva.replication.ReplicatedState;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +27,8 @@ import org.nareva.storage.BlobId;
  * entries arrive without them, and files can be damaged.
  */
 public final class PayloadBacklog {
+  static final int MAX_PARALLEL_FETCHES = 8;
+
   /** Bounds the work of one check. A pass over a larger archive takes several. */
   private static final int MAX_ARCHIVE_CHECKS = 64;
 
@@ -31,23 +37,26 @@ public final class PayloadBacklog {
   private final int majority;
   private final StateAdapter state;
   final PayloadArchive archive;
-  private final Set<BlobId> missing = new LinkedHashSet<>();
+  private final Duration copyDelay;
 
-  /** The missing payloads that this disk has had. */
+  /** When a follower fetches each missing payload, in {@link System#nanoTime}. */
+  private final Map<BlobId, Long> missing = new LinkedHashMap<>();
+
+  /** The missing payloads that this disk has had, or may have had before its start. */
   private final Set<BlobId> damaged = ConcurrentHashMap.newKeySet();
 
   private Iterator<BlobId> checkCursor = Collections.emptyIterator();
   private PayloadUsage usage = new PayloadUsage(Long.MIN_VALUE, Set.of(), Set.of());
   private volatile long fetchedIndex = Long.MIN_VALUE;
-  private volatile boolean wasEmpty;
 
   public PayloadBacklog(
       BlobStore store,
       List<PeerClient> peers,
       int majority,
       StateAdapter state,
-      PayloadArchive archive) {
-    this.archive = archive;
+      ReplicatedState application) {
+    archive = application.getArchive();
+    copyDelay = application.getBackgroundCopyDelay();
     this.store = store;
     this.peers = peers;
     this.majority = majority;
@@ -62,7 +71,14 @@ public final class PayloadBacklog {
       List<BlobId> changedIds = archive.drainChanges();
       store.acquirePins(changedIds.stream().filter(id -> !archive.contains(id)).toList()).close();
       usage.inUse().stream().filter(id -> !known.contains(id)).forEach(changedIds::add);
-      changedIds.stream().filter(id -> isInUse(id) && !store.contains(id)).forEach(missing::add);
+      for (BlobId id : changedIds) {
+        if (isInUse(id)) {
+          store.endLease(id);
+          if (!store.contains(id)) {
+            missing.put(id, System.nanoTime() + (archive.isRequired(id) ? 0 : copyDelay.toNanos()));
+          }
+        }
+      }
     }
     return usage;
   }
@@ -73,22 +89,25 @@ public final class PayloadBacklog {
 
   public synchronized List<BlobId> findMissing() {
     var _ = refreshUsage();
-    missing.removeIf(id -> !isInUse(id) || store.contains(id));
-    damaged.retainAll(missing);
-    return List.copyOf(missing);
+    missing.keySet().removeIf(id -> !isInUse(id) || store.contains(id));
+    damaged.retainAll(missing.keySet());
+    return List.copyOf(missing.keySet());
   }
 
-  /** Returns whether the backlog has been empty once, and no payload that arrived is gone. */
+  /** Returns the missing payloads that a follower should fetch now. */
+  synchronized List<BlobId> findOverdue() {
+    long now = System.nanoTime();
+    return findMissing().stream().filter(id -> damaged.contains(id) || now - missing.getOrDefault(id, now) >= 0).toList();
+  }
+
+  /** Returns whether this disk has every payload for which a leader may have counted it. */
   public boolean hasAllPayloads() {
     for (BlobId id : selectPayloadsToCheck()) {
       if (!store.contains(id)) {
         addDamaged(id);
       }
     }
-    if (findMissing().isEmpty()) {
-      wasEmpty = true;
-    }
-    return wasEmpty && damaged.isEmpty();
+    return findMissing().stream().noneMatch(damaged::contains);
   }
 
   /** Returns the payloads in use, with only the next few of the archive. */
@@ -105,45 +124,51 @@ public final class PayloadBacklog {
 
   synchronized void addDamaged(BlobId id) {
     var _ = refreshUsage();
-    if (isInUse(id) && missing.add(id)) {
+    if (isInUse(id) && missing.putIfAbsent(id, System.nanoTime()) == null) {
       damaged.add(id);
     }
   }
 
-  /** Returns whether {@link #fetchMissing} has succeeded for the current applied state. */
+  /** Returns whether {@link #fetchAtStart} has succeeded for the current applied state. */
   public boolean isFetched() {
     return fetchedIndex == state.getAppliedIndex();
   }
 
+  /** Fetches every missing payload and {@code pushedIds}, and returns those still missing. */
+  List<BlobId> fetchAtStart(Set<BlobId> pushedIds) throws IOException, InterruptedException {
+    long appliedIndex = state.getAppliedIndex();
+    List<BlobId> ids = findMissing();
+    damaged.addAll(ids);
+    fetchPayloads(Stream.concat(ids.stream(), pushedIds.stream()).toList(), pushedIds, MAX_PARALLEL_FETCHES);
+    fetchedIndex = appliedIndex;
+    return findMissing().stream().filter(damaged::contains).toList();
+  }
+
   /**
-   * Fetches each missing payload that an answering peer has. It needs no leader, and does not wait
-   * for a payload that none of them has, so it cannot block an election forever.
+   * Fetches each of {@code payloadIds} that is still in use or pushed, and that an answering peer
+   * has. It needs no leader, and does not wait for the others, so it cannot block an election forever.
    *
-   * @return the number of payloads that no answering peer has
    * @throws IOException if a fetch fails, or if this replica and the answering peers are a minority
    */
-  public long fetchMissing(int parallelism) throws IOException, InterruptedException {
-    long appliedIndex = state.getAppliedIndex();
-    List<BlobId> ids = new ArrayList<>(findMissing());
+  void fetchPayloads(List<BlobId> payloadIds, Set<BlobId> pushedIds, int parallelism) throws IOException, InterruptedException {
+    List<BlobId> ids = new ArrayList<>(payloadIds);
     Collections.shuffle(ids); // A fetch that always fails must not hold up the same others.
     if (!ids.isEmpty()) {
       List<PeerClient> sources = PayloadFetcher.findAnsweringPeers(ids.getFirst(), peers);
-      fetchAll(ids, sources, parallelism);
+      fetchAll(ids, pushedIds, sources, parallelism);
       if (sources.size() < majority - 1) {
         throw new IOException(ids.size() + " payloads were missing, and no majority answers");
       }
     }
-    fetchedIndex = appliedIndex;
-    return ids.stream().filter(id -> isInUse(id) && !store.contains(id)).count();
   }
 
-  private void fetchAll(List<BlobId> ids, List<PeerClient> sources, int parallelism)
+  private void fetchAll(List<BlobId> ids, Set<BlobId> pushedIds, List<PeerClient> sources, int parallelism)
       throws IOException, InterruptedException {
     Deque<Future<Boolean>> fetches = new ArrayDeque<>();
     try {
       for (BlobId id : ids) {
         var _ = refreshUsage();
-        if (isInUse(id)) {
+        if (isInUse(id) || pushedIds.contains(id)) {
           fetches.add(PayloadFetcher.startFetch(store, id, sources));
         }
         if (fetches.size() == parallelism) {

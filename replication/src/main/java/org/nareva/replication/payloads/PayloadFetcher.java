@@ -1,5 +1,8 @@
 package org.nareva.replication.payloads;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -21,11 +24,8 @@ import org.nareva.storage.BlobId;
 /** Copies payloads and prefixes from peers. The caller holds a pin on the payload. */
 final class PayloadFetcher {
   private static final Duration PUSH_TIMEOUT = Duration.ofMillis(300);
-  private static final Duration MINORITY_TIMEOUT = Duration.ofMillis(50);
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(60);
-
-  /** Keeps the result until the leader repeats its append, or the fetch is retried. */
-  private static final Duration FETCH_LEASE = Duration.ofSeconds(2);
+  private static final int READ_AHEAD_COUNT = 4;
 
   /** A peer's answer to a status request; {@code status} is null if the call failed. */
   record Answer(PeerClient peer, @Nullable PayloadStatus status) {
@@ -36,16 +36,12 @@ final class PayloadFetcher {
 
   private PayloadFetcher() {}
 
-  /** Runs {@link #ensureComplete} on another thread, which pins and leases the payload. */
+  /** Runs {@link #ensureComplete} on another thread, which pins the payload. */
   static Future<Boolean> startFetch(BlobStore store, BlobId id, List<PeerClient> sources) {
     return Futures.startTask(
         () -> {
           try (BlobStore.Pin pin = store.acquirePin(id)) {
-            try {
-              return ensureComplete(pin.getBlob(), sources);
-            } finally {
-              pin.extendLease(FETCH_LEASE);
-            }
+            return ensureComplete(pin.getBlob(), sources);
           }
         });
   }
@@ -100,7 +96,7 @@ final class PayloadFetcher {
       Answer answer = answers.take();
       if (answer.status() == null) {
         failure = new IOException(answer.peer().getId() + " did not answer for " + blob.getId());
-      } else if (answer.status().complete()) {
+      } else if (answer.getLength() == blob.getId().size()) {
         try {
           fetchWhole(blob, answer.peer());
           return true;
@@ -132,36 +128,33 @@ final class PayloadFetcher {
 
   /** Extends the local prefix to {@code length}, or as far as {@code peer}'s prefix reaches. */
   static void fetchPrefix(Blob blob, PeerClient peer, long length) throws IOException {
-    for (long offset = blob.getLength(); offset < length; ) {
-      byte[] chunk = PayloadService.readChunk(peer, blob.getId(), offset);
-      if (chunk.length == 0) {
+    Deque<CompletableFuture<byte[]>> chunks = new ArrayDeque<>();
+    long requestedEnd = blob.getLength();
+    for (long offset = requestedEnd; offset < length; offset += PayloadService.CHUNK_SIZE) {
+      // The peer verifies its copy before the first chunk.
+      while (requestedEnd < length && chunks.size() < (offset == 0 ? 1 : READ_AHEAD_COUNT)) {
+        chunks.add(PayloadService.requestChunk(peer, blob.getId(), requestedEnd));
+        requestedEnd += PayloadService.CHUNK_SIZE;
+      }
+      byte[] chunk = PayloadService.awaitChunk(peer, blob.getId(), chunks.remove());
+      long newLength = blob.append(offset, ByteBuffer.wrap(chunk));
+      if (newLength >= length || newLength < offset + PayloadService.CHUNK_SIZE) {
         return;
       }
-      offset = blob.append(offset, ByteBuffer.wrap(chunk));
     }
   }
 
   /**
-   * Returns the peer with the longest prefix. All but the last {@code maxMajorityLag} bytes of an
-   * upload is on a majority, so once a majority has answered, the other peers get only a short
-   * time.
+   * Returns the longest prefix among the first peers that complete a majority. All but the last
+   * {@code maxMajorityLag} bytes of an upload are on some replica of every majority.
    */
   static Optional<Answer> findLongestPrefix(BlobId id, List<PeerClient> peers, int majority)
       throws IOException {
     BlockingQueue<Answer> queue = requestStatuses(id, peers);
-    List<PeerClient> pendingPeers = new ArrayList<>(peers);
     List<Answer> answers = new ArrayList<>();
     try {
-      while (!pendingPeers.isEmpty()) {
-        boolean mayWait = pendingPeers.stream().anyMatch(PeerClient::isResponsive);
-        Answer answer =
-            answers.size() < majority - 1
-                ? queue.take()
-                : queue.poll(mayWait ? MINORITY_TIMEOUT.toNanos() : 0, TimeUnit.NANOSECONDS);
-        if (answer == null) {
-          break;
-        }
-        pendingPeers.remove(answer.peer());
+      for (int index = 0; index < peers.size() && answers.size() < majority - 1; index++) {
+        Answer answer = queue.take();
         if (answer.status() != null) {
           answers.add(answer);
         }

@@ -1,27 +1,28 @@
 package org.nareva.replication.payloads;
 
+import java.util.function.BooleanSupplier;
+import java.util.Optional;
+import org.nareva.replication.consensus.RaftNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.nareva.replication.Payloads;
-import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
 import org.nareva.storage.BlobId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Background work on a replica that has caught up: deleting unused payloads, repairing damaged
- * ones, and rehashing stored ones. Each step has its own thread.
+ * A replica's background work on its payloads. Each {@code run} method needs its own thread, and ends only
+ * by an interrupt.
  */
 public final class PayloadMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadMaintenance.class);
+  private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(100);
+  private static final Duration STEP_INTERVAL = Duration.ofSeconds(2);
   private static final Duration FALLBACK_RETRY_DELAY = Duration.ofSeconds(5);
 
   /** A pass over 2,000 full-size versions takes 9 hours. */
@@ -32,56 +33,111 @@ public final class PayloadMaintenance {
 
   private static final Duration SCRUB_PASS_INTERVAL = Duration.ofMinutes(10);
 
+  private final String selfId;
   private final BlobStore store;
   private final Payloads payloads;
   private final PayloadBacklog backlog;
-  private final RaftLog log;
+  private final PushBarrier barrier;
+  private final RaftNode node;
   private long nextFallbackNanos = System.nanoTime();
 
-  public PayloadMaintenance(
-      BlobStore store, Payloads payloads, PayloadBacklog backlog, RaftLog log) {
+  public PayloadMaintenance(String selfId, BlobStore store, Payloads payloads, PayloadBacklog backlog, PushBarrier barrier, RaftNode node) {
+    this.selfId = selfId;
     this.store = store;
     this.payloads = payloads;
     this.backlog = backlog;
-    this.log = log;
+    this.barrier = barrier;
+    this.node = node;
   }
 
-  /**
-   * Whoever appends an entry pins its payloads until it is in the log. So each entry's payloads are
-   * pinned after {@code startNanos}, or found in the log, or reflected in {@code usage}.
-   */
-  public void deleteUnused() throws IOException {
-    long startNanos = System.nanoTime();
-    PayloadUsage usage = backlog.refreshUsage();
-    Set<BlobId> needed = new HashSet<>(usage.inUse());
-    // A restart resets the commit index to the last one in the fsynced log. As a leader, this
-    // replica would then have to supply the payloads of every later entry.
-    long durableCommitIndex = log.getSnapshotIndex();
-    for (long index = log.getNextIndex() - 1;
-        index > Math.min(usage.appliedIndex(), durableCommitIndex);
-        index--) {
-      LogEntryProto entry = log.get(index);
-      if (entry == null) {
-        return; // The log was truncated or purged during the scan.
-      }
-      needed.addAll(EntryFormat.readPayloads(entry));
-      if (entry.hasMetadataEntry() && index <= log.getFlushIndex()) {
-        durableCommitIndex =
-            Math.max(durableCommitIndex, entry.getMetadataEntry().getCommitIndex());
+  @FunctionalInterface
+  private interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  /** Makes the replica ready, and then repairs its payloads. */
+  public void runRepair() throws InterruptedException {
+    while (!node.isReady()) {
+      Thread.sleep(tryStep("catch-up", this::catchUp) ? CATCH_UP_INTERVAL : STEP_INTERVAL.dividedBy(2));
+    }
+    repeatStep("repair", node::isReady, this::repairPayloads);
+  }
+
+  /** Starts before the replica is ready, so that a full disk can free space for the catch-up. */
+  public void runDeletion() throws InterruptedException {
+    repeatStep("deletion", node::hasAppliedMark, this::deleteUnused);
+  }
+
+  public void runScrub() throws InterruptedException {
+    repeatStep("scrub", node::isReady, this::scrubPayloads);
+  }
+
+  private void repeatStep(String name, BooleanSupplier condition, Step step) throws InterruptedException {
+    while (true) {
+      Thread.sleep(STEP_INTERVAL);
+      if (condition.getAsBoolean()) {
+        var _ = tryStep(name, step);
       }
     }
-    store.deleteUnused(backlog.archive, needed, usage.reserved(), startNanos);
+  }
+
+  private boolean tryStep(String name, Step step) throws InterruptedException {
+    try {
+      step.run();
+      return true;
+    } catch (IOException e) {
+      LOGGER.warn("{}: payload {} failed: {}", selfId, name, e.toString());
+      return false;
+    }
+  }
+
+  /** Fetches without a leader too, since an election may need this replica's vote first. */
+  private void catchUp() throws IOException, InterruptedException {
+    Optional<Set<BlobId>> pushedIds = node.hasAppliedMark() ? barrier.awaitPushes() : Optional.empty();
+    int absentCount = backlog.fetchAtStart(pushedIds.orElse(Set.of())).size();
+    if (pushedIds.isPresent()) {
+      if (absentCount > 0) {
+        LOGGER.warn("{}: {} payloads in use are on no answering peer", selfId, absentCount);
+      }
+      node.markReady();
+    }
+  }
+
+  /** A push that starts after the barrier pins its payload after {@code startNanos}. */
+  private void deleteUnused() throws IOException {
+    long startNanos = System.nanoTime();
+    if (findUnused(startNanos).isEmpty()) {
+      return;
+    }
+    Optional<Set<BlobId>> pushedIds = barrier.awaitPushes();
+    if (pushedIds.isPresent()) {
+      for (BlobId id : findUnused(startNanos)) {
+        if (!pushedIds.get().contains(id)) {
+          store.deleteIfIdle(id, startNanos);
+        }
+      }
+    }
+  }
+
+  private List<BlobId> findUnused(long sinceNanos) {
+    PayloadUsage usage = backlog.refreshUsage();
+    return store.findUnused(backlog.archive, usage.inUse(), usage.reserved(), sinceNanos);
   }
 
   /** Obtains every missing payload, whether it never arrived, disappeared or is corrupt. */
-  public void repairPayloads(int parallelism) throws IOException, InterruptedException {
+  private void repairPayloads() throws IOException, InterruptedException {
     for (BlobId id : backlog.selectPayloadsToCheck()) {
       verifyPayload(id, /* rehash= */ false);
     }
-    if (backlog.fetchMissing(parallelism) == 0 || System.nanoTime() - nextFallbackNanos < 0) {
+    // A follower's backlog delays no commit, so it leaves the bandwidth to the pushes.
+    boolean isLeader = node.isLeader();
+    List<BlobId> ids = isLeader ? backlog.findMissing() : backlog.findOverdue();
+    backlog.fetchPayloads(ids, Set.of(), isLeader ? PayloadBacklog.MAX_PARALLEL_FETCHES : 1);
+    List<BlobId> absentIds = backlog.findMissing().stream().filter(Set.copyOf(ids)::contains).toList();
+    if (absentIds.isEmpty() || System.nanoTime() - nextFallbackNanos < 0) {
       return;
     }
-    for (BlobId id : backlog.findMissing()) {
+    for (BlobId id : absentIds) {
       try {
         var _ = payloads.getFile(id);
       } catch (IOException e) {
@@ -92,7 +148,7 @@ public final class PayloadMaintenance {
   }
 
   /** Rehashes every payload in use once, at a limited rate, and sleeps until the next pass. */
-  public void scrubPayloads() throws IOException, InterruptedException {
+  private void scrubPayloads() throws IOException, InterruptedException {
     List<BlobId> ids = new ArrayList<>(backlog.refreshUsage().inUse());
     backlog.archive.iterateIds().forEachRemaining(ids::add);
     Collections.shuffle(ids); // Restarts must not leave the same files unchecked.

@@ -1,154 +1,105 @@
 package org.nareva.replication.payloads;
 
-import java.io.IOException;
-import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import org.nareva.replication.Futures;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.nareva.replication.Futures;
-import org.nareva.replication.Monitors;
-import org.nareva.replication.NotLeaderException;
-import org.nareva.replication.payloads.PayloadService.PayloadStatus;
-import org.nareva.replication.peers.PeerClient;
-import org.nareva.replication.peers.PeerLoad;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.function.LongSupplier;
+import java.util.Map;
+import org.nareva.replication.Monitors;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.peers.PeerClient;
+import java.util.Set;
+import static org.nareva.replication.payloads.PayloadService.CHUNK_SIZE;
+import org.nareva.replication.payloads.PayloadService.PayloadStatus;
 
 /**
- * Sends one payload, as it grows, to just enough peers for a majority. Each of these targets relays
- * it to one of the other peers, and is replaced by one if it is slow or fails. A target has its own
- * virtual thread, which reads from the local file, so a dead peer delays nobody else.
+ * Sends one payload to the {@link CopyTargets} as it grows, and counts their copies during one term.
+ * Each target has a virtual thread that reads from the local file, so a dead one delays no other.
  */
 final class PayloadPush {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadPush.class);
-  private static final Duration PARTIAL_CHUNK_DELAY = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
-  private static final long LARGE_BACKLOG_SIZE = 2L * PayloadService.CHUNK_SIZE;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration TARGET_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  /** Consecutive chunks travel on different connections. */
+  private static final Duration REORDER_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration DIRECT_COPY_POLL = Duration.ofMillis(150);
+  private static final int MAX_DIRECT_COPY_POLL_COUNT = 6;
 
   private final Blob blob;
-  private final int requiredPeerCount;
-  private final Runnable idleListener;
+  private final CopyTargets targets;
+  private final BooleanSupplier isLeading;
+  private final boolean expectsDirectCopies;
 
-  // Guarded by this object's monitor. The first requiredPeerCount peers are the targets.
-  private final List<PeerClient> peers;
-  private final Map<PeerClient, PayloadStatus> statuses = new HashMap<>();
+  // Guarded by this object's monitor.
+  private final Map<PeerClient, Long> storedLengths = new HashMap<>();
+  private final Set<PeerClient> durablePeers = new HashSet<>();
   private final Set<PeerClient> activePeers = new HashSet<>();
-
-  /** Peers that were down during a part of the push, so a switch to one would repeat that part. */
-  private final Set<PeerClient> skippedPeers = new HashSet<>();
-
+  private long lastProgressNanos = System.nanoTime();
   private int userCount;
-  private long progressCount;
-  private long corruptionCount;
-
-  PayloadPush(Blob blob, List<PeerClient> peers, int majority, Runnable idleListener) {
-    this.blob = blob;
-    this.peers = new ArrayList<>(peers);
-    this.requiredPeerCount = majority - 1;
-    this.idleListener = idleListener;
-  }
-
-  synchronized Set<String> getTargetIds() {
-    return peers.stream()
-        .limit(requiredPeerCount)
-        .map(PeerClient::getId)
-        .collect(Collectors.toSet());
-  }
-
-  /** Failed peers are retried until each user has called {@link #removeUser}. */
-  synchronized void addUser() {
-    userCount++;
-    updateTargets();
-  }
-
-  private synchronized void updateTargets() {
-    for (int other = requiredPeerCount; other < peers.size(); other++) {
-      for (int target = 0; target < requiredPeerCount; target++) {
-        if (shouldReplace(peers.get(target), peers.get(other))) {
-          Collections.swap(peers, target, other);
-        }
-      }
-    }
-    for (PeerClient peer : peers.subList(0, requiredPeerCount)) {
-      if (!hasCompleted(peer) && activePeers.add(peer)) {
-        Thread.startVirtualThread(() -> runPush(peer));
-      }
-    }
-  }
-
-  private boolean shouldReplace(PeerClient target, PeerClient other) {
-    PeerLoad.Estimate current = target.estimateLoad();
-    return !hasCompleted(target)
-        && other.estimateLoad().isBetterThan(current)
-        && !(current.available() && skippedPeers.contains(other));
-  }
-
-  private boolean hasCompleted(PeerClient peer) {
-    PayloadStatus status = statuses.get(peer);
-    return status != null && status.complete();
-  }
-
-  /** Returns the peer to which {@code target} should relay the bytes before {@code end}. */
-  private synchronized @Nullable PeerClient selectRelayTarget(PeerClient target, long end) {
-    int index = peers.indexOf(target) + requiredPeerCount;
-    if (index >= peers.size()) {
-      return null;
-    }
-    PeerClient other = peers.get(index);
-    if (!other.isResponsive()) {
-      skippedPeers.add(other);
-      return null;
-    }
-    PayloadStatus status = statuses.get(other);
-    return status == null || status.length() < end ? other : null;
-  }
-
-  void removeUser() {
-    synchronized (this) {
-      userCount--;
-    }
-    idleListener.run();
-  }
-
-  synchronized boolean isIdle() {
-    return userCount == 0 && activePeers.isEmpty();
-  }
 
   /**
-   * Waits until enough peers for a majority satisfy {@code condition}.
+   * Sends nothing before {@link #addUser}.
    *
-   * @throws NotLeaderException once {@code isLeader} is false, or if no peer makes progress
+   * @param isLeading whether this replica still leads in the push's term
+   * @param expectsDirectCopies whether the uploader also sends the payload to the followers
    */
-  synchronized void awaitMajority(Predicate<PayloadStatus> condition, BooleanSupplier isLeader)
-      throws IOException {
-    BooleanSupplier reached =
-        () -> statuses.values().stream().filter(condition).count() >= requiredPeerCount;
-    long seenProgress = progressCount;
-    long seenCorruptions = corruptionCount;
-    long lastProgressNanos = System.nanoTime();
+  PayloadPush(
+      Blob blob, CopyTargets targets, BooleanSupplier isLeading, boolean expectsDirectCopies) {
+    this.blob = blob;
+    this.targets = targets;
+    this.isLeading = isLeading;
+    this.expectsDirectCopies = expectsDirectCopies;
+  }
+
+  synchronized void addUser() {
+    userCount++;
+    startTargets();
+  }
+
+  /** Returns whether that was the last user, which ends the push. */
+  synchronized boolean removeUser() {
+    return --userCount == 0;
+  }
+
+  /** Waits until a majority has the first {@code length} bytes, which need not be fsynced. */
+  void awaitStored(long length) throws IOException {
+    awaitMajority(() -> storedLengths.values().stream().filter(each -> each >= length).count());
+  }
+
+  /** Waits until a majority has fsynced the payload, which must be complete here. */
+  void awaitDurable() throws IOException {
+    awaitMajority(() -> blob.isComplete() ? durablePeers.size() : Long.MAX_VALUE);
+    if (!blob.isComplete()) {
+      throw new IOException("the local copy of " + blob.getId() + " was corrupt");
+    }
+  }
+
+  private synchronized void awaitMajority(LongSupplier peerCount) throws IOException {
+    long startNanos = System.nanoTime();
     try {
-      while (!Monitors.waitUntil(this, reached, POLL_INTERVAL)) {
-        updateTargets();
-        if (seenCorruptions != corruptionCount) {
-          throw new IOException("the local copy of " + blob.getId() + " was corrupt");
-        }
-        if (seenProgress != progressCount) {
-          seenProgress = progressCount;
-          lastProgressNanos = System.nanoTime();
-        }
-        if (!isLeader.getAsBoolean()
-            || System.nanoTime() - lastProgressNanos > STALL_TIMEOUT.toNanos()) {
+      while (!Monitors.waitUntil(
+          this, () -> peerCount.getAsLong() >= targets.getCount(), TARGET_CHECK_INTERVAL)) {
+        startTargets();
+        long now = System.nanoTime();
+        if (!isLeading.getAsBoolean()
+            || userCount == 0
+            || Math.min(now - startNanos, now - lastProgressNanos) > STALL_TIMEOUT.toNanos()) {
           throw new NotLeaderException("no majority is receiving " + blob.getId());
         }
       }
@@ -157,97 +108,109 @@ final class PayloadPush {
     }
   }
 
-  private void runPush(PeerClient peer) {
-    // Up to one chunk, asking for the peer's length would cost as much as it can save.
-    PayloadStatus status =
-        blob.getLength() < PayloadService.CHUNK_SIZE ? new PayloadStatus(0, false) : null;
-    ChunkPipeline pipeline = new ChunkPipeline(peer, blob, 0);
-    long longestLength = 0;
-    boolean catchingUp = false;
-    try {
-      do {
-        try {
-          boolean probing = status == null;
-          status = pushNextChunk(peer, pipeline, status);
-          // Bytes that a peer rejected and receives again are not progress.
-          recordStatus(peer, status, status.length() > longestLength);
-          longestLength = Math.max(longestLength, status.length());
-          long backlogSize = blob.getLength() - status.length();
-          if (catchingUp && backlogSize <= LARGE_BACKLOG_SIZE) {
-            catchingUp = false;
-            peer.catchUpQueue.release();
-          } else if (!catchingUp && probing && backlogSize > LARGE_BACKLOG_SIZE) {
-            catchingUp = peer.catchUpQueue.tryAcquire(backlogSize, CATCH_UP_TIMEOUT);
-          }
-        } catch (IOException e) {
-          LOGGER.debug("pushing {} failed", blob.getId(), e);
-          if (status != null) {
-            checkLocalCopy();
-          }
-          status = null;
-          pipeline = new ChunkPipeline(peer, blob, 0);
-          Thread.sleep(RETRY_DELAY);
-        }
-      } while (continueOrStop(peer, status));
-    } catch (InterruptedException e) {
-      throw new IllegalStateException("nothing interrupts a push thread", e);
-    } finally {
-      if (catchingUp) {
-        peer.catchUpQueue.release();
+  /** Returns the targets that still need the payload, each of which now has a thread. */
+  private synchronized List<PeerClient> startTargets() {
+    if (userCount == 0 || durablePeers.size() >= targets.getCount() || !isLeading.getAsBoolean()) {
+      return List.of();
+    }
+    List<PeerClient> unfinished = new ArrayList<>(targets.selectTargets());
+    unfinished.removeAll(durablePeers);
+    for (PeerClient peer : unfinished) {
+      if (activePeers.add(peer)) {
+        Thread.startVirtualThread(() -> runTarget(peer));
       }
     }
-    idleListener.run();
+    return unfinished;
   }
 
-  /** A peer fails a chunk if the content has the wrong hash, which no retry would change. */
-  private void checkLocalCopy() {
+  private synchronized boolean continueOrStop(PeerClient peer) {
+    return startTargets().contains(peer) || !activePeers.remove(peer);
+  }
+
+  private void runTarget(PeerClient peer) {
+    // Up to one chunk, asking for the peer's length would cost as much as it can save.
+    boolean isNew = !expectsDirectCopies && blob.getLength() < CHUNK_SIZE;
+    for (; continueOrStop(peer); isNew = false) {
+      try {
+        sendChunks(peer, isNew ? 0 : fetchStoredLength(peer));
+      } catch (IOException e) {
+        LOGGER.debug("pushing {} failed", blob.getId(), e);
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
+      }
+    }
+  }
+
+  /** Waits for a direct copy while it grows, so that its bytes do not arrive twice. */
+  private long fetchStoredLength(PeerClient peer) throws IOException {
+    long size = blob.getId().size();
+    if (!expectsDirectCopies) {
+      return Futures.await(sendChunk(peer, 0, 0, Duration.ZERO)).length();
+    }
+    long length = 0;
+    for (int count = 0; count < MAX_DIRECT_COPY_POLL_COUNT && awaitLocalLength(peer, size); count++) {
+      long previousLength = length;
+      length = Futures.await(sendChunk(peer, size, size, DIRECT_COPY_POLL)).length();
+      if (length == previousLength) {
+        break;
+      }
+    }
+    return length;
+  }
+
+  /** Sends ahead of the replies, so that one payload can fill a link with a long delay. */
+  private void sendChunks(PeerClient peer, long startOffset) throws IOException {
+    long size = blob.getId().size();
+    Deque<Future<Boolean>> replies = new ArrayDeque<>();
     try {
-      if (blob.isComplete() && !blob.verify(true)) {
-        synchronized (this) {
-          corruptionCount++;
+      for (long offset = startOffset, end = -1; end < size; offset = end) {
+        end = Math.min(size, (offset / CHUNK_SIZE + 1) * CHUNK_SIZE);
+        if (!awaitLocalLength(peer, end)) {
+          return;
+        }
+        long expectedLength = end;
+        replies.add(
+            sendChunk(peer, offset, end, replies.isEmpty() ? Duration.ZERO : REORDER_TIMEOUT)
+                .thenApply(status -> status.length() >= expectedLength));
+        while (!replies.isEmpty() && (end == size || replies.element().isDone())) {
+          if (!Futures.await(replies.remove())) {
+            throw new IOException(peer.getId() + " has lost its prefix");
+          }
         }
       }
     } catch (IOException e) {
-      LOGGER.warn("cannot verify {}: {}", blob.getId(), e.toString());
+      // A peer fails the last chunk of a corrupt file, which no retry would change.
+      blob.verify(/* rehash= */ true);
+      throw e;
     }
   }
 
-  private PayloadStatus pushNextChunk(
-      PeerClient peer, ChunkPipeline pipeline, @Nullable PayloadStatus status)
-      throws IOException, InterruptedException {
-    if (status == null) {
-      return pipeline.sendChunks(0, null); // An empty chunk returns the peer's length.
-    }
-    long size = blob.getId().size();
-    if (pipeline.isEmpty()) {
-      blob.awaitLength(pipeline.getChunkEnd(), PARTIAL_CHUNK_DELAY);
-      if (blob.getLength() <= status.length() && status.length() < size) {
-        return status;
+  /** Returns false once {@code peer} no longer needs the payload. */
+  private boolean awaitLocalLength(PeerClient peer, long length) throws IOException {
+    while (startTargets().contains(peer)) {
+      if (blob.getLength() >= length) {
+        return true;
       }
+      blob.awaitLength(length, IDLE_CHECK_INTERVAL);
     }
-    long length = blob.getLength();
-    return pipeline.sendChunks(length, selectRelayTarget(peer, length));
+    return false;
   }
 
-  private synchronized void recordStatus(PeerClient peer, PayloadStatus status, boolean progress) {
-    statuses.put(peer, status);
-    progressCount += progress ? 1 : 0;
+  private CompletableFuture<PayloadStatus> sendChunk(
+      PeerClient peer, long offset, long end, Duration gapTimeout) throws IOException {
+    return PayloadService.pushChunk(peer, blob, offset, (int) (end - offset), gapTimeout)
+        .thenApply(status -> recordStatus(peer, status, end));
+  }
+
+  private synchronized PayloadStatus recordStatus(PeerClient peer, PayloadStatus status, long end) {
+    if (status.length() > storedLengths.getOrDefault(peer, 0L)) {
+      storedLengths.put(peer, status.length());
+      lastProgressNanos = System.nanoTime();
+    }
+    // A peer that loses a counted copy must find the whole payload here when it starts again.
+    if (status.complete() && end == blob.getId().size()) {
+      durablePeers.add(peer);
+    }
     notifyAll();
-  }
-
-  /** Without users, a push goes on only while the peer answers and lacks local bytes. */
-  private synchronized boolean continueOrStop(PeerClient peer, @Nullable PayloadStatus status) {
-    if (userCount > 0) {
-      updateTargets();
-    }
-    boolean unfinished =
-        status == null
-            ? userCount > 0
-            : !status.complete() && (userCount > 0 || status.length() < blob.getLength());
-    boolean proceed = unfinished && peers.indexOf(peer) < requiredPeerCount;
-    if (!proceed) {
-      activePeers.remove(peer);
-    }
-    return proceed;
+    return status;
   }
 }

@@ -1,6 +1,5 @@
 package org.nareva.replication.payloads;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
@@ -10,7 +9,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
-import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
 import org.nareva.replication.peers.Frame;
 import org.nareva.replication.peers.PeerClient;
@@ -20,8 +18,7 @@ import org.nareva.storage.BlobId;
 
 /**
  * Both ends of the three payload calls. Each request starts with a payload id and an offset. A push
- * continues with a flag for a pipelined chunk, a relay target's id with its length, the origin, and
- * the data. As a handler, this class answers pushes.
+ * continues with a gap timeout, the origin and the data. As a handler, this class answers pushes.
  */
 public final class PayloadService implements PeerNetwork.Handler {
   /** A power of two, so that the page cache stores a chunk in one large page. */
@@ -29,8 +26,9 @@ public final class PayloadService implements PeerNetwork.Handler {
 
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
-  private static final Duration REORDER_TIMEOUT = Duration.ofSeconds(2);
-  private static final int HEADER_SIZE = EntryFormat.BLOB_ID_SIZE + Long.BYTES;
+  private static final int HASH_SIZE = 32;
+  static final int BLOB_ID_SIZE = HASH_SIZE + Long.BYTES;
+  private static final int HEADER_SIZE = BLOB_ID_SIZE + Long.BYTES;
 
   /** How much of a payload a replica has. Complete means verified and fsynced. */
   record PayloadStatus(long length, boolean complete) {
@@ -47,21 +45,9 @@ public final class PayloadService implements PeerNetwork.Handler {
     }
   }
 
-  private record Push(
-      BlobId id,
-      long offset,
-      boolean pipelined,
-      String relayTargetId,
-      Origin origin,
-      ByteBuffer data) {
+  private record Push(BlobId id, long offset, Duration gapTimeout, Origin origin, ByteBuffer data) {
     static Push decode(ByteBuffer request) {
-      BlobId id = EntryFormat.readBlobId(request);
-      long offset = request.getLong();
-      boolean pipelined = request.get() != 0;
-      byte[] targetId = new byte[request.getShort()];
-      request.get(targetId);
-      return new Push(
-          id, offset, pipelined, new String(targetId, UTF_8), Origin.read(request), request);
+      return new Push(readBlobId(request), request.getLong(), Duration.ofNanos(request.getLong()), Origin.read(request), request);
     }
 
     long getEnd() {
@@ -70,13 +56,9 @@ public final class PayloadService implements PeerNetwork.Handler {
   }
 
   private final BlobStore store;
-  private final PeerNetwork network;
-  private final PayloadRelays relays;
 
-  public PayloadService(BlobStore store, PeerNetwork network, PayloadRelays relays) {
+  public PayloadService(BlobStore store) {
     this.store = store;
-    this.network = network;
-    this.relays = relays;
   }
 
   static CompletableFuture<PayloadStatus> requestStatus(PeerClient peer, BlobId id) {
@@ -85,7 +67,7 @@ public final class PayloadService implements PeerNetwork.Handler {
   }
 
   public byte[] handleStatus(ByteBuffer request) throws IOException {
-    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(request))) {
+    try (BlobStore.Pin pin = store.acquirePin(readBlobId(request))) {
       boolean complete = pin.getBlob().verify(false);
       return new PayloadStatus(pin.getBlob().getLength(), complete).encode();
     }
@@ -94,21 +76,12 @@ public final class PayloadService implements PeerNetwork.Handler {
   /**
    * Sends {@code size} local bytes from {@code offset}. The last chunk is fsynced.
    *
-   * @param pipelined whether the preceding chunk is still in flight, so the peer should wait for it
-   * @param relayTarget the replica to which the peer should forward the bytes
+   * @param gapTimeout how long the peer waits for the bytes before {@code offset}
    */
   static CompletableFuture<PayloadStatus> pushChunk(
-      PeerClient peer,
-      Blob blob,
-      long offset,
-      int size,
-      boolean pipelined,
-      @Nullable PeerClient relayTarget)
-      throws IOException {
-    byte[] targetId = (relayTarget == null ? "" : relayTarget.getId()).getBytes(UTF_8);
-    ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE + 1 + Short.BYTES + targetId.length);
-    header.put(createHeader(blob.getId(), offset)).put((byte) (pipelined ? 1 : 0));
-    header.putShort((short) targetId.length).put(targetId);
+      PeerClient peer, Blob blob, long offset, int size, Duration gapTimeout) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE + Long.BYTES);
+    header.put(createHeader(blob.getId(), offset)).putLong(gapTimeout.toNanos());
     return peer.startBulkCall(
             PeerMethod.PUSH_PAYLOAD, () -> createPushRequest(header.array(), blob, offset, size))
         .thenApply(PayloadStatus::decode);
@@ -139,7 +112,7 @@ public final class PayloadService implements PeerNetwork.Handler {
           || !pin.getBlob().isContinuedBy(push.offset, push.origin)) {
         return null;
       }
-      return new PayloadStatus(storeChunk(pin, push), false).encode();
+      return new PayloadStatus(pin.getBlob().append(push.offset, push.data, push.origin), false).encode();
     }
   }
 
@@ -151,40 +124,24 @@ public final class PayloadService implements PeerNetwork.Handler {
       if (blob.verify(false)) {
         return new PayloadStatus(blob.getLength(), true).encode();
       }
-      if (push.pipelined) {
-        blob.awaitLength(push.offset, REORDER_TIMEOUT);
-      }
-      storeChunk(pin, push);
+      blob.awaitLength(push.offset, push.gapTimeout);
+      blob.append(push.offset, push.data, push.origin);
       boolean complete = blob.seal();
       return new PayloadStatus(blob.getLength(), complete).encode();
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
     }
   }
 
-  /** Appends and relays a chunk, and returns the prefix's length. */
-  private long storeChunk(BlobStore.Pin pin, Push push) throws IOException {
-    pin.extendLease(BlobStore.TRANSFER_LEASE);
-    long length = pin.getBlob().append(push.offset, push.data, push.origin);
-    if (length >= push.getEnd() && push.data.hasRemaining() && !push.relayTargetId.isEmpty()) {
-      relays.relayRange(push.id, push.offset, push.getEnd(), network.getPeer(push.relayTargetId));
-    }
-    return length;
+  /** Requests the peer's chunk at {@code offset}, which is empty where its prefix ends. */
+  static CompletableFuture<byte[]> requestChunk(PeerClient peer, BlobId id, long offset) {
+    return Futures.startTask(
+        () -> peer.callBulk(PeerMethod.READ_PAYLOAD, () -> Unpooled.wrappedBuffer(createHeader(id, offset))));
   }
 
   /**
-   * Returns the peer's next chunk from {@code offset}, which is empty where its prefix ends.
-   *
-   * <p>A late chunk is awaited only while the peer answers status requests. The caller can then try
+   * Waits for a late chunk only while the peer answers status requests. The caller can then try
    * another peer, long before the bulk call's timeout.
    */
-  static byte[] readChunk(PeerClient peer, BlobId id, long offset) throws IOException {
-    CompletableFuture<byte[]> chunk =
-        Futures.startTask(
-            () ->
-                peer.callBulk(
-                    PeerMethod.READ_PAYLOAD,
-                    () -> Unpooled.wrappedBuffer(createHeader(id, offset))));
+  static byte[] awaitChunk(PeerClient peer, BlobId id, CompletableFuture<byte[]> chunk) throws IOException {
     while (!Futures.awaitCompletion(chunk, LIVENESS_INTERVAL)) {
       Futures.await(
           CompletableFuture.anyOf(chunk, requestStatus(peer, id)), STATUS_TIMEOUT.multipliedBy(2));
@@ -193,7 +150,7 @@ public final class PayloadService implements PeerNetwork.Handler {
   }
 
   public byte[] handleRead(ByteBuffer buffer) throws IOException {
-    try (BlobStore.Pin pin = store.acquirePin(EntryFormat.readBlobId(buffer))) {
+    try (BlobStore.Pin pin = store.acquirePin(readBlobId(buffer))) {
       long offset = buffer.getLong();
       if (offset == 0) {
         // A peer that rejects this copy starts again at offset 0, and may have no other source.
@@ -209,7 +166,17 @@ public final class PayloadService implements PeerNetwork.Handler {
 
   private static byte[] createHeader(BlobId id, long offset) {
     byte[] request = new byte[HEADER_SIZE];
-    EntryFormat.writeBlobId(ByteBuffer.wrap(request), id).putLong(offset);
+    writeBlobId(ByteBuffer.wrap(request), id).putLong(offset);
     return request;
+  }
+
+  static ByteBuffer writeBlobId(ByteBuffer buffer, BlobId id) {
+    return buffer.put(id.getHashBytes()).putLong(id.size());
+  }
+
+  static BlobId readBlobId(ByteBuffer buffer) {
+    byte[] hash = new byte[HASH_SIZE];
+    buffer.get(hash);
+    return BlobId.of(hash, buffer.getLong());
   }
 }

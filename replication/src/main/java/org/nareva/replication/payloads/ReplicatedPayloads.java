@@ -1,16 +1,15 @@
 package org.nareva.replication.payloads;
 
+import java.util.HashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -20,7 +19,6 @@ import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.replication.Payloads;
-import org.nareva.replication.payloads.PayloadService.PayloadStatus;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
@@ -31,40 +29,47 @@ import org.slf4j.LoggerFactory;
 public final class ReplicatedPayloads implements Payloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedPayloads.class);
 
+  /** A follower may delete its copy in another leader's term, so no push outlasts its own. */
+  private record PushKey(BlobId id, long term) {}
+
   private final BlobStore store;
   private final List<PeerClient> peers;
   private final int majority;
   private final long maxMajorityLag;
-  private final BooleanSupplier isLeader;
-  private final Map<Blob, PayloadPush> pushes = new ConcurrentHashMap<>();
+  private final CopyTargets targets;
+  private final LongSupplier leaderTerm;
+  private final Map<PushKey, PayloadPush> pushes = new HashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
   private volatile Fallback fallback = _ -> {};
   private volatile boolean closed;
 
+  /** {@code leaderTerm} returns the term in which this replica leads, or -1. */
   public ReplicatedPayloads(
-      BlobStore store, List<PeerClient> peers, GroupConfig config, BooleanSupplier isLeader) {
+      BlobStore store, List<PeerClient> peers, GroupConfig config, LongSupplier leaderTerm) {
     this.store = store;
     this.peers = peers;
     this.majority = config.getMajority();
     this.maxMajorityLag = config.maxMajorityLag();
-    this.isLeader = isLeader;
+    this.leaderTerm = leaderTerm;
+    targets = new CopyTargets(peers, majority);
   }
 
   @Override
   public PayloadWriter openWriter(BlobId id) throws IOException {
+    return openUpload(id, /* isDirect= */ false);
+  }
+
+  @Override
+  public PayloadWriter openDirectWriter(BlobId id) throws IOException {
+    return openUpload(id, /* isDirect= */ true);
+  }
+
+  private Upload openUpload(BlobId id, boolean isDirect) throws IOException {
     checkOpen();
     try (BlobStore.Pin pin = store.acquirePin(id)) {
-      Blob blob = pin.getBlob();
       pin.extendLease(BlobStore.TRANSFER_LEASE);
-      Optional<PayloadFetcher.Answer> source = findLongerPrefix(blob);
-      try {
-        if (source.isPresent()) {
-          PayloadFetcher.fetchPrefix(blob, source.get().peer(), source.get().getLength());
-        }
-      } catch (IOException e) {
-        LOGGER.info("resuming {} at offset {}: {}", id, blob.getLength(), e.toString());
-      }
-      Upload upload = new Upload(store.acquirePin(id));
+      pin.getBlob().verify(false);
+      Upload upload = new Upload(store.acquirePin(id), isDirect);
       Upload earlier = uploads.put(id, upload);
       if (earlier != null) {
         earlier.close();
@@ -74,20 +79,22 @@ public final class ReplicatedPayloads implements Payloads {
   }
 
   @Override
-  public long getResumeOffset(BlobId id) throws IOException {
+  public long fetchLongestPrefix(BlobId id) throws IOException {
     try (BlobStore.Pin pin = store.acquirePin(id)) {
-      return findLongerPrefix(pin.getBlob())
-          .map(PayloadFetcher.Answer::getLength)
-          .orElse(pin.getBlob().getLength());
+      Blob blob = pin.getBlob();
+      if (blob.verify(false) || blob.isPeerPrefixSuspect()) {
+        return blob.getLength();
+      }
+      var source = PayloadFetcher.findLongestPrefix(id, peers, majority);
+      try {
+        if (source.isPresent()) {
+          PayloadFetcher.fetchPrefix(blob, source.get().peer(), source.get().getLength());
+        }
+      } catch (IOException e) {
+        LOGGER.info("resuming {} at offset {}: {}", id, blob.getLength(), e.toString());
+      }
+      return blob.getLength();
     }
-  }
-
-  private Optional<PayloadFetcher.Answer> findLongerPrefix(Blob blob) throws IOException {
-    if (blob.verify(false) || blob.isPeerPrefixSuspect()) {
-      return Optional.empty();
-    }
-    return PayloadFetcher.findLongestPrefix(blob.getId(), peers, majority)
-        .filter(answer -> answer.getLength() > blob.getLength());
   }
 
   @Override
@@ -150,12 +157,6 @@ public final class ReplicatedPayloads implements Payloads {
   }
 
   @Override
-  public Set<String> getPushTargets(BlobId id) {
-    Upload upload = uploads.get(id);
-    return upload == null ? Set.of() : upload.push.getTargetIds();
-  }
-
-  @Override
   public void discard(BlobId id) {
     try {
       store.discard(id);
@@ -164,45 +165,43 @@ public final class ReplicatedPayloads implements Payloads {
     }
   }
 
-  /** Returns once the pinned payloads are durable here and on enough peers for a majority. */
-  public void replicateToMajority(BlobStore.Pins pins) throws IOException {
-    List<PeerClient> peerOrder = shufflePeers();
-    List<PayloadPush> started = new ArrayList<>();
+  /**
+   * Runs {@code commit}, which appends in {@code term} or never, once the pinned payloads are durable
+   * here and on enough peers for a majority. Meanwhile they stay in {@link #listPushes}.
+   */
+  public <T> T commitWithCopies(BlobStore.Pins pins, long term, Supplier<T> commit) throws IOException {
+    Map<PushKey, PayloadPush> joined = new HashMap<>();
     try {
       for (Blob blob : pins.getBlobs()) {
         getFile(blob.getId());
-        started.add(joinPush(blob, peerOrder));
+        var key = new PushKey(blob.getId(), term);
+        joined.put(key, joinPush(key, blob, /* isDirect= */ false));
       }
-      for (PayloadPush push : started) {
-        push.awaitMajority(PayloadStatus::complete, isLeader);
+      for (PayloadPush push : joined.values()) {
+        push.awaitDurable();
       }
+      T result = commit.get();
+      joined.keySet().forEach(key -> store.endLease(key.id()));
+      return result;
     } finally {
-      started.forEach(PayloadPush::removeUser);
+      joined.keySet().forEach(this::leavePush);
     }
   }
 
-  private PayloadPush joinPush(Blob blob, List<PeerClient> peerOrder) {
-    return pushes.compute(
-        blob,
-        (key, existing) -> {
-          PayloadPush push =
-              existing != null
-                  ? existing
-                  : new PayloadPush(blob, peerOrder, majority, () -> removeIdlePush(blob));
-          push.addUser();
-          return push;
-        });
+  private synchronized PayloadPush joinPush(PushKey key, Blob blob, boolean isDirect) {
+    BooleanSupplier isLeading = () -> key.term() >= 0 && key.term() == leaderTerm.getAsLong();
+    PayloadPush push =
+        pushes.computeIfAbsent(key, _ -> new PayloadPush(blob, targets, isLeading, isDirect));
+    push.addUser();
+    return push;
   }
 
-  /** Spreads the pushes over all links. */
-  private List<PeerClient> shufflePeers() {
-    List<PeerClient> order = new ArrayList<>(peers);
-    Collections.shuffle(order);
-    return order;
+  private synchronized void leavePush(PushKey key) {
+    pushes.computeIfPresent(key, (_, push) -> push.removeUser() ? null : push);
   }
 
-  private void removeIdlePush(Blob blob) {
-    pushes.computeIfPresent(blob, (key, push) -> push.isIdle() ? null : push);
+  synchronized List<BlobId> listPushes() {
+    return pushes.keySet().stream().map(PushKey::id).toList();
   }
 
   public void close() {
@@ -219,16 +218,20 @@ public final class ReplicatedPayloads implements Payloads {
   private final class Upload implements PayloadWriter {
     private final BlobStore.Pin pin;
     private final Blob blob;
+    private final PushKey key;
     private final PayloadPush push;
+    private final boolean isDirect;
     private final AtomicBoolean ended = new AtomicBoolean();
     private long offset;
     private @Nullable CorruptPayloadException mismatch;
 
-    Upload(BlobStore.Pin pin) {
+    Upload(BlobStore.Pin pin, boolean isDirect) {
+      this.isDirect = isDirect;
       this.pin = pin;
       blob = pin.getBlob();
       offset = blob.getLength();
-      push = joinPush(blob, shufflePeers());
+      key = new PushKey(blob.getId(), leaderTerm.getAsLong());
+      push = joinPush(key, blob, isDirect);
     }
 
     @Override
@@ -248,8 +251,8 @@ public final class ReplicatedPayloads implements Payloads {
           throw new IOException("the prefix of " + blob.getId() + " was deleted during the upload");
         }
         // No peer has reported a length before the first whole chunk.
-        if (end > maxMajorityLag) {
-          push.awaitMajority(status -> status.length() >= end - maxMajorityLag, isLeader);
+        if (!isDirect && end > maxMajorityLag) {
+          push.awaitStored(end - maxMajorityLag);
         }
       } catch (CorruptPayloadException e) {
         mismatch = e;
@@ -271,6 +274,11 @@ public final class ReplicatedPayloads implements Payloads {
       return blob.getFile();
     }
 
+    @Override
+    public void awaitMajority() throws IOException {
+      push.awaitDurable();
+    }
+
     private void checkCurrent() throws IOException {
       if (ended.get()) {
         throw new IOException("this writer of " + blob.getId() + " is closed or superseded");
@@ -281,7 +289,7 @@ public final class ReplicatedPayloads implements Payloads {
     public void close() {
       if (ended.compareAndSet(false, true)) {
         uploads.remove(blob.getId(), this);
-        push.removeUser();
+        leavePush(key);
         pin.close();
       }
     }

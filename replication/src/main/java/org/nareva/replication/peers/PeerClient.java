@@ -26,21 +26,20 @@ public final class PeerClient {
    */
   static final int BULK_CONNECTION_COUNT = 4;
 
+  private static final int MAX_BULK_CALLS = 16;
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
   private static final long RESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private record BulkConnection(PeerConnection connection, AtomicInteger callCount) {}
 
-  public final CatchUpQueue catchUpQueue = new CatchUpQueue(PeerLoad.MAX_CALLS);
-
   private final String id;
   private final PeerConnection control;
   private final List<BulkConnection> bulkConnections;
-  private final PeerLoad load = new PeerLoad();
+  private final PeerLatency latency = new PeerLatency();
 
   // One for each direction of the data, so that a fetch does not queue behind pushes.
-  private final Semaphore sendPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
-  private final Semaphore readPermits = new Semaphore(PeerLoad.MAX_CALLS, true);
+  private final Semaphore sendPermits = new Semaphore(MAX_BULK_CALLS, true);
+  private final Semaphore readPermits = new Semaphore(MAX_BULK_CALLS, true);
 
   PeerClient(String id, PeerConnection control, List<PeerConnection> bulk) {
     this.id = id;
@@ -60,8 +59,9 @@ public final class PeerClient {
     return System.nanoTime() - control.getLastReplyNanos() < RESPONSIVE_NANOS;
   }
 
-  public PeerLoad.Estimate estimateLoad() {
-    return load.getEstimate(System.nanoTime(), isResponsive());
+  /** Returns how long a bulk call takes now, without its wait for a permit. */
+  public long estimateBulkNanos() {
+    return isResponsive() ? latency.estimateNanos(System.nanoTime()) : PeerLatency.UNAVAILABLE_NANOS;
   }
 
   /** Starts a control call. The future's callbacks run on a network thread, and must not block. */
@@ -85,15 +85,9 @@ public final class PeerClient {
   public CompletableFuture<byte[]> startBulkCall(
       PeerMethod method, CheckedSupplier<ByteBuf, IOException> request) throws IOException {
     Semaphore permits = method == PeerMethod.READ_PAYLOAD ? readPermits : sendPermits;
+    ByteBuf body = buildWithPermit(permits, request);
     long startNanos = System.nanoTime();
-    load.recordStart(startNanos);
-    ByteBuf body;
-    try {
-      body = buildWithPermit(permits, request);
-    } catch (IOException | RuntimeException e) {
-      load.recordEnd(startNanos, System.nanoTime(), false);
-      throw e;
-    }
+    latency.recordStart(startNanos);
     BulkConnection bulk =
         Collections.min(bulkConnections, Comparator.comparingInt(entry -> entry.callCount.get()));
     bulk.callCount.incrementAndGet();
@@ -102,7 +96,7 @@ public final class PeerClient {
         .whenComplete(
             (_, failure) -> {
               bulk.callCount.decrementAndGet();
-              load.recordEnd(startNanos, System.nanoTime(), failure == null);
+              latency.recordEnd(startNanos, System.nanoTime(), failure == null);
               permits.release();
             });
   }
@@ -111,7 +105,7 @@ public final class PeerClient {
       throws IOException {
     try {
       if (!permits.tryAcquire(BULK_TIMEOUT.toNanos(), NANOSECONDS)) {
-        throw new IOException("peer " + id + " has " + PeerLoad.MAX_CALLS + " unanswered calls");
+        throw new IOException("peer " + id + " has " + MAX_BULK_CALLS + " unanswered calls");
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);

@@ -24,24 +24,30 @@ class BlobStoreTest {
   @TempDir Path directory;
   private final List<IOException> writeFailures = new ArrayList<>();
 
+  private static void deleteUnused(BlobStore store, Set<BlobId> reserved, long sinceNanos) throws IOException {
+    for (BlobId id : store.findUnused(new PayloadArchive(), Set.of(), reserved, sinceNanos)) {
+      store.deleteIfIdle(id, sinceNanos);
+    }
+  }
+
   @Test
   void keepsPayloadThatIsLeasedPinnedOrWasPinnedDuringScan() throws IOException {
     BlobStore store = new BlobStore(directory, writeFailures::add);
     BlobId id = store.put(output -> output.write(1));
-    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), System.nanoTime());
+    deleteUnused(store, Set.of(), System.nanoTime());
     assertThat(store.contains(id)).as("leased").isTrue();
 
     store.endLease(id);
     long scanStartNanos = System.nanoTime() + 1;
     try (BlobStore.Pin _ = store.acquirePin(id)) {
-      store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), System.nanoTime() + 1);
+      deleteUnused(store, Set.of(), System.nanoTime() + 1);
       assertThat(store.contains(id)).as("pinned").isTrue();
     }
-    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), scanStartNanos);
+    deleteUnused(store, Set.of(), scanStartNanos);
     assertThat(store.contains(id)).as("pinned during the scan").isTrue();
-    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(id), System.nanoTime() + 1);
+    deleteUnused(store, Set.of(id), System.nanoTime() + 1);
     assertThat(store.contains(id)).as("reserved").isTrue();
-    store.deleteUnused(new PayloadArchive(), Set.of(), Set.of(), System.nanoTime() + 1);
+    deleteUnused(store, Set.of(), System.nanoTime() + 1);
     assertThat(directory.resolve("payloads")).isEmptyDirectory();
   }
 

@@ -1,0 +1,92 @@
+package org.nareva.client;
+
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.storage.BlobId;
+import java.time.Duration;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.nareva.protocol.v1.Offer;
+import java.nio.file.Path;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.transport.Refusals;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reservation;
+import io.grpc.StatusException;
+import org.nareva.client.ReplicaCall.Target;
+
+/** The attempts at delivering one payload: each reserves the offer, and uploads what is missing. */
+final class Delivery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Delivery.class);
+  private static final Duration RESERVE_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Offer offer;
+  private final Path payload;
+  private final Runnable progressListener;
+  private boolean needsCopies;
+
+  /** With {@code copiesToFollowers}, the first attempt also sends the payload to every follower. */
+  Delivery(Offer offer, Path payload, boolean copiesToFollowers, Runnable progressListener) {
+    this.offer = offer;
+    this.payload = payload;
+    this.progressListener = progressListener;
+    needsCopies = copiesToFollowers;
+  }
+
+  Receipt sendTo(Target leader) throws IOException, StatusException, InterruptedException {
+    if (needsCopies) {
+      needsCopies = false;
+      leader.tracker().getReplicas().stream()
+          .filter(replica -> !replica.id().equals(leader.replica().id()))
+          .forEach(follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower)));
+    }
+    Reservation reservation =
+        ReplicaCall.callUnary(
+            leader, AggregatorGrpc.getReserveMethod(), offer, Duration.ZERO, RESERVE_TIMEOUT);
+    Receipt receipt =
+        reservation.hasReceipt()
+            ? reservation.getReceipt()
+            : uploadPayload(leader, reservation.getOffset());
+    if (receipt.getRound() != offer.getRound()
+        || !receipt.getPayload().equals(offer.getPayload())) {
+      throw new RefusedException(
+          Reason.MALFORMED, "the receipt does not match the offer of round " + offer.getRound());
+    }
+    return receipt;
+  }
+
+  /** A failure is harmless: the leader pushes the payload to a follower that it needs. */
+  private void sendCopy(Target leader, Replica follower) {
+    Duration timeout = leader.stallTimeout();
+    var target = new Target(leader.tracker(), follower, leader.term(), timeout, timeout);
+    try {
+      var _ =
+          Transfers.uploadPayload(
+              target, AggregatorGrpc.getUploadCopyMethod(), offer, payload, 0, () -> {});
+    } catch (IOException | StatusException | InterruptedException e) {
+      LOGGER.debug("the copy to {} failed: {}", follower.id(), e.getMessage());
+    }
+  }
+
+  private Receipt uploadPayload(Target leader, long offset)
+      throws IOException, StatusException, InterruptedException {
+    try {
+      return Transfers.uploadPayload(
+          leader, AggregatorGrpc.getUploadMethod(), offer, payload, offset, progressListener);
+    } catch (StatusException failure) {
+      LOGGER.info(
+          "the upload of round {} to {} ended without a receipt: {}",
+          offer.getRound(),
+          leader.replica().id(),
+          failure.getMessage());
+      // A group answers a first hash mismatch with WRONG_OFFSET, and a second with HASH_MISMATCH.
+      Reason reason = Refusals.find(failure).map(RefusedException::getReason).orElse(null);
+      if ((reason == Reason.WRONG_OFFSET || reason == Reason.HASH_MISMATCH)
+          && !BlobId.compute(payload).equals(Blobs.toId(offer.getPayload()))) {
+        throw new IOException(payload + " does not have the offered hash", failure);
+      }
+      throw failure;
+    }
+  }
+}

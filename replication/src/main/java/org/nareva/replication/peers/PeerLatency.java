@@ -1,0 +1,49 @@
+package org.nareva.replication.peers;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+
+/** Estimates the duration of a bulk call to one peer. Thread-safe; reads no clock. */
+public final class PeerLatency {
+  static final long UNAVAILABLE_NANOS = Long.MAX_VALUE / 4;
+
+  private static final long FAILURE_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** A replaced peer gets no calls, so its estimate must not rule it out for ever. */
+  private static final long MAX_PEAK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Deque<Long> pendingStartNanos = new ArrayDeque<>();
+  private long peakNanos;
+  private @Nullable Long failureNanos;
+
+  /** Returns whether moving to the other peer is worth sending partial copies again. */
+  public static boolean isMuchSlower(long estimateNanos, long otherEstimateNanos) {
+    return estimateNanos > 2 * otherEstimateNanos + MIN_GAIN_NANOS;
+  }
+
+  synchronized void recordStart(long nowNanos) {
+    pendingStartNanos.add(nowNanos);
+  }
+
+  synchronized void recordEnd(long startNanos, long nowNanos, boolean succeeded) {
+    pendingStartNanos.remove(startNanos);
+    if (succeeded) {
+      // A mean would hide a slow disk, since only a payload's last chunk is fsynced.
+      peakNanos = Math.clamp(nowNanos - startNanos, peakNanos - peakNanos / 16, MAX_PEAK_NANOS);
+    } else {
+      failureNanos = nowNanos;
+    }
+  }
+
+  /** Returns the recent peak, or the age of the oldest call in progress if that is greater. */
+  synchronized long estimateNanos(long nowNanos) {
+    if (failureNanos != null && nowNanos - failureNanos < FAILURE_VALIDITY_NANOS) {
+      return UNAVAILABLE_NANOS;
+    }
+    return Math.max(
+        peakNanos, pendingStartNanos.isEmpty() ? 0 : nowNanos - pendingStartNanos.getFirst());
+  }
+}

@@ -1,0 +1,50 @@
+package org.nareva.replication.peers;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class PeerLatencyTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final PeerLatency target = new PeerLatency();
+  private final PeerLatency other = new PeerLatency();
+
+  private static void recordCall(PeerLatency peer, long millis, boolean succeeded) {
+    peer.recordStart(-millis * MILLISECOND);
+    peer.recordEnd(-millis * MILLISECOND, 0, succeeded);
+  }
+
+  private boolean isReplacedAt(long millis) {
+    long now = millis * MILLISECOND;
+    return PeerLatency.isMuchSlower(target.estimateNanos(now), other.estimateNanos(now));
+  }
+
+  @Test
+  void replacesATargetWhoseFsyncHangsWhileItStoresOtherChunks() {
+    target.recordStart(0);
+    IntStream.range(0, 100).forEach(_ -> recordCall(target, 2, true));
+
+    assertThat(isReplacedAt(250)).isFalse();
+    assertThat(isReplacedAt(350)).isTrue();
+  }
+
+  @Test
+  void keepsATargetIfEveryFollowerIsSlow() {
+    recordCall(other, 500, true);
+    recordCall(target, 900, true);
+
+    assertThat(isReplacedAt(0)).isFalse();
+  }
+
+  @Test
+  void returnsToAFormerlySlowFollowerAfterAFailureOrALongStall() {
+    recordCall(other, 9000, true);
+    recordCall(target, 1, false);
+    assertThat(isReplacedAt(0)).isTrue();
+
+    target.recordStart(0);
+    assertThat(isReplacedAt(2000)).isFalse();
+    assertThat(isReplacedAt(2400)).isTrue();
+  }
+}
