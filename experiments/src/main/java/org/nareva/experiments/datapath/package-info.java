@@ -1,0 +1,8 @@
+/**
+ * Compares regional data paths on the product's transport and payload store. journal/data-path.md has
+ * the results.
+ */
+@NullMarked
+package org.nareva.experiments.datapath;
+
+import org.jspecify.annotations.NullMarked;
