@@ -10,13 +10,25 @@ public interface PayloadWriter extends AutoCloseable {
   long getOffset();
 
   /**
-   * Consumes {@code data} and streams it to the peers. Blocks while a majority lags by more than
-   * {@link GroupConfig#maxMajorityLag}.
+   * Consumes {@code data} and streams it to the followers. Returns false if a majority lags by more
+   * than {@link GroupConfig#maxMajorityLag}, so that {@link #awaitFollowers} must precede the next call.
    *
    * @throws CorruptPayloadException if {@code data} extends past the payload's size
+   */
+  boolean append(ByteBuffer data) throws IOException;
+
+  /**
+   * Waits while a majority lags.
+   *
    * @throws NotLeaderException if no majority makes progress
    */
-  void write(ByteBuffer data) throws IOException;
+  void awaitFollowers() throws IOException;
+
+  default void write(ByteBuffer data) throws IOException {
+    if (!append(data)) {
+      awaitFollowers();
+    }
+  }
 
   /**
    * Checks the hash and fsyncs the local copy.

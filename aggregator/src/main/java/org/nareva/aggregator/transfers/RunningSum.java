@@ -1,5 +1,7 @@
 package org.nareva.aggregator.transfers;
 
+import java.io.OutputStream;
+import org.nareva.protocol.v1.ShareBundle;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,13 +29,14 @@ import org.nareva.protocol.v1.Phase;
  */
 public final class RunningSum {
   private static final Duration IDLE_WAIT = Duration.ofSeconds(10);
-  private static final int[] EMPTY = {};
 
   private final LocalReplica replica;
   private final ReentrantLock lock = new ReentrantLock();
   private final Set<String> addedChildren = new HashSet<>();
   private long roundNumber;
-  private int[] sum = EMPTY;
+
+  /** Reused: the collector would keep each round's vector until the heap reaches its limit. */
+  private int[] sum = {};
 
   /** A round in which a stored payload proved damaged. Its payloads are hashed again. */
   private volatile long damagedRound;
@@ -42,7 +45,7 @@ public final class RunningSum {
     this.replica = replica;
   }
 
-  /** Adds payloads as they are accepted, until interrupted, and then releases the vector. */
+  /** Adds payloads as they are accepted, until interrupted. */
   public void accumulate(long number) throws IOException, InterruptedException {
     try {
       while (true) {
@@ -61,7 +64,7 @@ public final class RunningSum {
 
   /**
    * Returns the masked sum of a sealed round, checked against the signed fingerprints. The caller
-   * must not modify it.
+   * must not modify it, and must end before the next round starts.
    */
   public int[] getTotal(Round round) throws IOException, InterruptedException {
     Rounds.requireSealed(round, round.getNumber());
@@ -78,6 +81,17 @@ public final class RunningSum {
     return total;
   }
 
+  /** Writes {@link #getTotal} as a summary without shares. */
+  public void writeTotal(Round round, OutputStream output) throws IOException, InterruptedException {
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    lock.lockInterruptibly(); // A later round must not change the vector meanwhile.
+    try {
+      PayloadFormat.write(output, spec, PayloadKind.SUMMARY, getTotal(round), ShareBundle.getDefaultInstance());
+    } finally {
+      lock.unlock();
+    }
+  }
+
   private int[] addMissing(Round round) throws IOException, InterruptedException {
     RoundSpec spec = replica.getSpec(round.getSpec());
     lock.lockInterruptibly();
@@ -85,7 +99,12 @@ public final class RunningSum {
     try {
       if (roundNumber != number) {
         addedChildren.clear();
-        sum = new int[spec.getPaddedLength()];
+        if (sum.length == spec.getPaddedLength()) {
+          Arrays.fill(sum, 0);
+        } else {
+          sum = new int[0]; // The heap holds only one vector.
+          sum = new int[spec.getPaddedLength()];
+        }
       }
       // Zero marks the sum as invalid until every addition below has completed.
       roundNumber = 0;
@@ -113,7 +132,6 @@ public final class RunningSum {
     try {
       if (roundNumber <= number) {
         roundNumber = 0;
-        sum = EMPTY;
       }
     } finally {
       lock.unlock();

@@ -187,13 +187,29 @@ final class Uploads {
           releaseResources();
         }
       }
-      writeChunk(upload, chunk);
+      boolean isReplicated = writeChunk(upload, chunk);
       long size = upload.getSize();
       if (!isCopy) {
         replica.listener.accept(
             new AggregatorEvent.UploadProgressed(chunk.getRound(), childId, nextOffset, size));
       }
-      if (scheduler.recordChunk(this, chunk.getData().size(), size - nextOffset, System.nanoTime())) {
+      int chunkSize = chunk.getData().size();
+      long remainingSize = size - nextOffset;
+      if (isReplicated || remainingSize == 0) {
+        requestChunk(chunkSize, remainingSize);
+        return;
+      }
+      // On another thread, so that the waiting uploads hold no chunk in the heap.
+      PayloadWriter writer = upload.writer();
+      Step wait = () -> {
+        writer.awaitFollowers();
+        requestChunk(chunkSize, remainingSize);
+      };
+      Thread.startVirtualThread(() -> runStep(wait));
+    }
+
+    private void requestChunk(int previousSize, long remainingSize) {
+      if (scheduler.recordChunk(this, previousSize, remainingSize, System.nanoTime())) {
         response.request(1);
       }
       resumeUploads();
@@ -225,8 +241,8 @@ final class Uploads {
       return round.getNumber() == number && Rounds.getChild(round, childId).hasOffer();
     }
 
-    /** Skips the bytes that this replica already has. */
-    private void writeChunk(OpenUpload open, UploadChunk chunk) throws IOException {
+    /** Skips the bytes that this replica already has. Returns false if the followers lag. */
+    private boolean writeChunk(OpenUpload open, UploadChunk chunk) throws IOException {
       PayloadWriter writer = open.writer();
       int length = chunk.getData().size();
       if (chunk.getRound() != open.round().getNumber()
@@ -244,10 +260,8 @@ final class Uploads {
             Reason.WRONG_OFFSET, "the group has only " + writer.getOffset() + " bytes");
       }
       int storedLength = (int) Math.min(length, writer.getOffset() - nextOffset);
-      if (storedLength < length) {
-        writer.write(chunk.getData().substring(storedLength).asReadOnlyByteBuffer());
-      }
       nextOffset += length;
+      return writer.append(chunk.getData().substring(storedLength).asReadOnlyByteBuffer());
     }
 
     private void finishUpload() throws IOException, InterruptedException {

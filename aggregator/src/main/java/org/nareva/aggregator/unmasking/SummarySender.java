@@ -16,13 +16,10 @@ import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
-import org.nareva.protocol.PayloadFormat;
-import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.ReplicaSignature;
-import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.storage.BlobId;
 
 /** Writes a sealed region's summary and delivers it to the national tier. */
@@ -70,11 +67,10 @@ public final class SummarySender {
   /** Every leader writes the same bytes, so a successor resumes its predecessor's upload. */
   private BlobId writeSummary(Round round, Path file) throws IOException, InterruptedException {
     RoundSpec spec = replica.getSpec(round.getSpec());
-    int[] total = sum.getTotal(round);
     MessageDigest digest = BlobId.createDigest();
     Files.deleteIfExists(file); // An earlier attempt's copies may still be reading it.
     try (var output = new DigestOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), digest)) {
-      PayloadFormat.write(output, spec, PayloadKind.SUMMARY, total, ShareBundle.getDefaultInstance());
+      sum.writeTotal(round, output);
       // Concatenated bundles are one bundle, so only one site's shares are in memory.
       for (Child site : Rounds.getAcceptedChildren(round)) {
         output.write(replica.readShares(site, spec).toByteArray());

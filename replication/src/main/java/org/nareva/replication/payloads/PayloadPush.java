@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.function.LongSupplier;
 import java.util.Map;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.NotLeaderException;
@@ -77,24 +76,28 @@ final class PayloadPush {
     return --userCount == 0;
   }
 
-  /** Waits until a majority has the first {@code length} bytes, which need not be fsynced. */
+  /** Returns whether a majority has the first {@code length} bytes, which need not be fsynced. */
+  synchronized boolean isStored(long length) {
+    return length <= 0 || storedLengths.values().stream().filter(each -> each >= length).count() >= targets.getCount();
+  }
+
   void awaitStored(long length) throws IOException {
-    awaitMajority(() -> storedLengths.values().stream().filter(each -> each >= length).count());
+    awaitMajority(() -> isStored(length));
   }
 
   /** Waits until a majority has fsynced the payload, which must be complete here. */
   void awaitDurable() throws IOException {
-    awaitMajority(() -> blob.isComplete() ? durablePeers.size() : Long.MAX_VALUE);
+    awaitMajority(() -> durablePeers.size() >= targets.getCount() || !blob.isComplete());
     if (!blob.isComplete()) {
       throw new IOException("the local copy of " + blob.getId() + " was corrupt");
     }
   }
 
-  private synchronized void awaitMajority(LongSupplier peerCount) throws IOException {
+  private synchronized void awaitMajority(BooleanSupplier condition) throws IOException {
     long startNanos = System.nanoTime();
     try {
       while (!Monitors.waitUntil(
-          this, () -> peerCount.getAsLong() >= targets.getCount(), TARGET_CHECK_INTERVAL)) {
+          this, condition, TARGET_CHECK_INTERVAL)) {
         startTargets();
         long now = System.nanoTime();
         if (!isLeading.getAsBoolean()

@@ -240,7 +240,7 @@ public final class ReplicatedPayloads implements Payloads {
     }
 
     @Override
-    public void write(ByteBuffer data) throws IOException {
+    public boolean append(ByteBuffer data) throws IOException {
       checkCurrent();
       long end = offset + data.remaining();
       if (end > blob.getId().size()) {
@@ -250,15 +250,17 @@ public final class ReplicatedPayloads implements Payloads {
         if (blob.append(offset, data) < end) {
           throw new IOException("the prefix of " + blob.getId() + " was deleted during the upload");
         }
-        // No peer has reported a length before the first whole chunk.
-        if (!isDirect && end > maxMajorityLag) {
-          push.awaitStored(end - maxMajorityLag);
-        }
       } catch (CorruptPayloadException e) {
         mismatch = e;
       }
       offset = end;
       data.position(data.limit());
+      return isDirect || mismatch != null || push.isStored(offset - maxMajorityLag);
+    }
+
+    @Override
+    public void awaitFollowers() throws IOException {
+      push.awaitStored(offset - maxMajorityLag);
     }
 
     @Override
