@@ -39,7 +39,6 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.ShareBatch;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.SpendRecord;

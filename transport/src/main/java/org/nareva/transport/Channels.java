@@ -60,7 +60,7 @@ public final class Channels {
       StallPolicy stalls) {
     Address address = config.getApiDialAddress(target);
     Reconnector reconnector = new Reconnector();
-    var subscriptions = new Subscriptions.ClientCounter();
+    var subscriptions = new SubscriptionCounters.ClientCounter();
     ManagedChannel channel =
         NettyChannelBuilder.forAddress(address.host(), address.port())
             .sslContext(tls)

@@ -32,7 +32,7 @@ abstract class ConnectionTicker extends ChannelDuplexHandler {
     return context.pipeline().context(Http2ConnectionHandler.class);
   }
 
-  /** {@link Subscriptions} do not count. */
+  /** Subscription calls do not count. */
   final boolean hasActiveCalls(@Nullable ChannelHandlerContext http2) {
     return http2 != null
         && ((Http2ConnectionHandler) http2.handler()).connection().numActiveStreams()

@@ -26,7 +26,7 @@ public final class EventLoops {
 
   private EventLoops() {}
 
-  static ServerChannel createServerChannel(Subscriptions.ServerCounter subscriptions) {
+  static ServerChannel createServerChannel(SubscriptionCounters.ServerCounter subscriptions) {
     return HeartbeatSender.install(
         FrameSizeHandler.install(
             Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel()), subscriptions);

@@ -31,7 +31,7 @@ final class HeartbeatSender extends ConnectionTicker {
   }
 
   /** Applies to each connection that {@code listener} accepts. */
-  static <C extends Channel> C install(C listener, Subscriptions.ServerCounter subscriptions) {
+  static <C extends Channel> C install(C listener, SubscriptionCounters.ServerCounter subscriptions) {
     listener
         .pipeline()
         .addFirst(

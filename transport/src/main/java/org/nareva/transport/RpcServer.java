@@ -46,7 +46,7 @@ public final class RpcServer implements AutoCloseable {
     ServerLimits limits = ServerLimits.getForRole(config.getSelf().role());
     ExecutorService handlers =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("nareva-rpc").factory());
-    var subscriptions = new Subscriptions.ServerCounter();
+    var subscriptions = new SubscriptionCounters.ServerCounter();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address.toSocketAddress())
             .sslContext(Tls.createServerContext(config))

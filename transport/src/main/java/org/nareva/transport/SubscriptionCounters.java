@@ -24,8 +24,8 @@ import com.google.common.collect.Multiset;
  * Counts a connection's bidirectional calls. They stay open between rounds and carry their own
  * heartbeats, so a {@link ConnectionTicker} ignores them.
  */
-final class Subscriptions {
-  private Subscriptions() {}
+final class SubscriptionCounters {
+  private SubscriptionCounters() {}
 
   private static boolean isSubscription(MethodDescriptor<?, ?> method) {
     return method.getType() == MethodDescriptor.MethodType.BIDI_STREAMING;
