@@ -139,6 +139,6 @@ public final class AggregatorNode implements AutoCloseable {
             ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
             : null;
     closers.push(ReadApi.start(replica.config, role.getVersionSource(), files, dashboard)::close);
-    closers.push(new LeaderLoop(replica, role, sum, uploads, children, subscriptions)::close);
+    closers.push(new LeaderLoop(replica, role, sum, children, subscriptions)::close);
   }
 }

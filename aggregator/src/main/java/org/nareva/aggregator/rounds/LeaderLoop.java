@@ -41,7 +41,6 @@ public final class LeaderLoop implements AutoCloseable {
       LocalReplica replica,
       TierRole role,
       RunningSum sum,
-      Uploads uploads,
       ChildMonitor children,
       Subscriptions subscriptions) {
     this.replica = replica;
@@ -61,7 +60,6 @@ public final class LeaderLoop implements AutoCloseable {
         if (replica.group.isLeader()) {
           runLeaderTerm();
         } else {
-          uploads.abortStale();
           change.await(MAX_WAIT);
         }
       }
@@ -95,7 +93,6 @@ public final class LeaderLoop implements AutoCloseable {
           Thread.sleep(RETRY_DELAY);
           continue;
         }
-        uploads.abortStale();
         Duration timeout = Comparators.min(clock.getTimeToDeadline(), MAX_WAIT);
         change.await(timeout.minusNanos(System.nanoTime() - clock.getNowNanos()));
         if (System.nanoTime() - clock.getNowNanos() > timeout.plus(STALL_THRESHOLD).toNanos()) {
