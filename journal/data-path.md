@@ -11,8 +11,6 @@ A profile of one region of 39 sites (async-profiler, 5 rounds, 4 cores of a load
 
 ## Options
 
-RESULTS
-
 | Further option | Measurement | Outcome |
 | --- | --- | --- |
 | A plain TLS socket instead of gRPC for uploads | All work of the leader's event loops on payload bytes is about 11 ms, of which TLS and TCP are over half | Not built. It would repeat the proxy, forwarding, authorization and version checks for about 5 ms. |

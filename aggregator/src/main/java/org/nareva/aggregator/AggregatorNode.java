@@ -125,8 +125,7 @@ public final class AggregatorNode implements AutoCloseable {
     var statusHandlers = new StatusHandlers(replica, role, children, health);
     statusHandlers.bindMethods(binder);
     var marshaller = new UploadChunkMarshaller();
-    new TransferHandlers(
-            replica, authorizer, children, role, new Downloads(replica, files))
+    new TransferHandlers(replica, authorizer, children, role, new Downloads(replica, files))
         .bindMethods(binder, marshaller);
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);

@@ -1,20 +1,20 @@
 package org.nareva.client;
 
-import org.nareva.protocol.v1.AggregatorGrpc;
-import org.nareva.storage.BlobId;
-import java.time.Duration;
+import io.grpc.StatusException;
 import java.io.IOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.nareva.protocol.v1.Offer;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.nareva.client.ReplicaCall.Target;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
-import org.nareva.transport.Refusals;
-import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reservation;
-import io.grpc.StatusException;
-import org.nareva.client.ReplicaCall.Target;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Refusals;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The attempts at delivering one payload: each reserves the offer, and uploads what is missing. */
 final class Delivery {

@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import org.nareva.protocol.config.Roster;
 import com.google.protobuf.ByteString;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
@@ -28,6 +27,7 @@ import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
@@ -156,7 +156,8 @@ public final class GroupClient implements Upstream {
     Operation operation = createOperation("Upload", Operation.NO_TIMEOUT);
     // Every national replica checks every summary, and they all arrive within about a second.
     boolean copiesToFollowers = groupId.equals(Roster.NATIONAL_GROUP);
-    return operation.callLeader(new Delivery(offer, payload, copiesToFollowers, operation::recordProgress)::sendTo);
+    return operation.callLeader(
+        new Delivery(offer, payload, copiesToFollowers, operation::recordProgress)::sendTo);
   }
 
   @Override

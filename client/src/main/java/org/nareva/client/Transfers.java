@@ -1,8 +1,8 @@
 package org.nareva.client;
 
-import io.grpc.MethodDescriptor;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import java.io.IOException;
@@ -38,7 +38,12 @@ final class Transfers {
    * Uploads {@code payload} from {@code startOffset}, running {@code onProgress} for each chunk.
    */
   static Receipt uploadPayload(
-      Target target, MethodDescriptor<UploadChunk, Receipt> method, Offer offer, Path payload, long startOffset, Runnable onProgress)
+      Target target,
+      MethodDescriptor<UploadChunk, Receipt> method,
+      Offer offer,
+      Path payload,
+      long startOffset,
+      Runnable onProgress)
       throws IOException, StatusException, InterruptedException {
     long size = offer.getPayload().getSize();
     if (startOffset < 0 || startOffset > size) {
@@ -106,7 +111,8 @@ final class Transfers {
     }
   }
 
-  private static UploadChunk readChunk(RandomAccessFile file, Offer offer, byte[] buffer) throws IOException {
+  private static UploadChunk readChunk(RandomAccessFile file, Offer offer, byte[] buffer)
+      throws IOException {
     long offset = file.getFilePointer();
     int length = (int) Math.min(buffer.length, offer.getPayload().getSize() - offset);
     file.readFully(buffer, 0, length);

@@ -11,7 +11,8 @@ public interface PayloadWriter extends AutoCloseable {
 
   /**
    * Consumes {@code data} and streams it to the followers. Returns false if a majority lags by more
-   * than {@link GroupConfig#maxMajorityLag}, so that {@link #awaitFollowers} must precede the next call.
+   * than {@link GroupConfig#maxMajorityLag}, so that {@link #awaitFollowers} must precede the next
+   * call.
    *
    * @throws CorruptPayloadException if {@code data} extends past the payload's size
    */

@@ -1,8 +1,5 @@
 package org.nareva.replication;
 
-import org.nareva.replication.payloads.PushBarrier;
-import org.nareva.replication.consensus.RaftNode;
-import org.nareva.replication.consensus.PayloadHooks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,14 +10,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.function.CheckedFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.consensus.EntryFormat;
+import org.nareva.replication.consensus.PayloadHooks;
+import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.RaftSettings;
 import org.nareva.replication.payloads.BlobStore;
 import org.nareva.replication.payloads.PayloadBacklog;
 import org.nareva.replication.payloads.PayloadMaintenance;
 import org.nareva.replication.payloads.PayloadService;
+import org.nareva.replication.payloads.PushBarrier;
 import org.nareva.replication.payloads.ReplicatedPayloads;
 import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
@@ -45,7 +44,6 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
 
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final AtomicBoolean stopping = new AtomicBoolean();
-
 
   @FunctionalInterface
   private interface Step {
@@ -77,12 +75,16 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     network = new PeerNetwork(config);
     resources.push(network);
     health = new HealthProbes(config, network);
-    payloads = new ReplicatedPayloads(store, network.getPeers(), config, this::getLeaderTerm);
+    payloads =
+        new ReplicatedPayloads(
+            store, network.getPeers(), config, this::getLeaderTerm, health::reportSlowStep);
     resources.push(payloads::close);
     node = new RaftNode(config, network, application, this, this::handleFatalError);
     resources.push(node);
     resources.push(network); // Again, so that no call reaches Ratis while it closes.
-    backlog = new PayloadBacklog(store, network.getPeers(), config.getMajority(), node.getState(), application);
+    backlog =
+        new PayloadBacklog(
+            store, network.getPeers(), config.getMajority(), node.getState(), application);
   }
 
   private void startServices() throws IOException {
@@ -99,7 +101,8 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
       LOGGER.warn(
           "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
     }
-    var maintenance = new PayloadMaintenance(config.selfId(), store, payloads, backlog, barrier, node);
+    var maintenance =
+        new PayloadMaintenance(config.selfId(), store, payloads, backlog, barrier, node);
     startThread("repair", maintenance::runRepair);
     startThread("deletion", maintenance::runDeletion);
     startThread("scrub", maintenance::runScrub);
@@ -150,7 +153,14 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     return Futures.startTask(
         () -> {
           try (pins) {
-            return payloads.commitWithCopies(pins, term, () -> node.getCalls().commitEntry(data, term, health::reportSlowStep)).getMessage().getContent().toByteArray();
+            return payloads
+                .commitWithCopies(
+                    pins,
+                    term,
+                    () -> node.getCalls().commitEntry(data, term, health::reportSlowStep))
+                .getMessage()
+                .getContent()
+                .toByteArray();
           }
         });
   }

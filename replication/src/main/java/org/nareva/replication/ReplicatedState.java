@@ -33,8 +33,8 @@ public interface ReplicatedState {
   }
 
   /**
-   * Returns how long a follower waits before it fetches a payload in use. Until then only a majority
-   * may have it. The archive's payloads are fetched at once.
+   * Returns how long a follower waits before it fetches a payload in use. Until then only a
+   * majority may have it. The archive's payloads are fetched at once.
    */
   default Duration getBackgroundCopyDelay() {
     return Duration.ofMinutes(1);

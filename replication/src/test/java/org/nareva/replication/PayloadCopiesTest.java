@@ -1,12 +1,13 @@
 package org.nareva.replication;
 
-import java.time.Duration;
-import java.io.IOException;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.replication.TestCluster.waitUntil;
+
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +68,27 @@ class PayloadCopiesTest {
         assertThat(counted.contains(ID)).isTrue();
       }
       waitUntil(() -> !counted.contains(ID));
+    }
+  }
+
+  /** In one of the two cases, the slow peer answers first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void fetchesLeaveASlowSource(int slowIndex) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3, COPY_DELAY)) {
+      Node leader = cluster.awaitLeader();
+      byte[] otherContent = TestCluster.createContent(2, CONTENT.length);
+      for (Node follower : cluster.getOthers(leader)) {
+        follower.getPayloads().put(output -> output.write(CONTENT));
+        follower.getPayloads().put(output -> output.write(otherContent));
+      }
+      TestLink slowLink = leader.links.get(cluster.getOthers(leader).get(slowIndex).id);
+      slowLink.bytesPerSecond = 200_000;
+
+      assertThat(leader.getPayloads().fetchLongestPrefix(ID)).isEqualTo(CONTENT.length);
+      assertThat(leader.getPayloads().getFile(BlobId.compute(otherContent)))
+          .hasBinaryContent(otherContent);
+      assertThat(slowLink.getForwardedByteCount()).isLessThan(CONTENT.length);
     }
   }
 

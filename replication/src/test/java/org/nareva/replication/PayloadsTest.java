@@ -308,13 +308,15 @@ class PayloadsTest {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       cluster.nodes.forEach(Node::stop);
       Node holder = cluster.nodes.getFirst();
-      TestLogs.appendEntries(holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8)), 1);
+      TestLogs.appendEntries(
+          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8)), 1);
       holder.start(true);
       cluster.nodes.get(1).start(true);
 
       assertThat(cluster.commit("later").state.getCommands()).contains(USE_COMMAND);
       assertThat(holder.group.hasAllPayloads()).isFalse();
-      assertThatThrownBy(() -> holder.getPayloads().getVerified(ID)).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> holder.getPayloads().getVerified(ID))
+          .isInstanceOf(IOException.class);
     }
   }
 

@@ -166,7 +166,8 @@ public final class TestCluster implements AutoCloseable {
     return start(directory, size, Duration.ZERO);
   }
 
-  static TestCluster start(Path directory, int size, Duration backgroundCopyDelay) throws Exception {
+  static TestCluster start(Path directory, int size, Duration backgroundCopyDelay)
+      throws Exception {
     TestCluster cluster = new TestCluster(directory, size);
     cluster.backgroundCopyDelay = backgroundCopyDelay;
     for (Node node : cluster.nodes) {

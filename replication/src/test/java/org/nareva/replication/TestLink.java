@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** A loopback proxy for one directed pair of replicas. While it is cut, it forwards nothing. */
@@ -15,6 +16,7 @@ final class TestLink implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final IntSupplier targetPort;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  volatile long bytesPerSecond = Long.MAX_VALUE;
   private boolean cut;
   private long bytesUntilCut = Long.MAX_VALUE;
   private long forwardedByteCount;
@@ -78,6 +80,7 @@ final class TestLink implements AutoCloseable {
       InputStream input = source.getInputStream();
       for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
         awaitHealed(count);
+        TimeUnit.MILLISECONDS.sleep(count * 1000L / bytesPerSecond);
         target.getOutputStream().write(buffer, 0, count);
       }
     } catch (IOException | InterruptedException expected) {

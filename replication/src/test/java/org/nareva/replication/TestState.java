@@ -1,13 +1,14 @@
 package org.nareva.replication;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
+
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.storage.BlobId;
 

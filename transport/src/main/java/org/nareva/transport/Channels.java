@@ -66,7 +66,9 @@ public final class Channels {
             .sslContext(tls)
             .eventLoopGroup(EventLoops.GROUP)
             .channelFactory(
-                () -> StallDetector.install(EventLoops.createChannel(), stalls, subscriptions::getCount),
+                () ->
+                    StallDetector.install(
+                        EventLoops.createChannel(), stalls, subscriptions::getCount),
                 InetSocketAddress.class)
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .executor(CALLBACKS)

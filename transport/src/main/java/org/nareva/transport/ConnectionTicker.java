@@ -1,11 +1,11 @@
 package org.nareva.transport;
 
+import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
 
 /**
  * A handler between a socket and TLS, with a timer on the connection's event loop. The loop reads
@@ -23,8 +23,8 @@ abstract class ConnectionTicker extends ChannelDuplexHandler {
   }
 
   /**
-   * Returns whether another tick must follow. {@code http2} is the context of gRPC's handler, or null
-   * until the TLS handshake completes.
+   * Returns whether another tick must follow. {@code http2} is the context of gRPC's handler, or
+   * null until the TLS handshake completes.
    */
   abstract boolean handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2);
 

@@ -29,7 +29,8 @@ public final class EventLoops {
   static ServerChannel createServerChannel(SubscriptionCounters.ServerCounter subscriptions) {
     return HeartbeatSender.install(
         FrameSizeHandler.install(
-            Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel()), subscriptions);
+            Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel()),
+        subscriptions);
   }
 
   static Channel createChannel() {

@@ -1,6 +1,5 @@
 package org.nareva.transport;
 
-import java.util.function.IntSupplier;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
@@ -9,6 +8,7 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelPromise;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Flags;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,8 @@ final class HeartbeatSender extends ConnectionTicker {
   }
 
   /** Applies to each connection that {@code listener} accepts. */
-  static <C extends Channel> C install(C listener, SubscriptionCounters.ServerCounter subscriptions) {
+  static <C extends Channel> C install(
+      C listener, SubscriptionCounters.ServerCounter subscriptions) {
     listener
         .pipeline()
         .addFirst(
@@ -39,7 +40,10 @@ final class HeartbeatSender extends ConnectionTicker {
               @Override
               public void channelRead(ChannelHandlerContext context, Object accepted) {
                 var socket = (Channel) accepted;
- socket.pipeline().addFirst(new HeartbeatSender(() -> subscriptions.getCount(socket.remoteAddress())));
+                socket
+                    .pipeline()
+                    .addFirst(
+                        new HeartbeatSender(() -> subscriptions.getCount(socket.remoteAddress())));
                 context.fireChannelRead(accepted);
               }
             });
@@ -66,7 +70,7 @@ final class HeartbeatSender extends ConnectionTicker {
   @Override
   boolean handleTick(ChannelHandlerContext context, @Nullable ChannelHandlerContext http2) {
     boolean isInUse = readSinceTick || hasActiveCalls(http2);
- boolean isDue = isInUse && !wroteSinceTick;
+    boolean isDue = isInUse && !wroteSinceTick;
     readSinceTick = false;
     wroteSinceTick = false;
     if (http2 != null && isDue) {

@@ -1,9 +1,9 @@
 package org.nareva.transport;
 
-import java.util.function.IntSupplier;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +18,7 @@ final class StallDetector extends ConnectionTicker {
   private final StallPolicy policy;
 
   private StallDetector(StallPolicy policy, IntSupplier subscriptionCount) {
- super(subscriptionCount);
+    super(subscriptionCount);
     this.policy = policy;
   }
 

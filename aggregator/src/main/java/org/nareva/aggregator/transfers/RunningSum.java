@@ -1,8 +1,7 @@
 package org.nareva.aggregator.transfers;
 
-import java.io.OutputStream;
-import org.nareva.protocol.v1.ShareBundle;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.ShareBundle;
 
 /**
  * The leader's sum of the accepted payloads: one vector, whatever the number of children.
@@ -82,11 +82,13 @@ public final class RunningSum {
   }
 
   /** Writes {@link #getTotal} as a summary without shares. */
-  public void writeTotal(Round round, OutputStream output) throws IOException, InterruptedException {
+  public void writeTotal(Round round, OutputStream output)
+      throws IOException, InterruptedException {
     RoundSpec spec = replica.getSpec(round.getSpec());
     lock.lockInterruptibly(); // A later round must not change the vector meanwhile.
     try {
-      PayloadFormat.write(output, spec, PayloadKind.SUMMARY, getTotal(round), ShareBundle.getDefaultInstance());
+      PayloadFormat.write(
+          output, spec, PayloadKind.SUMMARY, getTotal(round), ShareBundle.getDefaultInstance());
     } finally {
       lock.unlock();
     }

@@ -1,12 +1,12 @@
 package org.nareva.aggregator.transfers;
 
-import org.nareva.aggregator.rounds.TierRole;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.Tier;
@@ -47,10 +47,15 @@ public final class TransferHandlers {
         AggregatorGrpc.getReserveMethod(),
         offer -> validator.reserveOffer(authorizer.requireChildAtLeader(), offer));
     binder.bindMethod(
-        marshaller.attachTo(AggregatorGrpc.getUploadMethod()), ServerCalls.asyncClientStreamingCall(response -> uploads.openStream(authorizer.requireChildAtLeader(), response, /* isCopy= */ false)));
+        marshaller.attachTo(AggregatorGrpc.getUploadMethod()),
+        ServerCalls.asyncClientStreamingCall(
+            response ->
+                uploads.openStream(
+                    authorizer.requireChildAtLeader(), response, /* isCopy= */ false)));
     if (replica.tier == Tier.NATIONAL) {
       binder.bindMethod(
-        marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()), ServerCalls.asyncClientStreamingCall(this::receiveCopy));
+          marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
+          ServerCalls.asyncClientStreamingCall(this::receiveCopy));
     }
     binder.bindMethod(
         AggregatorGrpc.getDownloadMethod(), ServerCalls.asyncServerStreamingCall(this::download));

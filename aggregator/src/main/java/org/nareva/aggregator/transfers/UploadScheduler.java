@@ -1,7 +1,7 @@
 package org.nareva.aggregator.transfers;
 
-import java.util.ArrayList;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Pauses fast uploads so that only {@link #SLOT_COUNT} run at once. With equal shares of the leader's
- * link, a large region's uploads would all end together: slow sites would wait behind their
- * verification, and a failover would have to copy every prefix.
+ * Pauses fast uploads so that only {@link #SLOT_COUNT} run at once. With equal shares of the
+ * leader's link, a large region's uploads would all end together: slow sites would wait behind
+ * their verification, and a failover would have to copy every prefix.
  *
- * <p>An upload is paused only while it could still end within {@link #TARGET_DURATION} at a rate that
- * it has shown. So a slow link is never paused. Thread-safe; reads no clock.
+ * <p>An upload is paused only while it could still end within {@link #TARGET_DURATION} at a rate
+ * that it has shown. So a slow link is never paused. Thread-safe; reads no clock.
  */
 final class UploadScheduler<T> {
   static final int SLOT_COUNT = 24;

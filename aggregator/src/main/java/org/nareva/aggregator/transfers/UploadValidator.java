@@ -1,6 +1,5 @@
 package org.nareva.aggregator.transfers;
 
-import org.nareva.replication.PayloadWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +27,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Reservation;
 import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
 
 /** Checks a child's offer and payload, and commits the reservation, acceptance or rejection. */

@@ -1,38 +1,38 @@
 package org.nareva.aggregator.transfers;
 
-import org.nareva.aggregator.AggregatorEvent;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.nareva.storage.BlobId;
-import org.nareva.client.Blobs;
-import org.nareva.aggregator.v1.Child;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import org.nareva.replication.CorruptPayloadException;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
-import org.nareva.aggregator.group.LocalReplica;
 import java.util.Map;
-import org.nareva.replication.NotLeaderException;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import org.nareva.replication.PayloadWriter;
-import org.nareva.replication.Payloads;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
-import org.nareva.transport.Refusals;
-import org.nareva.protocol.RefusedException;
-import org.nareva.aggregator.state.Rounds;
-import io.grpc.stub.ServerCallStreamObserver;
-import org.nareva.transport.ServerLimits;
-import org.nareva.aggregator.group.Signal;
-import io.grpc.stub.StreamObserver;
-import org.nareva.aggregator.state.Tier;
 import org.nareva.protocol.v1.UploadChunk;
-import org.nareva.aggregator.v1.Round;
-import org.nareva.protocol.v1.Phase;
+import org.nareva.replication.CorruptPayloadException;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.PayloadWriter;
+import org.nareva.replication.Payloads;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Refusals;
+import org.nareva.transport.ServerLimits;
 
 /**
  * The upload streams in progress: at most one for each child and {@link #MAX_STREAMS} in all. A
@@ -134,7 +134,9 @@ final class Uploads {
     scheduler.resumeUploads(System.nanoTime()).forEach(stream -> stream.response.request(1));
   }
 
-  /** gRPC serializes its callbacks. Any thread may end it, also while one is blocked on the disk. */
+  /**
+   * gRPC serializes its callbacks. Any thread may end it, also while one is blocked on the disk.
+   */
   private final class UploadStream implements StreamObserver<UploadChunk> {
     private final String childId;
     private final ServerCallStreamObserver<Receipt> response;
@@ -201,10 +203,11 @@ final class Uploads {
       }
       // On another thread, so that the waiting uploads hold no chunk in the heap.
       PayloadWriter writer = upload.writer();
-      Step wait = () -> {
-        writer.awaitFollowers();
-        requestChunk(chunkSize, remainingSize);
-      };
+      Step wait =
+          () -> {
+            writer.awaitFollowers();
+            requestChunk(chunkSize, remainingSize);
+          };
       Thread.startVirtualThread(() -> runStep(wait));
     }
 
@@ -304,7 +307,8 @@ final class Uploads {
       Round round = replica.getRound();
       if (open != null
           && (round.getNumber() != open.round().getNumber()
-              || Rounds.isAtLeast(round.getPhase(), isCopy ? Phase.PHASE_ENDED : Phase.PHASE_SEALED))) {
+              || Rounds.isAtLeast(
+                  round.getPhase(), isCopy ? Phase.PHASE_ENDED : Phase.PHASE_SEALED))) {
         throw new RefusedException(Reason.WRONG_OFFSET, "the round's list is sealed");
       }
       if (System.nanoTime() - lastChunkNanos > IDLE_TIMEOUT.toNanos()) {

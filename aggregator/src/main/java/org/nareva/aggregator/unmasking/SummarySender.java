@@ -1,11 +1,11 @@
 package org.nareva.aggregator.unmasking;
 
-import java.security.DigestOutputStream;
+import java.io.IOException;
 import java.nio.file.Files;
-import java.security.MessageDigest;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.io.IOException;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.state.Commands;
@@ -69,7 +69,9 @@ public final class SummarySender {
     RoundSpec spec = replica.getSpec(round.getSpec());
     MessageDigest digest = BlobId.createDigest();
     Files.deleteIfExists(file); // An earlier attempt's copies may still be reading it.
-    try (var output = new DigestOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), digest)) {
+    try (var output =
+        new DigestOutputStream(
+            Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), digest)) {
       sum.writeTotal(round, output);
       // Concatenated bundles are one bundle, so only one site's shares are in memory.
       for (Child site : Rounds.getAcceptedChildren(round)) {

@@ -1,11 +1,12 @@
 package org.nareva.aggregator.transfers;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.aggregator.transfers.UploadScheduler.SLOT_COUNT;
+
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class UploadSchedulerTest {
   private static final long MILLISECOND = 1_000_000;

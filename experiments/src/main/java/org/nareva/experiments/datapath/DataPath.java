@@ -7,8 +7,8 @@ enum DataPath {
   /** As {@link #LEADER}, and the third replica fetches each payload once it is accepted. */
   THREE_COPIES(1),
   /**
-   * Each replica leads its own Raft group for a third of the sites. The partial sums are not merged,
-   * which favours this path.
+   * Each replica leads its own Raft group for a third of the sites. The partial sums are not
+   * merged, which favours this path.
    */
   SPREAD(3);
 

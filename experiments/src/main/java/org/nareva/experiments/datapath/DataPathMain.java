@@ -1,22 +1,22 @@
 package org.nareva.experiments.datapath;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import org.nareva.storage.DurableFiles;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.nio.file.Files;
-import org.nareva.cli.HelpOption;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.nareva.cli.HelpOption;
+import org.nareva.storage.DurableFiles;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Times the uploads of one region on a {@link DataPath}. Exits with 1 if a sum is wrong. */
@@ -63,7 +63,9 @@ public final class DataPathMain implements Callable<Integer> {
               .toList();
       spec.commandLine()
           .getOut()
-          .printf("%s: last receipt after %s ms; each replica's CPU for a contribution: %s ms%n", path, roundMillis, cpuMillis);
+          .printf(
+              "%s: last receipt after %s ms; each replica's CPU for a contribution: %s ms%n",
+              path, roundMillis, cpuMillis);
       return 0;
     } finally {
       DurableFiles.deleteRecursively(directory);

@@ -1,54 +1,55 @@
 package org.nareva.experiments.datapath;
 
-import org.nareva.protocol.config.Address;
+import static org.nareva.experiments.datapath.DataPath.REPLICA_COUNT;
+
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import org.nareva.storage.BlobId;
-import org.nareva.client.Blobs;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.Collections;
-import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.nareva.protocol.config.FederationDirectory;
-import org.nareva.protocol.config.FederationFile;
-import org.nareva.masking.Fingerprint;
-import org.nareva.protocol.config.FreePorts;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import org.nareva.client.GroupClient;
-import java.util.HashMap;
-import java.io.IOException;
-import org.nareva.cli.JvmCommand;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
-import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.nareva.bench.control.ControlChannel;
+import org.nareva.bench.control.ProcessUsage;
+import org.nareva.bench.network.Link;
+import org.nareva.bench.network.LinkProxy;
+import org.nareva.cli.JvmCommand;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.experiments.datapath.ReplicaProcess.Reply;
+import org.nareva.experiments.datapath.ReplicaProcess.Request;
+import org.nareva.experiments.datapath.ReplicaProcess.Setup;
+import org.nareva.masking.Fingerprint;
+import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.FreePorts;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodePlan;
-import java.util.Objects;
-import org.nareva.protocol.v1.Offer;
-import java.nio.file.Path;
+import org.nareva.protocol.config.NodePlan.Endpoint;
 import org.nareva.protocol.config.Provisioner;
-import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
-import static org.nareva.experiments.datapath.DataPath.REPLICA_COUNT;
-import org.nareva.bench.control.ControlChannel;
-import org.nareva.bench.network.Link;
-import org.nareva.bench.network.LinkProxy;
-import org.nareva.experiments.datapath.ReplicaProcess.Reply;
-import org.nareva.experiments.datapath.ReplicaProcess.Request;
-import org.nareva.experiments.datapath.ReplicaProcess.Setup;
-import org.nareva.protocol.config.NodePlan.Endpoint;
-import org.nareva.bench.control.ProcessUsage;
-import com.google.common.collect.Lists;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.storage.BlobId;
 
 /** Three replica processes, and sites with the main job's links in this process. */
 final class DataPathRun implements AutoCloseable {
@@ -83,12 +84,17 @@ final class DataPathRun implements AutoCloseable {
   void startNodes(DataPath path, int siteCount) throws IOException, InterruptedException {
     FederationDirectory federation = provisionFederation(siteCount);
     List<Address> raftAddresses =
-        Stream.generate(FreePorts::allocateAddress).limit((long) path.groupCount * REPLICA_COUNT).toList();
+        Stream.generate(FreePorts::allocateAddress)
+            .limit((long) path.groupCount * REPLICA_COUNT)
+            .toList();
     for (int index = 0; index < REPLICA_COUNT; index++) {
       List<Integer> ports = new ArrayList<>();
       for (Address address : raftAddresses) {
         int target = ports.size() % REPLICA_COUNT;
-        ports.add(target == index ? address.port() : openRoute(hosts.get(index).egress(), target, address));
+        ports.add(
+            target == index
+                ? address.port()
+                : openRoute(hosts.get(index).egress(), target, address));
       }
       startReplica(new Setup(path, dimension, index, Lists.partition(ports, REPLICA_COUNT)));
     }
@@ -108,12 +114,14 @@ final class DataPathRun implements AutoCloseable {
       Path file = directory.resolve("payload-" + uploads.size());
       expected.writeRandomPayload(file, random);
       expected.addPayload(file);
-      Offer offer = Offer.newBuilder().setRound(round).setPayload(Blobs.toRef(BlobId.compute(file))).build();
+      Offer offer =
+          Offer.newBuilder().setRound(round).setPayload(Blobs.toRef(BlobId.compute(file))).build();
       uploads.add(() -> site.deliver(offer, file));
     }
     long startNanos = System.nanoTime();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Receipt> receipt : threads.invokeAll(uploads, TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+      for (Future<Receipt> receipt :
+          threads.invokeAll(uploads, TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
         receipt.get();
       }
     }
@@ -126,7 +134,9 @@ final class DataPathRun implements AutoCloseable {
   }
 
   List<Duration> measureCpuTimes() {
-    return processes.stream().map(process -> ProcessUsage.measure(process.toHandle()).cpuTime()).toList();
+    return processes.stream()
+        .map(process -> ProcessUsage.measure(process.toHandle()).cpuTime())
+        .toList();
   }
 
   private List<Integer> awaitFingerprint() throws InterruptedException {
@@ -155,7 +165,8 @@ final class DataPathRun implements AutoCloseable {
       nodes.add(planReplica(REGION_ID, index, hosts.get(index).api()));
     }
     for (int site = 1; site <= siteCount; site++) {
-      Link link = proxy.createLink(site % SITES_PER_STRAGGLER == 0 ? 10 : 100, Duration.ofMillis(30));
+      Link link =
+          proxy.createLink(site % SITES_PER_STRAGGLER == 0 ? 10 : 100, Duration.ofMillis(30));
       Map<String, Address> addresses = new HashMap<>();
       for (int index = 0; index < REPLICA_COUNT; index++) {
         int port = openRoute(link, index, hosts.get(index).api().listenAddress());
@@ -164,12 +175,15 @@ final class DataPathRun implements AutoCloseable {
       var records = new RecordsConfig.Synthetic(0, site, 100);
       nodes.add(NodePlan.createSite(REGION_ID, site, 1, records).withDial(addresses, Map.of()));
     }
-    Settings settings = Settings.create(dimension, Settings.DEFAULT_BUDGET, siteCount, Schedule.DEFAULT);
-    return Provisioner.create(new FederationFile("data-path", settings, nodes), getFederationPath());
+    Settings settings =
+        Settings.create(dimension, Settings.DEFAULT_BUDGET, siteCount, Schedule.DEFAULT);
+    return Provisioner.create(
+        new FederationFile("data-path", settings, nodes), getFederationPath());
   }
 
   private static NodePlan planReplica(String groupId, int index, Endpoint api) {
-    return NodePlan.createReplica(groupId, index, api, Endpoint.allocateLoopback(), FreePorts.allocateAddress());
+    return NodePlan.createReplica(
+        groupId, index, api, Endpoint.allocateLoopback(), FreePorts.allocateAddress());
   }
 
   private static String formatReplicaId(int index) {
@@ -181,9 +195,11 @@ final class DataPathRun implements AutoCloseable {
   }
 
   private void startReplica(Setup setup) throws IOException {
-    List<String> arguments = List.of(getFederationPath().toString(), formatReplicaId(setup.index()));
+    List<String> arguments =
+        List.of(getFederationPath().toString(), formatReplicaId(setup.index()));
     Process process =
-        new ProcessBuilder(JvmCommand.create(Role.REGION, dimension, 1, ReplicaProcess.class, arguments))
+        new ProcessBuilder(
+                JvmCommand.create(Role.REGION, dimension, 1, ReplicaProcess.class, arguments))
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     processes.add(process);

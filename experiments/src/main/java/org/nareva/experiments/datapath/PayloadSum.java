@@ -1,20 +1,20 @@
 package org.nareva.experiments.datapath;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import com.google.common.io.ByteStreams;
-import java.nio.file.Files;
-import org.nareva.masking.Fingerprint;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.io.InputStream;
-import com.google.common.primitives.Ints;
-import java.util.List;
-import org.nareva.masking.Modulus;
 import java.io.OutputStream;
-import org.nareva.masking.Packing;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import org.nareva.masking.Ring;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
+import org.nareva.masking.Fingerprint;
+import org.nareva.masking.Modulus;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
 
 /** The sum of payloads of 11-bit residues, with the product's arithmetic. Thread-safe. */

@@ -1,50 +1,53 @@
 package org.nareva.experiments.datapath;
 
-import org.nareva.protocol.config.Address;
-import org.nareva.protocol.v1.AggregatorGrpc;
-import java.util.ArrayList;
-import org.nareva.storage.BlobId;
-import org.nareva.client.Blobs;
-import org.nareva.transport.Callers;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import org.nareva.protocol.config.FederationDirectory;
-import java.nio.file.Files;
-import java.util.function.Function;
-import org.nareva.replication.Futures;
-import org.nareva.replication.GroupConfig;
-import java.util.HashSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nareva.bench.control.ControlChannel;
+import org.nareva.client.Blobs;
+import org.nareva.protocol.config.Address;
+import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Offer;
-import java.util.Optional;
-import java.nio.file.Path;
-import org.nareva.replication.PayloadWriter;
 import org.nareva.protocol.v1.Receipt;
-import org.nareva.replication.ReplicaGroup;
 import org.nareva.protocol.v1.ReplicaStatus;
-import org.nareva.replication.ReplicatedState;
 import org.nareva.protocol.v1.Reservation;
-import org.nareva.transport.RpcServer;
-import java.util.Set;
 import org.nareva.protocol.v1.StatusRequest;
-import io.grpc.stub.StreamObserver;
-import org.nareva.transport.Tls;
-import java.io.UncheckedIOException;
-import com.google.common.util.concurrent.Uninterruptibles;
 import org.nareva.protocol.v1.UploadChunk;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.nareva.bench.control.ControlChannel;
+import org.nareva.replication.Futures;
+import org.nareva.replication.GroupConfig;
+import org.nareva.replication.PayloadWriter;
+import org.nareva.replication.ReplicaGroup;
+import org.nareva.replication.ReplicatedState;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Callers;
+import org.nareva.transport.RpcServer;
+import org.nareva.transport.Tls;
 
-/** One replica of a {@link DataPath}, without rounds or failover. It exits at the end of its input. */
+/**
+ * One replica of a {@link DataPath}, without rounds or failover. It exits at the end of its input.
+ */
 final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
   /** For each Raft group, {@code raftPorts} has this replica's own port and those that it dials. */
   record Setup(DataPath path, int dimension, int index, List<List<Integer>> raftPorts) {}

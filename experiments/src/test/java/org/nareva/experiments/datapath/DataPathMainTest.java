@@ -1,8 +1,9 @@
 package org.nareva.experiments.datapath;
 
-import picocli.CommandLine;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 class DataPathMainTest {
   @Test

@@ -1,6 +1,5 @@
 package org.nareva.replication.consensus;
 
-
 /** What consensus knows of the payload store. */
 public interface PayloadHooks {
   /** Returns whether this replica may vote although it is not ready yet. */

@@ -1,33 +1,32 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.Futures;
-import org.apache.ratis.server.RaftServer;
-import java.util.List;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.nareva.replication.peers.PeerNetwork;
-import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.util.function.CheckedRunnable;
-import java.util.function.Consumer;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.jspecify.annotations.Nullable;
-import org.nareva.replication.peers.PeerMethod;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
-import java.util.EnumMap;
-import org.apache.ratis.server.DivisionInfo;
-import org.nareva.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.function.CheckedRunnable;
+import org.jspecify.annotations.Nullable;
+import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.peers.PeerMethod;
+import org.nareva.replication.peers.PeerNetwork;
+import org.nareva.storage.DurableFiles;
 
 /** One Ratis server with its fence and failure detection. It owns their threads. */
 public final class RaftNode implements AutoCloseable {
@@ -83,9 +82,7 @@ public final class RaftNode implements AutoCloseable {
     transport =
         new RatisTransport(
             config, network, application, this::allowsCandidacy, quorum, electionGate);
-    state =
-        new StateAdapter(
-            application, staleMarker, fatalErrorHandler, changeSignals::release);
+    state = new StateAdapter(application, staleMarker, fatalErrorHandler, changeSignals::release);
     RaftGroup group = RaftSettings.createGroup(config);
     server =
         RaftServer.newBuilder()

@@ -142,14 +142,17 @@ final class RaftReceiver {
     }
     if (getTerm() != request.getLeaderTerm() || !division.getInfo().isFollower()) {
       // Adopts the term within the gate, which must not be held across the entries' fsync.
-      var reply = handleAppend(request.toBuilder().clearEntries().setLeaderCommit(RaftLog.INVALID_LOG_INDEX).build());
+      var reply =
+          handleAppend(
+              request.toBuilder()
+                  .clearEntries()
+                  .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
+                  .build());
       if (reply.getResult() != AppendResult.SUCCESS) {
         return reply;
       }
     }
-    var reply =
-        Futures.runLocked(
-            logLock, LOCK_TIMEOUT, () -> appendEntries(request));
+    var reply = Futures.runLocked(logLock, LOCK_TIMEOUT, () -> appendEntries(request));
     // Ratis appends outside the lock under which it votes, so a vote can overtake an append.
     return electionGate.runCall(
         () -> getTerm() == request.getLeaderTerm() ? reply : createNotLeaderReply(request));

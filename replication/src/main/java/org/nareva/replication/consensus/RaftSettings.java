@@ -64,6 +64,8 @@ public final class RaftSettings {
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgePreservationLogNum(properties, SNAPSHOT_INTERVAL / 4);
     Log.setPurgeGap(properties, 1);
+    // An entry for each commit index would double the fsyncs. A restart learns it from the leader.
+    Log.setLogMetadataEnabled(properties, false);
     return properties;
   }
 

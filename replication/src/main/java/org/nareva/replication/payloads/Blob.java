@@ -1,9 +1,9 @@
 package org.nareva.replication.payloads;
 
-import org.nareva.replication.Futures;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +21,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CorruptPayloadException;
+import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;

@@ -1,6 +1,5 @@
 package org.nareva.replication.payloads;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -237,10 +237,12 @@ public final class BlobStore {
   }
 
   /**
-   * Returns the payloads that the state does not need, and that were not pinned or leased after {@code
-   * sinceNanos}. One that leaves {@code archive} must be pinned once before it is considered again.
+   * Returns the payloads that the state does not need, and that were not pinned or leased after
+   * {@code sinceNanos}. One that leaves {@code archive} must be pinned once before it is considered
+   * again.
    */
-  List<BlobId> findUnused(PayloadArchive archive, Set<BlobId> inUse, Set<BlobId> reserved, long sinceNanos) {
+  List<BlobId> findUnused(
+      PayloadArchive archive, Set<BlobId> inUse, Set<BlobId> reserved, long sinceNanos) {
     List<BlobId> unusedIds = new ArrayList<>();
     for (BlobId id : List.copyOf(deletionCandidates)) {
       // Removed before the check, so that a concurrent pin adds it again.
@@ -251,7 +253,9 @@ public final class BlobStore {
       }
       deletionCandidates.add(id);
       synchronized (slot) {
-        if (!inUse.contains(id) && (slot.discarded || !reserved.contains(id)) && slot.isIdleSince(sinceNanos)) {
+        if (!inUse.contains(id)
+            && (slot.discarded || !reserved.contains(id))
+            && slot.isIdleSince(sinceNanos)) {
           unusedIds.add(id);
         }
       }

@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerLatency;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The followers that receive a leader's payloads: just enough for a majority. They are the same for

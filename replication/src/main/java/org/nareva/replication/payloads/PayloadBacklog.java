@@ -1,22 +1,22 @@
 package org.nareva.replication.payloads;
 
-import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.nareva.replication.ReplicatedState;
-import java.util.stream.Stream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.nareva.replication.PayloadArchive;
+import org.nareva.replication.ReplicatedState;
 import org.nareva.replication.consensus.StateAdapter;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
 import org.nareva.replication.peers.PeerClient;
@@ -97,7 +97,9 @@ public final class PayloadBacklog {
   /** Returns the missing payloads that a follower should fetch now. */
   synchronized List<BlobId> findOverdue() {
     long now = System.nanoTime();
-    return findMissing().stream().filter(id -> damaged.contains(id) || now - missing.getOrDefault(id, now) >= 0).toList();
+    return findMissing().stream()
+        .filter(id -> damaged.contains(id) || now - missing.getOrDefault(id, now) >= 0)
+        .toList();
   }
 
   /** Returns whether this disk has every payload for which a leader may have counted it. */
@@ -139,18 +141,21 @@ public final class PayloadBacklog {
     long appliedIndex = state.getAppliedIndex();
     List<BlobId> ids = findMissing();
     damaged.addAll(ids);
-    fetchPayloads(Stream.concat(ids.stream(), pushedIds.stream()).toList(), pushedIds, MAX_PARALLEL_FETCHES);
+    fetchPayloads(
+        Stream.concat(ids.stream(), pushedIds.stream()).toList(), pushedIds, MAX_PARALLEL_FETCHES);
     fetchedIndex = appliedIndex;
     return findMissing().stream().filter(damaged::contains).toList();
   }
 
   /**
    * Fetches each of {@code payloadIds} that is still in use or pushed, and that an answering peer
-   * has. It needs no leader, and does not wait for the others, so it cannot block an election forever.
+   * has. It needs no leader, and does not wait for the others, so it cannot block an election
+   * forever.
    *
    * @throws IOException if a fetch fails, or if this replica and the answering peers are a minority
    */
-  void fetchPayloads(List<BlobId> payloadIds, Set<BlobId> pushedIds, int parallelism) throws IOException, InterruptedException {
+  void fetchPayloads(List<BlobId> payloadIds, Set<BlobId> pushedIds, int parallelism)
+      throws IOException, InterruptedException {
     List<BlobId> ids = new ArrayList<>(payloadIds);
     Collections.shuffle(ids); // A fetch that always fails must not hold up the same others.
     if (!ids.isEmpty()) {
@@ -162,7 +167,8 @@ public final class PayloadBacklog {
     }
   }
 
-  private void fetchAll(List<BlobId> ids, Set<BlobId> pushedIds, List<PeerClient> sources, int parallelism)
+  private void fetchAll(
+      List<BlobId> ids, Set<BlobId> pushedIds, List<PeerClient> sources, int parallelism)
       throws IOException, InterruptedException {
     Deque<Future<Boolean>> fetches = new ArrayDeque<>();
     try {

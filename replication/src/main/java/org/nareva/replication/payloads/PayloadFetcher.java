@@ -1,19 +1,21 @@
 package org.nareva.replication.payloads;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.Futures;
@@ -98,7 +100,10 @@ final class PayloadFetcher {
         failure = new IOException(answer.peer().getId() + " did not answer for " + blob.getId());
       } else if (answer.getLength() == blob.getId().size()) {
         try {
-          fetchWhole(blob, answer.peer());
+          fetchWhole(
+              blob,
+              answer.peer(),
+              () -> answers.stream().anyMatch(other -> other.getLength() == answer.getLength()));
           return true;
         } catch (IOException e) {
           failure = e;
@@ -111,15 +116,20 @@ final class PayloadFetcher {
     return false;
   }
 
-  private static void fetchWhole(Blob blob, PeerClient peer) throws IOException {
+  private static void fetchWhole(Blob blob, PeerClient peer, BooleanSupplier hasAlternative)
+      throws IOException {
     boolean resumes = blob.getLength() > 0;
     try {
-      fetchPrefix(blob, peer, blob.getId().size());
+      fetchPrefix(blob, peer, blob.getId().size(), hasAlternative);
     } catch (CorruptPayloadException e) {
       if (!resumes) {
         throw e;
       }
-      fetchPrefix(blob, peer, blob.getId().size()); // The local prefix may have been the bad part.
+      fetchPrefix(
+          blob,
+          peer,
+          blob.getId().size(),
+          hasAlternative); // The local prefix may have been the bad part.
     }
     if (!blob.seal()) {
       throw new IOException(peer.getId() + " no longer has " + blob.getId());
@@ -127,7 +137,8 @@ final class PayloadFetcher {
   }
 
   /** Extends the local prefix to {@code length}, or as far as {@code peer}'s prefix reaches. */
-  static void fetchPrefix(Blob blob, PeerClient peer, long length) throws IOException {
+  private static void fetchPrefix(
+      Blob blob, PeerClient peer, long length, BooleanSupplier hasAlternative) throws IOException {
     Deque<CompletableFuture<byte[]>> chunks = new ArrayDeque<>();
     long requestedEnd = blob.getLength();
     for (long offset = requestedEnd; offset < length; offset += PayloadService.CHUNK_SIZE) {
@@ -136,7 +147,7 @@ final class PayloadFetcher {
         chunks.add(PayloadService.requestChunk(peer, blob.getId(), requestedEnd));
         requestedEnd += PayloadService.CHUNK_SIZE;
       }
-      byte[] chunk = PayloadService.awaitChunk(peer, blob.getId(), chunks.remove());
+      byte[] chunk = PayloadService.awaitChunk(peer, blob.getId(), chunks.remove(), hasAlternative);
       long newLength = blob.append(offset, ByteBuffer.wrap(chunk));
       if (newLength >= length || newLength < offset + PayloadService.CHUNK_SIZE) {
         return;
@@ -145,24 +156,36 @@ final class PayloadFetcher {
   }
 
   /**
-   * Returns the longest prefix among the first peers that complete a majority. All but the last
-   * {@code maxMajorityLag} bytes of an upload are on some replica of every majority.
+   * Fetches the longest prefix among peers that complete a majority. All but the last {@code
+   * maxMajorityLag} bytes of an upload are on some replica of every majority, so the next peer that
+   * answers can replace a slow one.
    */
-  static Optional<Answer> findLongestPrefix(BlobId id, List<PeerClient> peers, int majority)
+  static void fetchLongestPrefix(Blob blob, List<PeerClient> peers, int majority)
       throws IOException {
-    BlockingQueue<Answer> queue = requestStatuses(id, peers);
-    List<Answer> answers = new ArrayList<>();
-    try {
-      for (int index = 0; index < peers.size() && answers.size() < majority - 1; index++) {
-        Answer answer = queue.take();
+    BlockingQueue<Answer> answers = requestStatuses(blob.getId(), peers);
+    Queue<Answer> longestFirst =
+        new PriorityQueue<>(Comparator.comparingLong(Answer::getLength).reversed());
+    BooleanSupplier hasAlternative =
+        () -> answers.stream().anyMatch(other -> other.status() != null);
+    for (int index = 0; index < peers.size(); index++) {
+      try {
+        Answer answer = answers.take();
         if (answer.status() != null) {
-          answers.add(answer);
+          longestFirst.add(answer);
         }
+        if (longestFirst.size() == majority - 1) {
+          Answer source = longestFirst.remove();
+          fetchPrefix(blob, source.peer(), source.getLength(), hasAlternative);
+          return;
+        }
+      } catch (IOException e) {
+        if (!hasAlternative.getAsBoolean()) {
+          throw e;
+        }
+      } catch (InterruptedException e) {
+        throw Futures.restoreInterrupt(e);
       }
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
     }
-    return answers.stream().max(Comparator.comparingLong(Answer::getLength));
   }
 
   /** The queue receives one answer for each peer, within the call's deadline. */

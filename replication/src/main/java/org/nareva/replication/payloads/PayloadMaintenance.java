@@ -1,23 +1,23 @@
 package org.nareva.replication.payloads;
 
-import java.util.function.BooleanSupplier;
-import java.util.Optional;
-import org.nareva.replication.consensus.RaftNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.nareva.replication.Payloads;
+import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
 import org.nareva.storage.BlobId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's background work on its payloads. Each {@code run} method needs its own thread, and ends only
- * by an interrupt.
+ * A replica's background work on its payloads. Each {@code run} method needs its own thread, and
+ * ends only by an interrupt.
  */
 public final class PayloadMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadMaintenance.class);
@@ -41,7 +41,13 @@ public final class PayloadMaintenance {
   private final RaftNode node;
   private long nextFallbackNanos = System.nanoTime();
 
-  public PayloadMaintenance(String selfId, BlobStore store, Payloads payloads, PayloadBacklog backlog, PushBarrier barrier, RaftNode node) {
+  public PayloadMaintenance(
+      String selfId,
+      BlobStore store,
+      Payloads payloads,
+      PayloadBacklog backlog,
+      PushBarrier barrier,
+      RaftNode node) {
     this.selfId = selfId;
     this.store = store;
     this.payloads = payloads;
@@ -58,7 +64,8 @@ public final class PayloadMaintenance {
   /** Makes the replica ready, and then repairs its payloads. */
   public void runRepair() throws InterruptedException {
     while (!node.isReady()) {
-      Thread.sleep(tryStep("catch-up", this::catchUp) ? CATCH_UP_INTERVAL : STEP_INTERVAL.dividedBy(2));
+      Thread.sleep(
+          tryStep("catch-up", this::catchUp) ? CATCH_UP_INTERVAL : STEP_INTERVAL.dividedBy(2));
     }
     repeatStep("repair", node::isReady, this::repairPayloads);
   }
@@ -72,7 +79,8 @@ public final class PayloadMaintenance {
     repeatStep("scrub", node::isReady, this::scrubPayloads);
   }
 
-  private void repeatStep(String name, BooleanSupplier condition, Step step) throws InterruptedException {
+  private void repeatStep(String name, BooleanSupplier condition, Step step)
+      throws InterruptedException {
     while (true) {
       Thread.sleep(STEP_INTERVAL);
       if (condition.getAsBoolean()) {
@@ -93,7 +101,8 @@ public final class PayloadMaintenance {
 
   /** Fetches without a leader too, since an election may need this replica's vote first. */
   private void catchUp() throws IOException, InterruptedException {
-    Optional<Set<BlobId>> pushedIds = node.hasAppliedMark() ? barrier.awaitPushes() : Optional.empty();
+    Optional<Set<BlobId>> pushedIds =
+        node.hasAppliedMark() ? barrier.awaitPushes() : Optional.empty();
     int absentCount = backlog.fetchAtStart(pushedIds.orElse(Set.of())).size();
     if (pushedIds.isPresent()) {
       if (absentCount > 0) {
@@ -133,7 +142,8 @@ public final class PayloadMaintenance {
     boolean isLeader = node.isLeader();
     List<BlobId> ids = isLeader ? backlog.findMissing() : backlog.findOverdue();
     backlog.fetchPayloads(ids, Set.of(), isLeader ? PayloadBacklog.MAX_PARALLEL_FETCHES : 1);
-    List<BlobId> absentIds = backlog.findMissing().stream().filter(Set.copyOf(ids)::contains).toList();
+    List<BlobId> absentIds =
+        backlog.findMissing().stream().filter(Set.copyOf(ids)::contains).toList();
     if (absentIds.isEmpty() || System.nanoTime() - nextFallbackNanos < 0) {
       return;
     }

@@ -1,31 +1,33 @@
 package org.nareva.replication.payloads;
 
-import java.util.concurrent.locks.LockSupport;
+import static org.nareva.replication.payloads.PayloadService.CHUNK_SIZE;
+
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
-import java.time.Duration;
-import java.util.concurrent.Future;
-import org.nareva.replication.Futures;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.NotLeaderException;
-import org.nareva.replication.peers.PeerClient;
-import java.util.Set;
-import static org.nareva.replication.payloads.PayloadService.CHUNK_SIZE;
 import org.nareva.replication.payloads.PayloadService.PayloadStatus;
+import org.nareva.replication.peers.PeerClient;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Sends one payload to the {@link CopyTargets} as it grows, and counts their copies during one term.
- * Each target has a virtual thread that reads from the local file, so a dead one delays no other.
+ * Sends one payload to the {@link CopyTargets} as it grows, and counts their copies during one
+ * term. Each target has a virtual thread that reads from the local file, so a dead one delays no
+ * other.
  */
 final class PayloadPush {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadPush.class);
@@ -78,7 +80,9 @@ final class PayloadPush {
 
   /** Returns whether a majority has the first {@code length} bytes, which need not be fsynced. */
   synchronized boolean isStored(long length) {
-    return length <= 0 || storedLengths.values().stream().filter(each -> each >= length).count() >= targets.getCount();
+    return length <= 0
+        || storedLengths.values().stream().filter(each -> each >= length).count()
+            >= targets.getCount();
   }
 
   void awaitStored(long length) throws IOException {
@@ -96,8 +100,7 @@ final class PayloadPush {
   private synchronized void awaitMajority(BooleanSupplier condition) throws IOException {
     long startNanos = System.nanoTime();
     try {
-      while (!Monitors.waitUntil(
-          this, condition, TARGET_CHECK_INTERVAL)) {
+      while (!Monitors.waitUntil(this, condition, TARGET_CHECK_INTERVAL)) {
         startTargets();
         long now = System.nanoTime();
         if (!isLeading.getAsBoolean()
@@ -150,7 +153,9 @@ final class PayloadPush {
       return Futures.await(sendChunk(peer, 0, 0, Duration.ZERO)).length();
     }
     long length = 0;
-    for (int count = 0; count < MAX_DIRECT_COPY_POLL_COUNT && awaitLocalLength(peer, size); count++) {
+    for (int count = 0;
+        count < MAX_DIRECT_COPY_POLL_COUNT && awaitLocalLength(peer, size);
+        count++) {
       long previousLength = length;
       length = Futures.await(sendChunk(peer, size, size, DIRECT_COPY_POLL)).length();
       if (length == previousLength) {

@@ -1,12 +1,12 @@
 package org.nareva.replication.payloads;
 
-
 import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
@@ -26,6 +26,7 @@ public final class PayloadService implements PeerNetwork.Handler {
 
   static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration LIVENESS_INTERVAL = Duration.ofMillis(200);
+  private static final long SLOW_CHUNK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int HASH_SIZE = 32;
   static final int BLOB_ID_SIZE = HASH_SIZE + Long.BYTES;
   private static final int HEADER_SIZE = BLOB_ID_SIZE + Long.BYTES;
@@ -47,7 +48,12 @@ public final class PayloadService implements PeerNetwork.Handler {
 
   private record Push(BlobId id, long offset, Duration gapTimeout, Origin origin, ByteBuffer data) {
     static Push decode(ByteBuffer request) {
-      return new Push(readBlobId(request), request.getLong(), Duration.ofNanos(request.getLong()), Origin.read(request), request);
+      return new Push(
+          readBlobId(request),
+          request.getLong(),
+          Duration.ofNanos(request.getLong()),
+          Origin.read(request),
+          request);
     }
 
     long getEnd() {
@@ -112,7 +118,8 @@ public final class PayloadService implements PeerNetwork.Handler {
           || !pin.getBlob().isContinuedBy(push.offset, push.origin)) {
         return null;
       }
-      return new PayloadStatus(pin.getBlob().append(push.offset, push.data, push.origin), false).encode();
+      return new PayloadStatus(pin.getBlob().append(push.offset, push.data, push.origin), false)
+          .encode();
     }
   }
 
@@ -134,15 +141,23 @@ public final class PayloadService implements PeerNetwork.Handler {
   /** Requests the peer's chunk at {@code offset}, which is empty where its prefix ends. */
   static CompletableFuture<byte[]> requestChunk(PeerClient peer, BlobId id, long offset) {
     return Futures.startTask(
-        () -> peer.callBulk(PeerMethod.READ_PAYLOAD, () -> Unpooled.wrappedBuffer(createHeader(id, offset))));
+        () ->
+            peer.callBulk(
+                PeerMethod.READ_PAYLOAD, () -> Unpooled.wrappedBuffer(createHeader(id, offset))));
   }
 
   /**
-   * Waits for a late chunk only while the peer answers status requests. The caller can then try
-   * another peer, long before the bulk call's timeout.
+   * Waits for a late chunk only while the peer answers status requests, and for only 1 s if another
+   * peer can send it.
    */
-  static byte[] awaitChunk(PeerClient peer, BlobId id, CompletableFuture<byte[]> chunk) throws IOException {
+  static byte[] awaitChunk(
+      PeerClient peer, BlobId id, CompletableFuture<byte[]> chunk, BooleanSupplier hasAlternative)
+      throws IOException {
+    long startNanos = System.nanoTime();
     while (!Futures.awaitCompletion(chunk, LIVENESS_INTERVAL)) {
+      if (System.nanoTime() - startNanos > SLOW_CHUNK_NANOS && hasAlternative.getAsBoolean()) {
+        throw new IOException(peer.getId() + " sends " + id + " too slowly");
+      }
       Futures.await(
           CompletableFuture.anyOf(chunk, requestStatus(peer, id)), STATUS_TIMEOUT.multipliedBy(2));
     }

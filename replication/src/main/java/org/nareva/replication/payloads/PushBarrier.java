@@ -1,25 +1,25 @@
 package org.nareva.replication.payloads;
 
-import org.nareva.storage.BlobId;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
-import org.nareva.replication.NotLeaderException;
 import java.util.Optional;
+import java.util.Set;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
-import org.nareva.replication.consensus.RaftNode;
-import java.util.Set;
+import org.nareva.storage.BlobId;
 
 /**
  * Finds every payload of which a leader may count this replica's copy, although the applied state
  * does not use it yet. A replica needs that before it deletes a file, and before it ends its start.
  *
- * <p>A leader counts copies only in a push of its current term, and keeps the push until its entry is
- * in the log. It lists its pushes and then its last log index. So each counted payload is in the list,
- * or in the state at that index. verification/payloads.pml checks this.
+ * <p>A leader counts copies only in a push of its current term, and keeps the push until its entry
+ * is in the log. It lists its pushes and then its last log index. So each counted payload is in the
+ * list, or in the state at that index. verification/payloads.pml checks this.
  */
 public final class PushBarrier {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);

@@ -1,18 +1,22 @@
 package org.nareva.replication.payloads;
 
-import java.util.HashMap;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.Futures;
@@ -28,6 +32,7 @@ import org.slf4j.LoggerFactory;
 /** The {@link Payloads} of one replica, and the payload step of a proposal. */
 public final class ReplicatedPayloads implements Payloads {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicatedPayloads.class);
+  private static final long SLOW_STEP_MILLIS = 500;
 
   /** A follower may delete its copy in another leader's term, so no push outlasts its own. */
   private record PushKey(BlobId id, long term) {}
@@ -38,6 +43,7 @@ public final class ReplicatedPayloads implements Payloads {
   private final long maxMajorityLag;
   private final CopyTargets targets;
   private final LongSupplier leaderTerm;
+  private final Runnable slowStepListener;
   private final Map<PushKey, PayloadPush> pushes = new HashMap<>();
   private final Map<BlobId, Upload> uploads = new ConcurrentHashMap<>();
   private volatile Fallback fallback = _ -> {};
@@ -45,7 +51,12 @@ public final class ReplicatedPayloads implements Payloads {
 
   /** {@code leaderTerm} returns the term in which this replica leads, or -1. */
   public ReplicatedPayloads(
-      BlobStore store, List<PeerClient> peers, GroupConfig config, LongSupplier leaderTerm) {
+      BlobStore store,
+      List<PeerClient> peers,
+      GroupConfig config,
+      LongSupplier leaderTerm,
+      Runnable slowStepListener) {
+    this.slowStepListener = slowStepListener;
     this.store = store;
     this.peers = peers;
     this.majority = config.getMajority();
@@ -85,11 +96,8 @@ public final class ReplicatedPayloads implements Payloads {
       if (blob.verify(false) || blob.isPeerPrefixSuspect()) {
         return blob.getLength();
       }
-      var source = PayloadFetcher.findLongestPrefix(id, peers, majority);
       try {
-        if (source.isPresent()) {
-          PayloadFetcher.fetchPrefix(blob, source.get().peer(), source.get().getLength());
-        }
+        PayloadFetcher.fetchLongestPrefix(blob, peers, majority);
       } catch (IOException e) {
         LOGGER.info("resuming {} at offset {}: {}", id, blob.getLength(), e.toString());
       }
@@ -166,10 +174,11 @@ public final class ReplicatedPayloads implements Payloads {
   }
 
   /**
-   * Runs {@code commit}, which appends in {@code term} or never, once the pinned payloads are durable
-   * here and on enough peers for a majority. Meanwhile they stay in {@link #listPushes}.
+   * Runs {@code commit}, which appends in {@code term} or never, once the pinned payloads are
+   * durable here and on enough peers for a majority. Meanwhile they stay in {@link #listPushes}.
    */
-  public <T> T commitWithCopies(BlobStore.Pins pins, long term, Supplier<T> commit) throws IOException {
+  public <T> T commitWithCopies(BlobStore.Pins pins, long term, Supplier<T> commit)
+      throws IOException {
     Map<PushKey, PayloadPush> joined = new HashMap<>();
     try {
       for (Blob blob : pins.getBlobs()) {
@@ -212,6 +221,17 @@ public final class ReplicatedPayloads implements Payloads {
   private void checkOpen() throws IOException {
     if (closed) {
       throw new IOException("the replica is closed");
+    }
+  }
+
+  private void runWatched(CheckedRunnable<IOException> step) throws IOException {
+    Future<?> alarm =
+        ForkJoinPool.commonPool()
+            .schedule(slowStepListener, SLOW_STEP_MILLIS, TimeUnit.MILLISECONDS);
+    try {
+      step.run();
+    } finally {
+      alarm.cancel(false);
     }
   }
 
@@ -260,7 +280,7 @@ public final class ReplicatedPayloads implements Payloads {
 
     @Override
     public void awaitFollowers() throws IOException {
-      push.awaitStored(offset - maxMajorityLag);
+      runWatched(() -> push.awaitStored(offset - maxMajorityLag));
     }
 
     @Override
@@ -269,7 +289,8 @@ public final class ReplicatedPayloads implements Payloads {
       if (mismatch != null) {
         throw mismatch;
       }
-      if (!blob.seal()) {
+      runWatched(blob::seal);
+      if (!blob.isComplete()) {
         throw new EOFException(blob.getId() + " has only " + blob.getLength() + " bytes");
       }
       pin.extendLease(BlobStore.TRANSFER_LEASE);
@@ -278,7 +299,7 @@ public final class ReplicatedPayloads implements Payloads {
 
     @Override
     public void awaitMajority() throws IOException {
-      push.awaitDurable();
+      runWatched(push::awaitDurable);
     }
 
     private void checkCurrent() throws IOException {

@@ -61,7 +61,9 @@ public final class PeerClient {
 
   /** Returns how long a bulk call takes now, without its wait for a permit. */
   public long estimateBulkNanos() {
-    return isResponsive() ? latency.estimateNanos(System.nanoTime()) : PeerLatency.UNAVAILABLE_NANOS;
+    return isResponsive()
+        ? latency.estimateNanos(System.nanoTime())
+        : PeerLatency.UNAVAILABLE_NANOS;
   }
 
   /** Starts a control call. The future's callbacks run on a network thread, and must not block. */

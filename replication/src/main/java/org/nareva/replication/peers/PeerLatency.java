@@ -2,8 +2,8 @@ package org.nareva.replication.peers;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the duration of a bulk call to one peer. Thread-safe; reads no clock. */
 public final class PeerLatency {

@@ -24,7 +24,8 @@ class BlobStoreTest {
   @TempDir Path directory;
   private final List<IOException> writeFailures = new ArrayList<>();
 
-  private static void deleteUnused(BlobStore store, Set<BlobId> reserved, long sinceNanos) throws IOException {
+  private static void deleteUnused(BlobStore store, Set<BlobId> reserved, long sinceNanos)
+      throws IOException {
     for (BlobId id : store.findUnused(new PayloadArchive(), Set.of(), reserved, sinceNanos)) {
       store.deleteIfIdle(id, sinceNanos);
     }

@@ -1,8 +1,9 @@
 package org.nareva.replication.peers;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PeerLatencyTest {
   private static final long MILLISECOND = 1_000_000;
