@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -147,10 +148,15 @@ public final class Auditor {
   private VerifiedVersion verifyVersion(
       Future<DownloadedVersion> download, @Nullable Future<DownloadedVersion> predecessor)
       throws IOException, InterruptedException {
-    var verifier = new VersionVerifier(history, options.roster(), awaitResult(download));
-    return predecessor == null
-        ? verifier.verifyInitial()
-        : verifier.verifyNext(awaitResult(predecessor), rosters);
+    DownloadedVersion version = awaitResult(download);
+    var verifier = new VersionVerifier(history, options.roster(), version);
+    try {
+      return predecessor == null
+          ? verifier.verifyInitial()
+          : verifier.verifyNext(awaitResult(predecessor), rosters);
+    } finally {
+      version.recomputedState().complete(Optional.empty());
+    }
   }
 
   private void applyResult(Future<VerifiedVersion> pending)
@@ -192,17 +198,17 @@ public final class Auditor {
         (long) Integer.BYTES
             * settings.dimension()
             * (settings.optimizer() == Optimizer.NESTEROV ? 3 : 1);
-    long affordableCount = runtime.maxMemory() / (4 * vectorSize);
+    long affordableCount = runtime.maxMemory() / (5 * vectorSize);
     if (affordableCount < 1) {
       throw new IllegalArgumentException(
           "this model needs a larger heap; set NAREVA_JAVA_OPTS=-Xmx%dg"
-              .formatted(Math.ceilDiv(4 * vectorSize, 1L << 30)));
+              .formatted(Math.ceilDiv(5 * vectorSize, 1L << 30)));
     }
     return (int)
         Math.min(affordableCount, Math.min(runtime.availableProcessors() + 1, MAX_WINDOW_SIZE));
   }
 
-  private static <T> T awaitResult(Future<T> future) throws IOException, InterruptedException {
+  static <T> T awaitResult(Future<T> future) throws IOException, InterruptedException {
     try {
       return future.get();
     } catch (ExecutionException e) {

@@ -9,14 +9,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
 import org.nareva.client.UnavailableException;
 import org.nareva.client.VerificationException;
 import org.nareva.masking.Ring;
+import org.nareva.model.FloatTensors;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -33,16 +37,32 @@ import tools.jackson.databind.node.MissingNode;
 final class PublishedHistory {
   /** A roster is fetched only if it is unknown, and {@link TrustedRosters} verifies it. */
   static final Set<Artifact> DOWNLOADED_ARTIFACTS =
-      Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(Artifact.ROSTER)));
+      Sets.immutableEnumSet(
+          EnumSet.complementOf(EnumSet.of(Artifact.ROSTER, Artifact.PACKED_AGGREGATE)));
+
+  /** The other files of a round's version are recomputed from these and the packed aggregate. */
+  private static final Set<Artifact> INPUT_ARTIFACTS =
+      Sets.immutableEnumSet(Artifact.KEY_SUM, Artifact.MANIFEST, Artifact.APPROVALS);
 
   /** An optimizer state of the patient unit has the most. */
   private static final int MAX_VECTOR_COUNT = 4;
 
   private static final long MAX_DOCUMENT_SIZE = 64L << 20;
 
-  /** With {@code isLost}, files are missing, and a later record says that a restore lost them. */
+  /**
+   * A version and the state of its files.
+   *
+   * @param isLost files are missing, and a later record says that a restore lost them
+   * @param isPacked only its input files are downloaded
+   * @param recomputedState its verifier's optimizer state, which the next verifier overwrites
+   */
   record DownloadedVersion(
-      Version version, ByteString hash, JsonNode description, boolean isLost) {}
+      Version version,
+      ByteString hash,
+      JsonNode description,
+      boolean isLost,
+      boolean isPacked,
+      CompletableFuture<Optional<FloatTensors>> recomputedState) {}
 
   @FunctionalInterface
   private interface Read<T, E extends Exception> {
@@ -62,12 +82,42 @@ final class PublishedHistory {
         (long) MAX_VECTOR_COUNT * Float.BYTES * Ring.getPaddedLength(dimension) + MAX_DOCUMENT_SIZE;
   }
 
-  /** Returns a version once all its files are downloaded and have the record's hashes. */
+  /**
+   * Returns a version once the files that its checks need are downloaded and have the record's
+   * hashes.
+   */
   DownloadedVersion downloadVersion(long number) throws IOException, InterruptedException {
     PublishedVersion published = getVersion(number);
     JsonNode description =
         runRead(number, Rule.FILE, () -> reader.getUnverifiedDescription(published));
-    return downloadFiles(published, description, DOWNLOADED_ARTIFACTS);
+    return downloadFiles(
+        published,
+        description,
+        runRead(number, Rule.FILE, () -> tryDownloadPacked(published.version()))
+            ? INPUT_ARTIFACTS
+            : DOWNLOADED_ARTIFACTS);
+  }
+
+  /** Format 1 has no packed aggregate, and a replica of release 0.2.0 does not serve it. */
+  private boolean tryDownloadPacked(Version version) throws IOException, InterruptedException {
+    try {
+      if (version.hasPackedAggregate()) {
+        downloadFile(version, Artifact.PACKED_AGGREGATE);
+      }
+      return version.hasPackedAggregate() && version.hasManifest();
+    } catch (RefusedException e) {
+      if (e.getReason() == Reason.NOT_FOUND) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** Downloads the files of a packed version that cannot be recomputed. */
+  void downloadModel(Version version) throws IOException, InterruptedException {
+    for (Artifact artifact : List.of(Artifact.WEIGHTS, Artifact.OPTIMIZER_STATE)) {
+      runRead(version.getNumber(), Rule.FILE, () -> downloadUnlessLost(version, artifact));
+    }
   }
 
   /** Downloads only what the check of the next version needs. */
@@ -105,7 +155,13 @@ final class PublishedHistory {
             !runRead(version.getNumber(), Rule.FILE, () -> downloadUnlessLost(version, artifact));
       }
     }
-    return new DownloadedVersion(version, published.hash(), description, isLost);
+    return new DownloadedVersion(
+        version,
+        published.hash(),
+        description,
+        isLost,
+        artifacts.equals(INPUT_ARTIFACTS),
+        new CompletableFuture<>());
   }
 
   /** Returns whether a later signed record lists the version as lost. Reads each record once. */
@@ -124,7 +180,7 @@ final class PublishedHistory {
     return lostNumbers.contains(number);
   }
 
-  private boolean downloadUnlessLost(Version version, Artifact artifact)
+  private void downloadFile(Version version, Artifact artifact)
       throws IOException, InterruptedException {
     long number = version.getNumber();
     BlobRef blob = artifact.getBlob(version);
@@ -138,11 +194,16 @@ final class PublishedHistory {
         artifact.getPathName(),
         maxSize,
         blob.getSize());
+    reader.downloadArtifact(version, artifact, getFile(number, artifact));
+  }
+
+  private boolean downloadUnlessLost(Version version, Artifact artifact)
+      throws IOException, InterruptedException {
     try {
-      reader.downloadArtifact(version, artifact, getFile(number, artifact));
+      downloadFile(version, artifact);
       return true;
     } catch (RefusedException e) {
-      if (e.getReason() == Reason.NOT_FOUND && isRecordedAsLost(number)) {
+      if (e.getReason() == Reason.NOT_FOUND && isRecordedAsLost(version.getNumber())) {
         return false;
       }
       throw e;
@@ -154,7 +215,7 @@ final class PublishedHistory {
   }
 
   void deleteFiles(long number) throws IOException {
-    for (Artifact artifact : DOWNLOADED_ARTIFACTS) {
+    for (Artifact artifact : Artifact.values()) {
       Files.deleteIfExists(getFile(number, artifact));
     }
   }

@@ -8,16 +8,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.nareva.audit.PublishedHistory.DownloadedVersion;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.Safetensors;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
+import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.OperatorApprovals;
+import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.ServerStep;
@@ -34,7 +39,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * The checks of one downloaded version against its predecessor. Instances for different versions
- * may run in parallel; each holds at most two model-sized arrays.
+ * may run in parallel; only their server steps run in order.
  */
 final class VersionVerifier {
 
@@ -156,19 +161,44 @@ final class VersionVerifier {
     int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
         ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
-    Path previousState = history.getFile(number - 1, Artifact.OPTIMIZER_STATE);
+    if (!previous.isLost()) {
+      verifyStep(step, roster, previous);
+    } else if (published.isPacked()) {
+      history.downloadModel(version);
+      verifyTrainingCopy();
+    }
+    return createResult(Kind.TRAINED, roster, manifest.getHeaders());
+  }
+
+  private void verifyStep(ServerStep step, Roster roster, DownloadedVersion previous)
+      throws IOException, InterruptedException {
+    Optional<FloatTensors> state =
+        previous.isPacked() ? Auditor.awaitResult(previous.recomputedState()) : Optional.empty();
+    Checkpoint checkpoint =
+        runCheck(
+            Rule.MODEL,
+            () ->
+                state.isPresent()
+                    ? step.apply(state.get())
+                    : step.apply(history.getFile(number - 1, Artifact.OPTIMIZER_STATE)));
     require(
-        previous.isLost()
-            || runCheck(
-                Rule.MODEL,
-                () ->
-                    VersionModels.matchesCheckpoint(
-                        version, roster, step.apply(previousState), Privacy.NOISED)),
+        runCheck(
+            Rule.MODEL,
+            () -> VersionModels.matchesCheckpoint(version, roster, checkpoint, Privacy.NOISED)),
         number,
         Rule.MODEL,
         "the weights or the optimizer state are not the server step from version %d",
         number - 1);
-    return createResult(Kind.TRAINED, roster, manifest.getHeaders());
+    if (published.isPacked()) {
+      Checkpoint described =
+          checkpoint.withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
+      require(
+          runCheck(Rule.MODEL, () -> VersionModels.matchesTrainingCopy(version, described)),
+          number,
+          Rule.MODEL,
+          "its training copy is not derived from its weights");
+      published.recomputedState().complete(Optional.of(checkpoint.optimizerState()));
+    }
   }
 
   private void verifyLink(ByteString previousHash, int previousFormat) throws IOException {
@@ -225,6 +255,12 @@ final class VersionVerifier {
         number,
         Rule.RECORD,
         "its record, JSON and weights differ in risk_calibration");
+    if (!published.isPacked()) {
+      verifyTrainingCopy();
+    }
+  }
+
+  private void verifyTrainingCopy() throws IOException {
     require(
         runCheck(
             Rule.MODEL,
@@ -281,7 +317,15 @@ final class VersionVerifier {
   }
 
   private int[] verifyAggregate(RoundManifest manifest) throws IOException {
-    int[] aggregate = Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate");
+    int[] aggregate =
+        published.isPacked()
+            ? PayloadFormat.readAggregate(getFile(Artifact.PACKED_AGGREGATE), manifest.getSpec())
+            : Safetensors.readInts(getFile(Artifact.AGGREGATE), "aggregate");
+    require(
+        !published.isPacked() || VersionModels.matchesAggregate(version, aggregate),
+        number,
+        Rule.AGGREGATE,
+        "its aggregate differs from its packed aggregate");
     int[] keySum = Safetensors.readInts(getFile(Artifact.KEY_SUM), "key_sum");
     var _ = Unmasking.verifyAggregate(aggregate, keySum, manifest);
     return aggregate;

@@ -2,6 +2,7 @@ package org.nareva.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -13,19 +14,25 @@ import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.RosterSigner;
 import org.nareva.protocol.testing.TestFederation;
 
-/** Times the real command on 72 versions of 1,400 contributions. Needs 3.6 GB of temporary disk. */
+/** Times the real command on 500 versions of 1,400 contributions. Needs 4 GB of temporary disk. */
 @EnabledIfSystemProperty(named = "nareva.audit.measure", matches = "true")
 class LargeAuditTest {
   private static final int RUN_COUNT = 3;
 
   @Test
-  void verifiesOneDayOfAFullFederation(@TempDir Path directory) throws Exception {
+  void verifiesOneWeekOfAFullFederation(@TempDir Path directory) throws Exception {
     var layout = new FederationDirectory(directory.resolve("federation"));
     var federation = new TestFederation(layout.path(), 4_000_000, 700, Collections.nCopies(35, 40));
     var history = new TestHistory(federation, directory.resolve("served"));
+    history.packsAggregates = true;
     history.publishInitial();
-    for (int round = 1; round <= 72; round++) {
+    for (int round = 1; round <= 500; round++) {
       history.publishRound(_ -> {});
+      for (String name : List.of("weights", "optimizer_state", "aggregate")) {
+        if (round > 1) {
+          Files.delete(history.getFile((round - 1) + "." + name));
+        }
+      }
     }
     try (var api = new MockReadApi(directory.resolve("served"))) {
       // The last run reuses the state of the first, and so has nothing new to verify.

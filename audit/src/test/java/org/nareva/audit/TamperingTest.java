@@ -26,7 +26,7 @@ import org.nareva.protocol.v1.Spec;
 class TamperingTest extends AuditFixture {
   private static final ByteString OTHER_HASH = TestFederation.MODEL_HASH;
 
-  private static Arguments createCase(Rule rule, String detail, Consumer<Round> edit) {
+  static Arguments createCase(Rule rule, String detail, Consumer<Round> edit) {
     return Arguments.of(rule, detail, edit);
   }
 
@@ -168,7 +168,7 @@ class TamperingTest extends AuditFixture {
     assertViolation(1, Rule.RECORD, "JSON contributions");
   }
 
-  private static void flipBit(byte[] content) {
+  static void flipBit(byte[] content) {
     content[content.length - Float.BYTES] ^= 1;
   }
 

@@ -21,6 +21,7 @@ import org.nareva.model.Safetensors;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.OperatorApprovals;
+import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;
 import org.nareva.protocol.SiteHeader;
@@ -72,6 +73,7 @@ final class TestHistory {
 
   final List<Version> versions = new ArrayList<>();
 
+  boolean packsAggregates;
   int formatVersion = Versions.FORMAT_VERSION;
 
   private final TestFederation federation;
@@ -152,6 +154,11 @@ final class TestHistory {
             .setKeySum(putInts("key_sum", keySum))
             .setManifest(manifestFile)
             .setApprovals(putFile("approvals", approvals.build().toByteArray()));
+    if (packsAggregates) {
+      var packed = new ByteArrayOutputStream();
+      PayloadFormat.writeAggregate(packed, spec, aggregate);
+      record.setPackedAggregate(putFile("packed_aggregate", packed.toByteArray()));
+    }
     round.editRecord.accept(record);
     publishRecord(record.build(), headers);
   }

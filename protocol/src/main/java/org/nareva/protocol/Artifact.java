@@ -11,6 +11,7 @@ public enum Artifact {
   WEIGHTS,
   OPTIMIZER_STATE,
   AGGREGATE,
+  PACKED_AGGREGATE,
   KEY_SUM,
   MANIFEST,
   APPROVALS,
@@ -31,6 +32,7 @@ public enum Artifact {
       case WEIGHTS -> version.getWeights();
       case OPTIMIZER_STATE -> version.getOptimizerState();
       case AGGREGATE -> version.getAggregate();
+      case PACKED_AGGREGATE -> version.getPackedAggregate();
       case KEY_SUM -> version.getKeySum();
       case MANIFEST -> version.getManifest();
       case APPROVALS -> version.getApprovals();

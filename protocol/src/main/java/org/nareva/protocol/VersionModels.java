@@ -50,15 +50,19 @@ public final class VersionModels {
    */
   public static boolean matchesTrainingCopy(Version version, Path weightsFile, Path stateFile)
       throws IOException {
-    if (!version.hasTrainingCopy()) {
-      return true;
-    }
-    FloatTensors weights = Safetensors.readFloats(weightsFile);
-    var checkpoint = new Checkpoint(weights, Safetensors.readFloats(stateFile));
+    return !version.hasTrainingCopy()
+        || matchesTrainingCopy(
+            version,
+            new Checkpoint(Safetensors.readFloats(weightsFile), Safetensors.readFloats(stateFile)));
+  }
+
+  public static boolean matchesTrainingCopy(Version version, Checkpoint checkpoint)
+      throws IOException {
     Predicate<byte[]> hasRecordedHash =
         copy -> Hashes.compute(copy).equals(version.getTrainingCopy().getHash());
-    return TrainingCopy.encode(checkpoint).filter(hasRecordedHash).isPresent()
-        || TrainingCopy.encodeFormat1(weights).filter(hasRecordedHash).isPresent();
+    return !version.hasTrainingCopy()
+        || TrainingCopy.encode(checkpoint).filter(hasRecordedHash).isPresent()
+        || TrainingCopy.encodeFormat1(checkpoint.weights()).filter(hasRecordedHash).isPresent();
   }
 
   /** The weights have the roster's description, or none, as in format 1. */
@@ -81,6 +85,13 @@ public final class VersionModels {
             && (version.getFormatVersion() == 1 || version.getOrigin() == Version.Origin.RESTORED);
     String label = version.getRiskCalibration();
     return label.equals(expected.getLabel()) || (isOptional && label.isEmpty());
+  }
+
+  public static boolean matchesAggregate(Version version, int[] aggregate) throws IOException {
+    MessageDigest digest = Hashes.createDigest();
+    Safetensors.writeInts(
+        new DigestOutputStream(OutputStream.nullOutputStream(), digest), "aggregate", aggregate);
+    return ByteString.copyFrom(digest.digest()).equals(version.getAggregate().getHash());
   }
 
   private static ByteString computeHash(FloatTensors tensors) throws IOException {

@@ -1,7 +1,9 @@
 package org.nareva.aggregator.http;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.nareva.aggregator.serving.CallBatcher;
@@ -32,6 +34,11 @@ public final class BatchedVersions implements VersionSource, AutoCloseable {
   public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
     return callBatched(
         number.isEmpty() ? latestReads : numberedReads, number, () -> source.getVersion(number));
+  }
+
+  @Override
+  public Optional<ByteString> findRecord(long number) {
+    return source.findRecord(number);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.nareva.aggregator.http;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
@@ -36,7 +37,8 @@ final class VersionJson {
       json.put("risk_calibration", version.getRiskCalibration());
     }
     ObjectNode artifacts = json.putObject("artifacts");
-    for (Artifact artifact : Artifact.values()) {
+    // Descriptions that were served without the packed aggregate must keep their bytes.
+    for (Artifact artifact : EnumSet.complementOf(EnumSet.of(Artifact.PACKED_AGGREGATE))) {
       artifact
           .findBlob(version)
           .ifPresent(

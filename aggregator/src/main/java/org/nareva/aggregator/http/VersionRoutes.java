@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,7 +22,6 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 
 /** The paths under {@code /v1}. Clients may cache a numbered version, and never the latest. */
@@ -57,19 +57,22 @@ final class VersionRoutes implements AutoCloseable {
       throw new RefusedException(Reason.NOT_FOUND, "the path must be /v1/models/VERSION[/FILE]");
     }
     boolean isNumbered = !matcher.group(1).equals("latest");
-    SignedVersion signed =
-        versions.getVersion(
-            isNumbered ? OptionalLong.of(parseNumber(matcher.group(1))) : OptionalLong.empty());
-    ByteString record = signed.getRecord();
+    OptionalLong number =
+        isNumbered ? OptionalLong.of(parseNumber(matcher.group(1))) : OptionalLong.empty();
     String name = Objects.requireNonNullElse(matcher.group(2), "");
     // The signatures change with the national keys.
-    if (isNumbered && !name.equals("signed_record")) {
+    if (name.equals("signed_record")) {
+      return Reply.ofBytes(Reply.BINARY, versions.getVersion(number).toByteString());
+    }
+    Optional<ByteString> local =
+        isNumbered ? versions.findRecord(number.getAsLong()) : Optional.empty();
+    ByteString record = local.isPresent() ? local.get() : versions.getVersion(number).getRecord();
+    if (isNumbered) {
       headers.put(HttpHeader.CACHE_CONTROL, "max-age=31536000, immutable");
     }
     return switch (name) {
       case "" -> getDescription(record, isNumbered, headers);
       case "record" -> Reply.ofTaggedBytes(Reply.BINARY, record);
-      case "signed_record" -> Reply.ofTaggedBytes(Reply.BINARY, signed.toByteString());
       case "chain" -> getChain(record, isNumbered, request);
       default -> {
         BlobRef file = getFile(Version.parseFrom(record), name);

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.http;
 
+import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.SignedVersion;
@@ -12,6 +14,11 @@ public interface VersionSource {
    * linearizably.
    */
   SignedVersion getVersion(OptionalLong number) throws InterruptedException;
+
+  /** Returns record {@code number} if this replica can serve it without a call. */
+  default Optional<ByteString> findRecord(long number) {
+    return Optional.empty();
+  }
 
   /** Returns records from {@code last} down to {@code first}, or as many as fit one reply. */
   VersionChain getChain(ChainRequest request) throws InterruptedException;

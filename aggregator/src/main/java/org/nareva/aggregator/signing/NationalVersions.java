@@ -5,6 +5,7 @@ import java.util.OptionalLong;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.RefusedException;
@@ -15,9 +16,6 @@ import org.nareva.protocol.v1.VersionChain;
 
 /** Answers reads of saved versions at a national replica. */
 public final class NationalVersions implements VersionSource {
-  /** In bytes: about 500 records. */
-  private static final int CHAIN_REPLY_SIZE = 256 << 10;
-
   private final LocalReplica replica;
   private final SignatureCollector signatures;
   private final Witnesses witnesses;
@@ -36,18 +34,8 @@ public final class NationalVersions implements VersionSource {
 
   @Override
   public VersionChain getChain(ChainRequest request) throws InterruptedException {
-    VersionChain.Builder chain =
-        VersionChain.newBuilder().addRecords(readRecord(OptionalLong.of(request.getLast())));
-    GroupState state = replica.getState();
-    int size = 0;
-    for (long number = request.getLast() - 1;
-        number >= Math.max(0, request.getFirst()) && size < CHAIN_REPLY_SIZE;
-        number--) {
-      ByteString record = state.getVersions((int) number);
-      chain.addRecords(record);
-      size += record.size();
-    }
-    return chain.build();
+    var _ = readRecord(OptionalLong.of(request.getLast()));
+    return RecordChains.createExcerpt(replica.getState().getVersionsList(), request);
   }
 
   private ByteString readRecord(OptionalLong number) throws InterruptedException {

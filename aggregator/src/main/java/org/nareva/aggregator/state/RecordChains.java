@@ -6,12 +6,17 @@ import java.util.stream.Stream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionChain;
 
 /** Operations on lists of consecutive serialized {@code Version} records, oldest first. */
 public final class RecordChains {
   /** A region accepts messages of 272 KiB, and an update also carries the barred sites. */
   private static final int MAX_PAGE_SIZE = 128 << 10;
+
+  /** In bytes: about 500 records. */
+  private static final int MAX_EXCERPT_SIZE = 256 << 10;
 
   private RecordChains() {}
 
@@ -55,6 +60,18 @@ public final class RecordChains {
       size += records.get(endIndex).size();
     }
     return records.subList(startIndex, endIndex);
+  }
+
+  /** Answers a reader's {@code request}, whose last record {@code chain} must have. */
+  public static VersionChain createExcerpt(List<ByteString> chain, ChainRequest request) {
+    VersionChain.Builder excerpt = VersionChain.newBuilder();
+    int number = (int) request.getLast();
+    int size = 0;
+    do {
+      excerpt.addRecords(chain.get(number));
+      size += chain.get(number--).size();
+    } while (number >= Math.max(0, request.getFirst()) && size < MAX_EXCERPT_SIZE);
+    return excerpt.build();
   }
 
   /** Returns every file that {@code record} names, its roster included, each once. */

@@ -78,6 +78,7 @@ public final class WitnessTransitions {
                     update.getWitnessedCount(), witness.getWitnessedCount(), records.size()));
     if (isNewGeneration || records.size() > stored.size() || rosterVersion > storedRosterVersion) {
       next.setHead(update.getHead());
+      RegionalRecords.addSignatures(next, update.getHead().getVersion());
     }
     if (isNewGeneration
         || update.getControls().getRevision() > witness.getControls().getRevision()) {

@@ -23,6 +23,7 @@ import org.nareva.bench.control.HostRequest;
 import org.nareva.bench.control.Parallel;
 import org.nareva.bench.control.ProcessPlan;
 import org.nareva.bench.control.WorkDirectory;
+import org.nareva.bench.history.Replica;
 import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.ConfigException;
@@ -34,6 +35,7 @@ import org.nareva.protocol.config.NodePlan.Endpoint;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The federation of one run as files on the runner, from which each host gets its own nodes'. */
 final class Provisioning {
@@ -63,6 +65,13 @@ final class Provisioning {
     if (credentials != null) {
       credentials.writeFiles(directory);
     }
+    JsonMapper.shared()
+        .writeValue(
+            directory.resolve(WorkDirectory.READ_ENDPOINTS),
+            placement.keySet().stream()
+                .filter(plan -> plan.role() == Role.REGION && setup.workload().sitesRead())
+                .map(plan -> Replica.of(federation.loadNode(plan.name())))
+                .toList());
   }
 
   FederationDirectory getFederation() {
@@ -96,7 +105,9 @@ final class Provisioning {
   /** Returns the files that {@code host} needs, as {@link HostRequest.Install} takes them. */
   Map<String, String> readFiles(Address host) throws IOException {
     Path root = federation.path();
-    List<Path> files = new ArrayList<>(List.of(federation.getRosterFile()));
+    List<Path> files =
+        new ArrayList<>(
+            List.of(federation.getRosterFile(), root.resolve(WorkDirectory.READ_ENDPOINTS)));
     if (credentials != null) {
       files.add(root.resolve(WorkDirectory.HTTP_CERTIFICATE));
       files.add(root.resolve(WorkDirectory.HTTP_KEY));

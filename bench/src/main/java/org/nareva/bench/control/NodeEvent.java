@@ -38,6 +38,11 @@ public record NodeEvent(
     DOWNLOADED,
     RECORDED,
     DELIVERED,
+    /** A site's read of {@code latest}, or of weights. The value is its time in nanoseconds. */
+    LATEST_READ,
+    WEIGHTS_READ,
+    WEIGHTS_WRONG,
+    READ_FAILED,
     LATE_UPLOAD_PENDING,
     LATE_UPLOAD_FINISHED
   }

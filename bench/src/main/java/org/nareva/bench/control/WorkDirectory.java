@@ -12,6 +12,7 @@ public record WorkDirectory(Path path, Path dataPath) {
   /** The read API's certificate and key, in the federation's directory. */
   public static final String HTTP_CERTIFICATE = "http.crt";
 
+  public static final String READ_ENDPOINTS = "read_endpoints.json";
   public static final String HTTP_KEY = "http.key";
 
   public Path getWorkloadFile() {

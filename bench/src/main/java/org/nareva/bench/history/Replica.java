@@ -35,14 +35,16 @@ public record Replica(String id, String group, URI baseUri, @Nullable String tok
     return group.equals(Roster.NATIONAL_GROUP);
   }
 
+  /** Returns a request for {@code /v1/models/PATH}. */
+  public HttpRequest.Builder createRequest(String path) {
+    var request = HttpRequest.newBuilder(baseUri.resolve("/v1/models/" + path));
+    return token == null ? request : request.header("Authorization", "Bearer " + token);
+  }
+
   /** Returns the body of {@code /v1/models/PATH}. {@code timeout} covers the whole body. */
   byte[] fetch(HttpClient client, String path, Duration timeout)
       throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(baseUri.resolve("/v1/models/" + path));
-    if (token != null) {
-      request.header("Authorization", "Bearer " + token);
-    }
-    var future = client.sendAsync(request.build(), BodyHandlers.ofByteArray());
+    var future = client.sendAsync(createRequest(path).build(), BodyHandlers.ofByteArray());
     try {
       HttpResponse<byte[]> response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       if (response.statusCode() != 200) {

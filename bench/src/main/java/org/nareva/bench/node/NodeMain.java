@@ -81,7 +81,9 @@ public final class NodeMain {
     NodeConfig config = directory.getFederation().loadNode(nodeIds.getFirst());
     String nodeId = config.getSelf().id();
     if (config.getSelf().role() == Role.SITE) {
-      var host = new SiteHost(runner, recorder, workload, nodeIds.size());
+      var host =
+          new SiteHost(
+              runner, recorder, workload, nodeIds.size(), directory.getFederation().path());
       Set<String> hostedIds = Set.copyOf(nodeIds);
       for (SiteIndex site : workload.listSites()) {
         if (hostedIds.contains(site.formatId())) {

@@ -1,8 +1,10 @@
 package org.nareva.bench.node;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nareva.bench.control.NodeEvent;
 import org.nareva.bench.control.NodeEvent.Kind;
 import org.nareva.bench.history.Recorder;
@@ -26,9 +28,13 @@ final class SiteHost {
   private final Recorder recorder;
   private final Workload workload;
   private final SitePlan plan;
+  private final @Nullable SiteReaders readers;
   private final SiteProcess process;
 
-  SiteHost(RunnerConnection runner, Recorder recorder, Workload workload, int siteCount) {
+  SiteHost(
+      RunnerConnection runner, Recorder recorder, Workload workload, int siteCount, Path federation)
+      throws IOException {
+    readers = workload.sitesRead() ? new SiteReaders(runner, workload, federation) : null;
     process = new SiteProcess(siteCount, workload.dimension());
     this.runner = runner;
     this.recorder = recorder;
@@ -66,6 +72,9 @@ final class SiteHost {
       runner.reportTrigger(createEvent(site, Kind.RECORDED, event.round()));
     } else if (event instanceof SiteEvent.RoundOpened) {
       runner.report(createEvent(site, Kind.JOINED, event.round()));
+      if (readers != null) {
+        readers.startReading(site, event.round());
+      }
     } else if (event instanceof SiteEvent.Delivered) {
       runner.report(createEvent(site, Kind.DELIVERED, event.round()));
     } else if (event instanceof SiteEvent.ModelDownloaded) {

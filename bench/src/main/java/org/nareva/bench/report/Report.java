@@ -48,7 +48,15 @@ public record Report(
       List<Integer> refusedRegions,
       @Nullable Double epsilon,
       @Nullable Double auc,
-      Map<String, Double> timeline) {}
+      Map<String, Double> timeline,
+      @Nullable SiteReads siteReads) {}
+
+  public record SiteReads(
+      int completed,
+      int failed,
+      @Nullable Double latestMedianS,
+      @Nullable Double latestP99S,
+      @Nullable Double weightsMedianS) {}
 
   public record FaultOutcome(
       int round,

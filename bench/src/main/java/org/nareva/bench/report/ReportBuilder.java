@@ -65,6 +65,9 @@ public final class ReportBuilder {
         .forEach(failures::add);
     failures.addAll(
         ExpectationCheck.listFailures(workload.expectations(), rounds, includedFraction, outcomes));
+    if (entries.values().stream().anyMatch(entry -> entry.reads.hasWrongWeights())) {
+      failures.add("a site read weights that do not have their record's hash");
+    }
     List<Violation> violations = HistoryChecker.check(history);
     return new Report(
         workload.description(),
@@ -101,7 +104,8 @@ public final class ReportBuilder {
         participation.listAbsentRegions(round),
         entry.epsilon,
         entry.auc,
-        describeTimeline(entry));
+        describeTimeline(entry),
+        entry.reads.summarizeReads());
   }
 
   private static Map<String, Double> describeTimeline(RoundLog.Entry entry) {

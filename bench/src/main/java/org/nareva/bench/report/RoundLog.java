@@ -16,6 +16,7 @@ public final class RoundLog {
   static final class Entry {
     final long openedNanos = System.nanoTime();
     final Timeline timeline = new Timeline();
+    final ReadLog reads = new ReadLog();
     OptionalLong lastSealNanos = OptionalLong.empty();
     OptionalLong endedNanos = OptionalLong.empty();
     OptionalLong readNanos = OptionalLong.empty();
@@ -33,6 +34,7 @@ public final class RoundLog {
   public synchronized void recordEvent(NodeEvent event) {
     if (event.round() > 0) {
       getOrCreateEntry(event.round()).timeline.recordEvent(event, System.nanoTime());
+      getOrCreateEntry(event.round()).reads.recordEvent(event);
     }
   }
 

@@ -39,6 +39,7 @@ public record Workload(
     Stragglers stragglers,
     List<Dropout> dropouts,
     int readers,
+    boolean sitesRead,
     List<Fault> faults,
     Expectations expectations) {
   public enum TrainerKind {

@@ -32,7 +32,7 @@ public final class WorkloadParser {
       description seed regions dimension rounds period_s deadline_s idle_s site_timeout_s
       regional_replicas national_replicas trainer records train_s epsilon delta budget_rounds
       min_sites floor_fraction link_mbit_s link_rtt_ms national_rtt_ms stragglers dropouts readers
-      unit faults expect
+      sites_read unit faults expect
       """
           .split("\\s+");
 
@@ -100,6 +100,7 @@ public final class WorkloadParser {
             .map(f -> parseDropout(f, regions.size(), rounds))
             .toList(),
         root.find("readers").map(f -> f.asInt(0, 1000)).orElse(2),
+        root.find("sites_read").map(Field::asBoolean).orElse(false),
         listElements(root.find("faults")).stream()
             .flatMap(f -> FaultParser.parse(f, regions, rounds).stream())
             .toList(),

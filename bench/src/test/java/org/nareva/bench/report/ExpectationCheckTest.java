@@ -12,9 +12,10 @@ class ExpectationCheckTest {
   private static final List<Report.Round> ROUNDS =
       List.of(
           new Report.Round(
-              1, "saved", 1L, null, 4.0, 1.0, 10, 9, 9, 1, List.of(1), 2.0, 0.7, Map.of()),
+              1, "saved", 1L, null, 4.0, 1.0, 10, 9, 9, 1, List.of(1), 2.0, 0.7, Map.of(), null),
           new Report.Round(
-              2, "refused", null, "x", 99.0, null, 0, 0, 0, 0, List.of(), null, null, Map.of()));
+              2, "refused", null, "x", 99.0, null, 0, 0, 0, 0, List.of(), null, null, Map.of(),
+              null));
   private static final List<Report.FaultOutcome> FAULTS =
       List.of(
           new Report.FaultOutcome(

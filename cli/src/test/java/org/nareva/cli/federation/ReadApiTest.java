@@ -20,11 +20,15 @@ import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.ModelReader;
 import org.nareva.client.ReaderTls;
+import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.NodePlan;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionChain;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -60,6 +64,17 @@ class ReadApiTest {
       }
       federation.stopNode("national-0");
       assertThat(fetchResource(client, region, "latest", null).statusCode()).isEqualTo(503);
+      try (ModelReader reader = Readers.openReader(federation, "region-0-replica-0")) {
+        for (int number : List.of(1, 0)) {
+          Version version = reader.getVersion(number).version();
+          reader.downloadArtifact(version, Artifact.WEIGHTS, directory.resolve("weights"));
+          assertThat(directory.resolve("weights")).hasSize(version.getWeights().getSize());
+        }
+      }
+      assertThat(
+              VersionChain.parseFrom(fetchResource(client, region, "1/chain", null).body())
+                  .getRecordsCount())
+          .isEqualTo(2);
     }
   }
 

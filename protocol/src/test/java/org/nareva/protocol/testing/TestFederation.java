@@ -61,8 +61,13 @@ public final class TestFederation {
   }
 
   public TestFederation(Path path, int dimension, int minSites, List<Integer> regionSizes) {
-    Settings settings =
-        Settings.create(dimension, new Budget(8, 1e-6, 5), minSites, Schedule.DEFAULT);
+    this(
+        path,
+        Settings.create(dimension, new Budget(8, 1e-6, 5), minSites, Schedule.DEFAULT),
+        regionSizes);
+  }
+
+  public TestFederation(Path path, Settings settings, List<Integer> regionSizes) {
     directory = Provisioner.create(FederationFile.createLocal(settings, regionSizes, 1, 1), path);
   }
 
