@@ -43,12 +43,20 @@ final class CompilerOptions {
           "org/bouncycastle/crypto/kems/mlkem/Ntt",
           "org/bouncycastle/math/ec/rfc7748/X25519Field");
 
-  /** Vector API code, which is so slow before C2 that it is cheaper to wait for the compiler. */
-  private static final List<String> VECTOR_CLASSES =
+  /** The loops over one block. Inlined, each would be compiled again for every caller. */
+  private static final List<String> SITE_LOOP_METHODS =
       List.of(
-          "org/nareva/masking/InverseNtt",
-          "org/nareva/masking/Packing",
-          "org/nareva/masking/Vectors");
+          "*Block*",
+          "*Range*",
+          "*Chunk",
+          "apply*",
+          "fill*",
+          "*Squares",
+          "addErrors",
+          "checkResidues",
+          "computeDotProduct",
+          "findAbove",
+          "refillWords");
 
   /** Code that runs once for a message: C2 takes longer to compile it than that saves. */
   private static final List<String> NATIONAL_C1_CLASSES =
@@ -93,10 +101,8 @@ final class CompilerOptions {
   /** Profiles stay on: the masking code needs them. */
   static List<String> createForSite() {
     List<String> options = restrictC2(SITE_C2_CLASSES);
-    for (String pattern : VECTOR_CLASSES) {
-      options.add(createCommand("BackgroundCompilation", pattern, "false"));
-      options.add(createCommand("CompileThresholdScaling", pattern, "0.2"));
-    }
+    SITE_LOOP_METHODS.forEach(
+        method -> options.add("-XX:CompileCommand=dontinline,org/nareva/*." + method));
     return options;
   }
 

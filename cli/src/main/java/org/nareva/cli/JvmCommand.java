@@ -25,7 +25,6 @@ public final class JvmCommand {
   private static final long MIB = 1 << 20;
   private static final int MAX_REGIONAL_CARRIER_COUNT = 2;
   private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
-  private static final int MAX_SITE_CARRIER_COUNT = 4;
   private static final int NODES_PER_IO_THREAD = 20;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -119,7 +118,7 @@ public final class JvmCommand {
         switch (role) {
           case REGION -> createRegionalOptions(Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
-          case SITE -> createSiteOptions(Math.clamp(ioThreadCount, 2, MAX_SITE_CARRIER_COUNT));
+          case SITE -> createSiteOptions(nodeCount);
           case KEY_HOLDER, OPERATOR -> List.of();
         });
     return options;
@@ -169,14 +168,16 @@ public final class JvmCommand {
   }
 
   /** journal/site-cost.md has the gain. */
-  private static List<String> createSiteOptions(int carrierCount) {
+  private static List<String> createSiteOptions(int siteCount) {
     List<String> options = new ArrayList<>();
-    options.add(createCarrierOption(carrierCount));
+    if (siteCount == 1) {
+      // The serial collector otherwise gives a third of the heap to short-lived objects.
+      options.add("-Xmn24m");
+    }
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
+      options.add("-XX:TrimNativeHeapInterval=60000");
     }
-    // A heap that shrinks between rounds takes page faults in each of them.
-    options.add("-XX:MaxHeapFreeRatio=100");
     options.addAll(CompilerOptions.createForSite());
     return options;
   }

@@ -1,6 +1,7 @@
 package org.nareva.privacy;
 
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A site's lifetime privacy budget. {@code plannedRounds} releases that each cost at most the
@@ -9,6 +10,11 @@ import java.math.BigDecimal;
 public record Budget(double epsilon, double delta, long plannedRounds) {
   /** Keeps the cap, and the sum of a cap and a cost, within a long. */
   private static final double MAX_EPSILON = 1e6;
+
+  private record Cap(double epsilon, double delta, long units) {}
+
+  /** A cap takes two nested bisections, and a process nearly always needs the same one. */
+  private static volatile @Nullable Cap cachedCap;
 
   public Budget {
     Accountant.checkRounds("plannedRounds", plannedRounds);
@@ -33,8 +39,15 @@ public record Budget(double epsilon, double delta, long plannedRounds) {
   }
 
   private static long computeCap(double epsilon, double delta) {
-    return new BigDecimal(Accountant.computeRho(epsilon, delta))
-        .multiply(BigDecimal.valueOf(Accountant.UNITS_PER_RHO))
-        .longValue();
+    Cap cap = cachedCap;
+    if (cap == null || cap.epsilon != epsilon || cap.delta != delta) {
+      long units =
+          new BigDecimal(Accountant.computeRho(epsilon, delta))
+              .multiply(BigDecimal.valueOf(Accountant.UNITS_PER_RHO))
+              .longValue();
+      cap = new Cap(epsilon, delta, units);
+      cachedCap = cap;
+    }
+    return cap.units;
   }
 }

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RecordsMonitor implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordsMonitor.class);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final int MIN_LINE_PERCENT = 90;
 

@@ -10,6 +10,7 @@ import org.nareva.model.TrainingCopy;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,7 @@ final class ReleaseWarmUp {
    * values.
    */
   static void runAtStartUp(NodeConfig config, Outbox outbox, int siteCount) {
+    var _ = RoundView.getDescriptor(); // Its map field would build the descriptors in a round.
     try {
       buildReleases(config, outbox, siteCount);
     } catch (IOException | RuntimeException failure) {
