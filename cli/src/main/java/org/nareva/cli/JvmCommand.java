@@ -29,7 +29,14 @@ public final class JvmCommand {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
   /** glibc otherwise keeps a round's freed buffers resident until the next round. */
-  private static final String TRIM_NATIVE_HEAP = "-XX:TrimNativeHeapInterval=2000";
+  private static final String TRIM_NATIVE_HEAP = "-XX:TrimNativeHeapInterval=20000";
+
+  /** The JVM's own timers otherwise wake a node 5 times a second. See journal/idle-cost.md. */
+  private static final List<String> IDLE_OPTIONS =
+      List.of(
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:AsyncDeflationInterval=30000",
+          "-XX:ServiceThreadCleanupInterval=30000");
 
   /** Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second. */
   private static final String LARGE_NETTY_CHUNKS =
@@ -104,6 +111,7 @@ public final class JvmCommand {
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
     options.add("-XX:+ExitOnOutOfMemoryError");
+    options.addAll(IDLE_OPTIONS);
     options.addAll(createCollectorOptions(role, nodeCount));
     options.add("-Xms48m");
     options.add("-Xmx" + heapSize / MIB + "m");
@@ -138,6 +146,7 @@ public final class JvmCommand {
         "-XX:+UseG1GC",
         "-XX:CICompilerCount=2",
         "-XX:ParallelGCThreads=2",
+        "-XX:-G1UseConcRefinement", // Its thread wakes up to 20 times a second.
         "-XX:MaxNewSize=32m",
         "-XX:GCTimeRatio=4");
   }

@@ -30,7 +30,7 @@ import picocli.CommandLine.Option;
 /** Runs nodes until a signal ends the process, or until one of them fails. */
 abstract class NodeCommand implements Callable<Integer> {
   static final String EXIT_WITH_PARENT = "--exit-with-parent";
-  private static final int CERTIFICATE_CHECK_INTERVAL_SECONDS = 5;
+  private static final int CERTIFICATE_CHECK_INTERVAL_SECONDS = 60;
 
   @Option(names = EXIT_WITH_PARENT, hidden = true)
   boolean exitWithParent;

@@ -22,7 +22,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class RosterWatcher implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RosterWatcher.class);
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+
+  /**
+   * Files are polled, because inotify allows a user only 128 processes and misses mounted files.
+   */
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
+
   private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(30);
 
   /** A state of the installed roster file, and the round in progress when it was first seen. */
@@ -46,7 +51,11 @@ public final class RosterWatcher implements AutoCloseable {
     fileThread = createLoop("use its roster and keys", this::reloadFiles);
     recoveryThread =
         createLoop(
-            "exchange rosters", new RosterRecovery(config, EXCHANGE_TIMEOUT)::exchangeRosters);
+            "exchange rosters",
+            () -> {
+              config.getPeers().awaitAuthenticationFailure();
+              new RosterRecovery(config, EXCHANGE_TIMEOUT).exchangeRosters();
+            });
   }
 
   /**

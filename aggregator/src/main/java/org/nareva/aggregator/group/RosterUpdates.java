@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Commands;
@@ -28,12 +29,13 @@ import org.nareva.storage.DurableFiles;
  * Keeps this replica's roster current, and commits an operator's next one.
  *
  * <p>A national replica adopts the active roster of its own state. Every replica also asks its
- * peers and the national replicas at intervals, and each national replica updates the key holders.
- * Neither needs a leader: a replica that waits at the fence, or has lost its disk, may need the new
- * roster to reach its peers at all.
+ * peers and the national replicas whenever a newer one may exist, and each national replica updates
+ * the key holders. Neither needs a leader: a replica that waits at the fence, or has lost its disk,
+ * may need the new roster to reach its peers at all.
  */
 public final class RosterUpdates implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
+  private static final Duration IDLE_INTERVAL = Duration.ofMinutes(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   @FunctionalInterface
@@ -43,21 +45,48 @@ public final class RosterUpdates implements AutoCloseable {
 
   private final LocalReplica replica;
   private final GroupClient peers;
+  private final AtomicBoolean exchangeRequested = new AtomicBoolean();
   private final List<Thread> threads = new ArrayList<>();
 
   public RosterUpdates(LocalReplica replica, TierRole role) {
     this.replica = replica;
     peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
+    replica.config.addRosterListener(this::requestExchange);
     startLoop(
         "ExchangeRosters",
         () -> {
+          exchangeRequested.set(false);
           peers.refreshRoster(INTERVAL);
           role.exchangeRosters(INTERVAL);
-          Thread.sleep(INTERVAL);
+          Thread.sleep(RETRY_DELAY);
+          Signal changes = replica.applied.viewChanged;
+          if (!changes.waitUntil(exchangeRequested::get, INTERVAL)) {
+            changes.waitUntil(this::mayLackRoster, IDLE_INTERVAL);
+          }
         });
     if (replica.tier == Tier.NATIONAL) {
       startLoop("AdoptRoster", this::followState);
     }
+  }
+
+  /** A replica that adopts a roster asks the others for theirs, which tells them to fetch it. */
+  public void handleKnownVersion(long callerVersion) {
+    if (callerVersion > replica.getRoster().getVersion()) {
+      requestExchange();
+    }
+  }
+
+  private void requestExchange() {
+    exchangeRequested.set(true);
+    replica.applied.viewChanged.raise();
+    replica.applied.stateChanged.raise();
+  }
+
+  private boolean mayLackRoster() {
+    return exchangeRequested.get()
+        || !replica.group.isReady()
+        || replica.group.findLeaderId().isEmpty()
+        || replica.getRound().getRosterVersion() > replica.getRoster().getVersion();
   }
 
   /** Commits a roster that may follow the last one. Repeating it succeeds. */
@@ -95,13 +124,12 @@ public final class RosterUpdates implements AutoCloseable {
     CommittedRoster active = Rosters.getActive(state);
     if (active.getVersion() > current.getVersion()) {
       replica.config.adoptRoster(readRoster(replica, active).toBytes(), DurableFiles::write);
-      replica.applied.stateChanged.raise();
     } else if (replica.group.isLeader()
         && current.getVersion() > Rosters.getLast(state).getVersion()) {
       // The first roster, or one that an administrator installed while the group had no leader.
       commitRoster(state, current);
     }
-    change.await(INTERVAL);
+    change.await(IDLE_INTERVAL);
   }
 
   private void commitRoster(GroupState state, Roster roster)

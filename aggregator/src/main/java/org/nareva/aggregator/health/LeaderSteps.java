@@ -58,7 +58,8 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
   }
 
   private boolean reachesSigners() throws InterruptedException {
-    var request = RosterRequest.newBuilder().setKnownVersion(Long.MAX_VALUE).build();
+    var request =
+        RosterRequest.newBuilder().setKnownVersion(replica.getRoster().getVersion()).build();
     return Futures.awaitSuccesses(
         signers,
         (signers.size() + 1) / 2,

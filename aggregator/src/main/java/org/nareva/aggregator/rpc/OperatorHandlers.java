@@ -61,6 +61,9 @@ public final class OperatorHandlers {
     if (!authorizer.isPeer(caller) && caller.role() != Role.NATIONAL) {
       authorizer.requireReader();
     }
+    if (authorizer.isPeer(caller)) {
+      rosters.handleKnownVersion(request.getKnownVersion());
+    }
     Roster roster = replica.getRoster();
     return roster.getVersion() > request.getKnownVersion()
         ? RosterFile.newBuilder().setContent(roster.toBytes()).build()

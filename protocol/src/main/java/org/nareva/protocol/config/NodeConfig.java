@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.FloatTensors;
@@ -35,6 +36,7 @@ public final class NodeConfig {
   private final @Nullable ValidationConfig validation;
   private final Path initialModelFile;
 
+  private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
 
   /**
@@ -154,7 +156,13 @@ public final class NodeConfig {
     RosterRules.requireCompatible(getRoster(), next);
     directory.storeRoster(next, writer);
     membership = createMembership(next);
+    rosterListeners.forEach(Runnable::run);
     return true;
+  }
+
+  /** {@code listener} runs after each adopted roster, and must not block. */
+  public void addRosterListener(Runnable listener) {
+    rosterListeners.add(listener);
   }
 
   /** Looks again for the roster's keys, if this node could not read them when it adopted it. */

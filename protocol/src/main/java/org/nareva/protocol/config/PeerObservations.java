@@ -35,8 +35,15 @@ public final class PeerObservations {
   }
 
   /** Records that this node and {@code serverId} did not both accept each other's certificate. */
-  public void recordAuthenticationFailure(String serverId) {
+  public synchronized void recordAuthenticationFailure(String serverId) {
     unauthenticatedIds.add(serverId);
+    notifyAll();
+  }
+
+  public synchronized void awaitAuthenticationFailure() throws InterruptedException {
+    while (unauthenticatedIds.isEmpty()) {
+      wait();
+    }
   }
 
   /** Returns the servers with an authentication failure since the last call. */
