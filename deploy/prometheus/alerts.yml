@@ -38,7 +38,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} keeps retrying a step. Its log has the cause."}
       - alert: NarevaSiteRefused
-        expr: increase(nareva_refusals_total{subject="site", reason!="BUDGET_EXHAUSTED"}[1h]) > 1.5
+        expr: increase(nareva_refusals_total{subject="site", reason!~"BUDGET_EXHAUSTED|FAULT_SEARCH"}[1h]) > 1.5
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} repeatedly misses rounds: {{ $labels.reason }}."}
       - alert: NarevaSiteTrainingFailed

@@ -67,9 +67,11 @@ final class TransitionEvents {
             new AggregatorEvent.SiteSuspended(
                 number, siteId, after.getSuspensionsOrThrow(siteId).getLastRound()));
       }
-      case BAR_SITE -> events.add(new AggregatorEvent.SiteBarred(number, command.getBarSite()));
       default -> {}
     }
+    after.getBarredSitesList().stream()
+        .skip(before.getBarredSitesCount())
+        .forEach(siteId -> events.add(new AggregatorEvent.SiteBarred(number, siteId)));
     if (after.getUnservedPaidRounds() > before.getUnservedPaidRounds()) {
       OpeningPolicy.findDelayCause(after)
           .map(AggregatorEvent.OpeningsDelayed::new)

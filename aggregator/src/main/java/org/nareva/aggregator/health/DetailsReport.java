@@ -59,6 +59,7 @@ final class DetailsReport {
                 Math.max(
                     periodMillis * PaidRounds.getPeriodCount(state),
                     rounds.isEmpty() ? 0 : rounds.getLast().getDurationMillis()))
+            .addAllSuspects(state.getFaultSearch().getSuspectsList())
             .putAllSiteHistories(history.getSitesMap());
     rounds.reversed().stream()
         .limit(state.getRecentRoundsCount())

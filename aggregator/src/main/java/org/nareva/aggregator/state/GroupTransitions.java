@@ -1,7 +1,6 @@
 package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -33,9 +32,6 @@ public final class GroupTransitions {
       GroupState.newBuilder().setFormatVersion(1).build();
 
   private static final int RECENT_ROUND_COUNT = 32;
-
-  private static final int INTEGRITY_WINDOW_ROUNDS = 10;
-  private static final int INTEGRITY_FAILURE_LIMIT = 2;
 
   private GroupTransitions() {}
 
@@ -137,10 +133,8 @@ public final class GroupTransitions {
             .setSpec(open.getSpec())
             .setRosterVersion(open.getRosterVersion())
             .setModel(open.getModel())
-            .putAllSuspendedSites(
-                tier == Tier.NATIONAL
-                    ? Suspensions.getActive(state, number)
-                    : open.getSuspendedSitesMap())
+            .putAllSuspendedSites(open.getSuspendedSitesMap())
+            .putAllSuspendedSites(Suspensions.getActive(state, number))
             .addAllBarredSites(open.getBarredSitesList());
     if (open.hasBaseVersion()) {
       round.setBaseVersion(open.getBaseVersion());
@@ -157,7 +151,13 @@ public final class GroupTransitions {
     }
     GroupState next =
         SpendTransitions.recordOpening(
-            tier, base.toBuilder().setRound(round).build(), previous, open.getIsLate());
+            tier,
+            base.toBuilder()
+                .setRound(round)
+                .setIntegrityFailureLimit(open.getIntegrityFailureLimit())
+                .build(),
+            previous,
+            open.getIsLate());
     return open.hasRefusal() ? endRound(next, 0, open.getRefusal()) : next;
   }
 
@@ -217,7 +217,7 @@ public final class GroupTransitions {
     }
     GroupState saved =
         Derivations.addPending(state.toBuilder().addVersions(bytes).build(), version, keySum);
-    return endRound(saved, version.getNumber(), null);
+    return FaultSearchTransitions.recordOutcome(endRound(saved, version.getNumber(), null));
   }
 
   private static GroupState refuseRound(Tier tier, GroupState state, long number, Refusal refusal) {
@@ -228,19 +228,7 @@ public final class GroupTransitions {
       throw new RefusedException(Reason.ROUND_NOT_READY, "8 sites hold receipts");
     }
     GroupState ended = endRound(state, 0, refusal);
-    long windowStart = Math.max(number - INTEGRITY_WINDOW_ROUNDS, state.getResumedAfterRound());
-    List<Long> failedRounds =
-        ended.getRecentRoundsList().stream()
-            .filter(result -> result.getRound() > windowStart)
-            .filter(result -> result.getRefusal().getReason() == Reason.INTEGRITY_FAILURE)
-            .map(RoundResult::getRound)
-            .toList();
-    if (tier == Tier.REGIONAL || failedRounds.size() < INTEGRITY_FAILURE_LIMIT) {
-      return ended;
-    }
-    return ended.toBuilder()
-        .setPauseCause("rounds " + failedRounds + " failed their integrity checks")
-        .build();
+    return tier == Tier.NATIONAL ? FaultSearchTransitions.recordOutcome(ended) : ended;
   }
 
   private static GroupState barSite(GroupState state, String siteId) {

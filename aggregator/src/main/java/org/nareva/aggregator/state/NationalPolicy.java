@@ -107,12 +107,16 @@ public final class NationalPolicy {
    * The opening has the spec if the check-ins that were made ahead are complete and still apply.
    */
   private static Command createOpening(GroupState state, Inputs inputs) {
-    Command open =
+    Command.Builder builder =
         Commands.createNationalOpen(
             getKeyRound(state),
             inputs.roster(),
             Versions.getTrainingModel(Rounds.getLatestVersion(state)),
-            state.getBarredSitesList());
+            state.getBarredSitesList())
+            .toBuilder();
+    FaultSearchPolicy.completeOpening(
+        builder.getOpenBuilder(), state, inputs.roster(), builder.getRound());
+    Command open = builder.build();
     Round previous = state.getRound();
     GroupState opened = GroupTransitions.apply(Tier.NATIONAL, state, open);
     Round round = opened.getRound();

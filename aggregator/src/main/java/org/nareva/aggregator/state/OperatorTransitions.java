@@ -25,6 +25,9 @@ final class OperatorTransitions {
           if (state.getFormatVersion() > 1) {
             next.setRetryAfterRound(state.getRound().getNumber());
           }
+          if (state.getIntegrityFailureCount() >= state.getIntegrityFailureLimit()) {
+            next.clearIntegrityFailureCount();
+          }
           if (TrainerFailures.getEvidence(state) >= 1) {
             next.clearFailureStatistics();
           }

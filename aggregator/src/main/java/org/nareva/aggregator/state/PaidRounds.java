@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 
 /** The rules that keep sites from paying for rounds that cannot produce a served version. */
@@ -56,6 +57,7 @@ public final class PaidRounds {
     } else if (after.getFormatVersion() >= 3
         && Rounds.isInProgress(before.getRound())
         && round.hasRefusal()
+        && round.getRefusal().getReason() != Reason.INTEGRITY_FAILURE // These have their own limit.
         && !round.getSpec().isEmpty()) {
       count++;
     }

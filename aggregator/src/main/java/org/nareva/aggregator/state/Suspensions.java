@@ -38,6 +38,10 @@ final class Suspensions {
   }
 
   static Refusal createRefusal(String siteId, long lastRound) {
+    if (lastRound == 0) {
+      return RefusedException.createRefusal(
+          Reason.FAULT_SEARCH, "excluded from this round at no cost, to find a faulty site");
+    }
     return RefusedException.createRefusal(
         Reason.SITE_SUSPENDED,
         "%s is suspended through round %d: too few key holders opened its shares"

@@ -138,7 +138,8 @@ class GroupTransitionsTest {
   }
 
   @Test
-  void twoIntegrityFailuresInTenRoundsPauseUntilResumed() {
+  void format2LogPausesAfterTwoIntegrityFailuresInTenRounds() {
+    national.state = national.state.toBuilder().setFormatVersion(2).build();
     for (long round = 1; round <= 20; round++) {
       assertThat(national.state.getPauseCause()).isEmpty();
       refuseRound(round, round == 1 || round == 11 || round == 20);
@@ -198,9 +199,9 @@ class GroupTransitionsTest {
   }
 
   private void refuseRound(long round, boolean integrityFailure) {
-    national.apply(national.createOpen(round, 1));
+    national.apply(national.createOpen(round, 1).setFormatVersion(2));
     Reason reason = integrityFailure ? Reason.INTEGRITY_FAILURE : Reason.BELOW_FLOOR;
-    national.apply(Commands.createRefusal(round, reason, "").toBuilder());
+    national.apply(Commands.createRefusal(round, reason, "").toBuilder().setFormatVersion(2));
   }
 
   private static Command.Builder createReserve(Offer offer) {

@@ -18,6 +18,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
@@ -53,6 +54,28 @@ class FaultySiteTest {
       federation.resumeTraining();
       site.deliver(site.joinRound(3));
       assertThat(federation.awaitResult(3).getVersion()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void siteWithRandomPayloadsIsFoundAndBarredWhileTrainingContinues() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(12), 1, 60);
+        var site = startWithScriptedSite(federation)) {
+      int round = 1;
+      for (;
+          !site.awaitPhase(round, Phase.PHASE_OPEN).getBarredSitesList().contains(SITE_ID);
+          round++) {
+        if (!site.awaitPhase(round, Phase.PHASE_OPEN).containsSuspendedSites(SITE_ID)) {
+          ScriptedSite.Draft draft = site.joinRound(round);
+          Random random = new Random(round);
+          Arrays.setAll(draft.values, _ -> random.nextInt(draft.spec.getMessage().getModulus()));
+          site.deliver(draft);
+        }
+      }
+
+      assertThat(federation.awaitResult(round).getSiteCount()).isEqualTo(11);
+      assertThat(Consortium.runSuccessfully("status", federation.directory.path()))
+          .contains("suspected of 1 suspended site: " + SITE_ID + ".");
     }
   }
 

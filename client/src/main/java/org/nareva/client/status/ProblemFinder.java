@@ -123,9 +123,15 @@ final class ProblemFinder {
     addProblem(
         WARNING,
         Stream.concat(listSiteIds(State.BARRED), listSiteIds(State.SUSPENDED)),
-        "Faulty key shares have excluded",
-        "site",
+        "Faulty payloads or key shares are suspected of",
+        "suspended site",
         "Once the fault is repaired, run 'nareva readmit'.");
+    addProblem(
+        WARNING,
+        national.getDetails().getSuspectsList().stream().sorted(),
+        "A total failed its checks, and the search for the faulty site has",
+        "suspect",
+        "It needs no action, and leaves some sites out of each round.");
   }
 
   private void checkTraining(List<String> downRegionIds, Instant now) {
@@ -152,6 +158,7 @@ final class ProblemFinder {
     addProblem(
         WARNING,
         roster.getRegionIds().stream()
+            .filter(_ -> national.getDetails().getSuspectsCount() == 0)
             .filter(last::containsRefusedChildren)
             .filter(id -> !downRegionIds.contains(id) && !lacksSites(id)),
         "Round %d left out".formatted(last.getRound()),

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.SiteContact;
@@ -64,13 +65,15 @@ public record SiteStatus(
     Optional<RoundResult> refused =
         region.getRecentRoundsList().reversed().stream()
             .filter(result -> result.containsRefusedChildren(id))
+            .filter(
+                result -> result.getRefusedChildrenOrThrow(id).getReason() != Reason.FAULT_SEARCH)
             .findFirst();
     long remainingCount =
         Math.max(0, budget.getCap() - history.getTotalSpent()) / budget.getAllowance();
     State state;
     if (national.getView().getBarredSitesList().contains(id)) {
       state = State.BARRED;
-    } else if (national.getView().containsSuspendedSites(id)) {
+    } else if (national.getView().getSuspendedSitesOrDefault(id, 0) > 0) {
       state = State.SUSPENDED;
     } else if (!contact.getConnected()) {
       state = region.getLeader() ? State.OFFLINE : State.UNKNOWN;
