@@ -37,6 +37,7 @@ final class DoctorCommand implements Callable<Integer> {
     }
     LocalChecks.runChecks(config, Instant.now(), this::printDiagnosis);
     NetworkChecks.runChecks(config, timeout).forEach(this::printDiagnosis);
+    StatisticsCheck.checkRecords(config, timeout).forEach(this::printDiagnosis);
     // The handshakes above have shown the certificates that a format-1 roster does not describe.
     Instant now = Instant.now();
     new NodeCertificates(config)

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       GetModelCommand.class,
       EvaluateCommand.class,
+      ModelReportCommand.class,
       PredictCommand.class,
       PublishCommand.Publish.class,
       PublishCommand.Republish.class,

@@ -6,12 +6,14 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.nareva.client.GroupClient;
+import org.nareva.model.FloatTensors;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -21,7 +23,24 @@ import org.nareva.storage.DurableFiles;
 
 /** Saves a version's weights. The target changes only once the whole file has the right hash. */
 final class ModelDownload {
+  interface Download {
+    void saveWeights(Path target) throws IOException, InterruptedException;
+  }
+
   private ModelDownload() {}
+
+  /** Reads the built-in model that {@code download} saves to a temporary file. */
+  static FloatTensors readBuiltIn(NodeConfig config, Download download)
+      throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("nareva-model");
+    try {
+      Path file = directory.resolve("model.safetensors");
+      download.saveWeights(file);
+      return ModelFiles.readBuiltIn(config, file);
+    } finally {
+      DurableFiles.deleteRecursively(directory);
+    }
+  }
 
   /** Fails once {@code timeout} passes with no answer or no further byte. */
   static Version saveWeights(NodeConfig config, OptionalLong number, Path target, Duration timeout)

@@ -22,7 +22,6 @@ import org.nareva.model.ScoreExplainer;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -170,14 +169,6 @@ abstract class ScoringCommand extends VersionCommand {
       }
       return ModelFiles.readForScoring(config, modelFile, options.getTimeout());
     }
-    Path directory = Files.createTempDirectory("nareva-model");
-    try {
-      Path file = directory.resolve("model.safetensors");
-      Version version = saveWeights(config, file);
-      spec.commandLine().getErr().println("Using version " + version.getNumber());
-      return ModelFiles.readBuiltIn(config, file);
-    } finally {
-      DurableFiles.deleteRecursively(directory);
-    }
+    return downloadModel(config);
   }
 }

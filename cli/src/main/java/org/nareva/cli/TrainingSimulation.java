@@ -46,16 +46,21 @@ final class TrainingSimulation {
 
   /** Runs the next round, and returns its published weights. */
   float[] runRound() throws IOException {
-    Version base = Version.newBuilder().setNumber(round).setRound(round).build();
+    Optional<byte[]> copy = TrainingCopy.encode(checkpoint);
+    Version.Builder base = Version.newBuilder().setRound(round);
+    copy.ifPresent(bytes -> base.getTrainingCopyBuilder().setSize(bytes.length));
     round++;
     Calibration calibration =
         Calibration.compute(
-            RoundSpec.selectQuery(settings.unit(), base),
+            RoundSpec.selectQuery(settings.unit(), base.build()),
             settings.dimension(),
             sites.size(),
             Calibration.computeFloor(settings.minSites(), settings.floorFraction(), sites.size()),
             settings.budget().getAllowance());
-    FloatTensors model = readTrainingModel();
+    FloatTensors model =
+        copy.isEmpty()
+            ? checkpoint.weights()
+            : TrainingCopy.read(Files.write(copyFile, copy.get()), settings.dimension());
     var sum = new AtomicLongArray(Release.getLength(settings.dimension()));
     sites.parallelStream().forEach(records -> addContribution(records, model, calibration, sum));
 
@@ -80,13 +85,6 @@ final class TrainingSimulation {
                 new ModelDescription(
                     "simulation", ModelDescription.Privacy.NOISED, settings.records()));
     return checkpoint.weights().values();
-  }
-
-  private FloatTensors readTrainingModel() throws IOException {
-    Optional<byte[]> copy = TrainingCopy.encode(checkpoint);
-    return copy.isEmpty()
-        ? checkpoint.weights()
-        : TrainingCopy.read(Files.write(copyFile, copy.get()), settings.dimension());
   }
 
   /** {@code sum} is in grid units. */

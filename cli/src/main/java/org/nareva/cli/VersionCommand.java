@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.FloatTensors;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Version;
 import picocli.CommandLine.Mixin;
@@ -30,6 +31,16 @@ abstract class VersionCommand implements Callable<Integer> {
     OptionalLong number =
         versionNumber == null ? OptionalLong.empty() : OptionalLong.of(versionNumber);
     return ModelDownload.saveWeights(config, number, target, options.getTimeout());
+  }
+
+  /** Downloads the built-in model, and prints its version. */
+  FloatTensors downloadModel(NodeConfig config) throws IOException, InterruptedException {
+    return ModelDownload.readBuiltIn(
+        config,
+        file ->
+            spec.commandLine()
+                .getErr()
+                .println("Using version " + saveWeights(config, file).getNumber()));
   }
 
   static void requireOutputFile(Path output) throws NoSuchFileException {

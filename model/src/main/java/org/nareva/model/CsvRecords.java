@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /**
  * Records in a CSV file. Every pass parses the file again, in bounded memory; {@link
@@ -105,10 +107,26 @@ public final class CsvRecords implements RecordSource {
     if (!schema.hasIndependentRows()) {
       throw new IllegalArgumentException("the patient unit needs encoding 3 or later");
     }
+    List<String> extraColumns =
+        new ArrayList<>(List.of(Objects.requireNonNull(schema.patientId())));
+    EvaluationSettings evaluation = schema.evaluation();
+    if (evaluation != null) {
+      extraColumns.addAll(evaluation.subgroups().keySet());
+    }
+    ToIntFunction<List<String>> groupMatcher =
+        evaluation == null ? _ -> 0 : evaluation.createGroupMatcher();
     return visitRows(
         CsvTable.Mode.BY_PATIENT,
-        List.of(Objects.requireNonNull(schema.patientId())),
-        row -> rows.accept(row.record(), PatientGrouper.normalizeId(row.extraCells().getFirst())),
+        extraColumns,
+        row -> {
+          String id = PatientGrouper.normalizeId(row.extraCells().getFirst());
+          if (evaluation != null && evaluation.isHeldOut(id)) {
+            row.record()
+                .setEvaluationGroups(
+                    groupMatcher.applyAsInt(row.extraCells().subList(1, extraColumns.size())));
+          }
+          rows.accept(row.record(), id);
+        },
         (_, _) -> {});
   }
 

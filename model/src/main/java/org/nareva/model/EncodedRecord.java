@@ -20,6 +20,7 @@ public final class EncodedRecord {
   private int featureCount;
   private long position;
   private boolean positive;
+  private int evaluationGroups;
 
   EncodedRecord(int dimension) {
     this.dimension = dimension;
@@ -72,6 +73,18 @@ public final class EncodedRecord {
     position = newPosition;
     featureCount = 0;
     positive = false;
+    evaluationGroups = 0;
+  }
+
+  /**
+   * Returns a bit for each of its {@link EvaluationSettings} groups, or 0 for a training record.
+   */
+  int getEvaluationGroups() {
+    return evaluationGroups;
+  }
+
+  void setEvaluationGroups(int groups) {
+    evaluationGroups = groups;
   }
 
   void setPositive(boolean label) {

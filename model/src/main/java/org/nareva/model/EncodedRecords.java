@@ -12,9 +12,9 @@ import java.util.function.Consumer;
  * An immutable snapshot of a CSV file's valid records. Parsing a row costs far more than training
  * on it, so it happens once. The heap holds only the distinct features, whose count is limited.
  *
- * <p>The scratch file has, for each record, 4 times its feature count, plus 2 if it has the
- * previous record's patient, plus its label, and then each feature's slot. A feature whose value is
- * not 1 has the complement of its slot, and its value.
+ * <p>The scratch file has, for each record, its feature count and flags, its evaluation groups if
+ * it is held out, and each feature's slot. A feature whose value is not 1 has the complement of its
+ * slot, and its value.
  */
 public final class EncodedRecords implements RecordSource, Closeable {
   /** Bounds the heap of encoding and training. */
@@ -23,7 +23,8 @@ public final class EncodedRecords implements RecordSource, Closeable {
   private static final int RECORDS_PER_BLOCK = 128;
   private static final int POSITIVE_FLAG = 1;
   private static final int SAME_PATIENT_FLAG = 2;
-  private static final int FLAG_COUNT = 2;
+  private static final int HELD_OUT_FLAG = 4;
+  private static final int FLAG_COUNT = 3;
 
   /** The scratch file's offset at each block's start, and at the last block's end. */
   private final List<Long> blockOffsets = new ArrayList<>();
@@ -125,9 +126,13 @@ public final class EncodedRecords implements RecordSource, Closeable {
     try {
       int flags =
           (record.getPosition() == lastPosition ? SAME_PATIENT_FLAG : 0)
-              | (record.isPositive() ? POSITIVE_FLAG : 0);
+              | (record.isPositive() ? POSITIVE_FLAG : 0)
+              | (record.getEvaluationGroups() != 0 ? HELD_OUT_FLAG : 0);
       lastPosition = record.getPosition();
       scratchFile.appendInt((record.getFeatureCount() << FLAG_COUNT) | flags);
+      if (record.getEvaluationGroups() != 0) {
+        scratchFile.appendInt(record.getEvaluationGroups());
+      }
       for (int feature = 0; feature < record.getFeatureCount(); feature++) {
         int slot = slots.assignSlot(record.getIndex(feature));
         if (slot > MAX_FEATURE_COUNT && !groupedByPatient) {
@@ -181,6 +186,7 @@ public final class EncodedRecords implements RecordSource, Closeable {
     int header = reader.readInt();
     record.reset((header & SAME_PATIENT_FLAG) == 0 ? nextPosition : record.getPosition());
     record.setPositive((header & POSITIVE_FLAG) != 0);
+    record.setEvaluationGroups((header & HELD_OUT_FLAG) == 0 ? 0 : reader.readInt());
     for (int remaining = header >> FLAG_COUNT; remaining > 0; remaining--) {
       int slot = reader.readInt();
       if (slot >= 0) {

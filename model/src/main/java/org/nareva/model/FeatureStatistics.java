@@ -2,6 +2,7 @@ package org.nareva.model;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Map;
 
@@ -90,6 +91,12 @@ record FeatureStatistics(
 
   Map<String, String> toMetadata() {
     return Map.of(METADATA_KEY, Base64.getEncoder().encodeToString(encode()));
+  }
+
+  /** Returns the mean of the feature at a weight's {@code index}, or 0 if it is rare. */
+  double getMean(int index) {
+    int position = Arrays.binarySearch(indices, index);
+    return position < 0 ? 0 : means[position];
   }
 
   /** Returns an average site's curvature in a feature's weight. The intercept has variance 1. */

@@ -23,12 +23,14 @@ public final class NesterovOptimizer {
   private static final double MOMENTUM = 0.7;
   private static final int FULL_RATE_STEP_COUNT = 20;
 
+  /** Between two statistics rounds, which so get a tenth of the budget. */
+  private static final int GRADIENT_ROUND_COUNT = 9;
+
   /** Bounds a weight's change in one step. */
   private static final double MAX_CHANGE = 1;
 
-  // A rare feature's noised count, in deviations of its noise. The step assumes more records than
-  // it
-  // shows, and the prior fewer, since most weights belong to no feature.
+  // A rare feature's noised count, in deviations of its noise. The step assumes more records
+  // than it shows, and the prior fewer, since most weights belong to no feature.
   private static final int LEVELS_PER_DEVIATION = 4;
   private static final double RARE_COUNT_MARGIN = 1;
   private static final double RARE_COUNT_BIAS = 1;
@@ -71,6 +73,7 @@ public final class NesterovOptimizer {
       int[] aggregate,
       Calibration calibration,
       int siteCount,
+      long remainingRounds,
       @Nullable RecordSchema schema)
       throws InvalidTensorFileException {
     int dimension = calibration.dimension();
@@ -78,11 +81,43 @@ public final class NesterovOptimizer {
     NesterovState state = NesterovState.readFrom(previous, dimension, query.getLength());
     var optimizer = new NesterovOptimizer(state, aggregate, calibration, siteCount);
     if (calibration.query() == Query.PATIENT_STATISTICS) {
+      // After a republished version the sites may have scored the iterate, and version 0 is
+      // replaced.
+      if (!NesterovState.hasTrainingCopy(previous) && !optimizer.isUntrained()) {
+        query
+            .findEvaluation()
+            .ifPresent(evaluation -> optimizer.evaluateWeights(evaluation, query.getLength()));
+      }
       return state.createCheckpoint(optimizer.addStatistics(query));
     }
     FeatureStatistics statistics = FeatureStatistics.readFrom(previous, dimension);
     optimizer.applyGradient(statistics);
+    if (state.evaluation != null) {
+      state.evaluation =
+          new PrivateEvaluation(
+              state.evaluation.gradientRoundsSince() + 1, state.evaluation.groups());
+    }
+    boolean evaluatesLastModel =
+        remainingRounds == 1
+            && query
+                .findEvaluation()
+                .filter(
+                    evaluation -> evaluation.isInformative(statistics, siteCount, optimizer.noise))
+                .isPresent();
+    state.isStatisticsDue = evaluatesLastModel || state.stepCount % GRADIENT_ROUND_COUNT == 0;
     return state.createCheckpoint(statistics);
+  }
+
+  private boolean isUntrained() {
+    return IntStream.range(0, state.dimension).allMatch(index -> state.values[index] == 0);
+  }
+
+  private void evaluateWeights(EvaluationQuery query, int firstIndex) {
+    double[] sums =
+        Arrays.stream(aggregate, firstIndex, firstIndex + query.getLength())
+            .mapToDouble(value -> unit * value)
+            .toArray();
+    state.evaluation = query.estimateQuality(sums, noise);
   }
 
   private FeatureStatistics addStatistics(StatisticsQuery query) {
@@ -98,7 +133,7 @@ public final class NesterovOptimizer {
             Arrays.copyOfRange(values, state.statisticsOffset, state.velocityOffset),
             Math.sqrt(state.noiseVariance),
             state.contributionCount);
-    if (IntStream.range(0, state.dimension).allMatch(index -> values[index] == 0)) {
+    if (isUntrained()) {
       double odds = statistics.baseRate() / (1.0 - statistics.baseRate());
       values[0] = (float) (StrictMath.log(odds) / EncodedRecord.INTERCEPT_VALUE);
       values[state.iterateOffset] = values[0];

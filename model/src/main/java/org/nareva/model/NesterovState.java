@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of the {@link NesterovOptimizer}: four tensors in one array, and scalars in the
@@ -12,6 +13,7 @@ import java.util.Map;
 final class NesterovState {
   private static final String SCALARS = "nesterov_scalars";
   private static final String PREVIOUS_GRADIENT = "previous_gradient";
+  private static final String STATISTICS_DUE = "statistics_due";
 
   final int dimension;
 
@@ -35,6 +37,11 @@ final class NesterovState {
 
   /** The last gradient at the coordinates that are tested for oscillation; may be empty. */
   double[] previousGradient = {};
+
+  @Nullable PrivateEvaluation evaluation;
+
+  /** Such a version has no training copy, so sites get the published weights to evaluate. */
+  boolean isStatisticsDue;
 
   private NesterovState(int dimension, float[] values) {
     this.dimension = dimension;
@@ -60,6 +67,7 @@ final class NesterovState {
     var result = new NesterovState(dimension, state.values());
     double[] scalars = new double[5];
     MetadataNumbers.parseInto(scalars, state, SCALARS);
+    result.evaluation = PrivateEvaluation.find(state.metadata()).orElse(null);
     result.stepCount = scalars[0];
     result.rateFactor = scalars[1];
     result.contributionCount = scalars[2];
@@ -71,10 +79,23 @@ final class NesterovState {
     return result;
   }
 
+  /** Returns whether sites get the iterate of {@code state}, which may be any optimizer's. */
+  static boolean hasTrainingCopy(FloatTensors state) {
+    return FeatureStatistics.isAttached(state) && !state.metadata().containsKey(STATISTICS_DUE);
+  }
+
   Checkpoint createCheckpoint(FeatureStatistics statistics) {
     float[] weights = Arrays.copyOf(values, dimension);
     ServerOptimizer.requireFinite(weights);
     Map<String, String> metadata = new HashMap<>(statistics.toMetadata());
+    if (evaluation != null) {
+      metadata.putAll(evaluation.toMetadata());
+    }
+    var published =
+        new FloatTensors(ModelFile.createLayout(dimension), weights, Map.copyOf(metadata));
+    if (isStatisticsDue) {
+      metadata.put(STATISTICS_DUE, "true");
+    }
     double[] scalars = {
       stepCount, rateFactor, contributionCount, noiseVariance, previousGradient.length
     };
@@ -87,8 +108,6 @@ final class NesterovState {
                 new TensorLayout.Tensor("iterate", List.of(dimension)),
                 new TensorLayout.Tensor("statistics", List.of(velocityOffset - statisticsOffset)),
                 new TensorLayout.Tensor("velocity", List.of(dimension))));
-    return new Checkpoint(
-        new FloatTensors(ModelFile.createLayout(dimension), weights, statistics.toMetadata()),
-        new FloatTensors(layout, values, metadata));
+    return new Checkpoint(published, new FloatTensors(layout, values, metadata));
   }
 }

@@ -57,7 +57,15 @@ final class PatientGradient {
     return sum.computeTotal();
   }
 
+  /** Gives the same bits on every JVM, as the proof of sensitivity and audits require. */
+  static double computeProbability(double logit) {
+    return 1 / (1 + StrictMath.exp(-Math.clamp(logit, -MAX_LOGIT, MAX_LOGIT)));
+  }
+
   private void addRecord(EncodedRecord record) {
+    if (record.getEvaluationGroups() != 0) {
+      return;
+    }
     double logit = EncodedRecord.INTERCEPT_VALUE * fields[WEIGHT];
     double squaredNorm = squaredCenterNorm;
     for (int feature = 0; feature < record.getFeatureCount(); feature++) {
@@ -66,8 +74,7 @@ final class PatientGradient {
       logit += fields[offset + WEIGHT] * record.getValue(feature);
       squaredNorm += scaled * (scaled - 2 * fields[offset + CENTER]);
     }
-    double probability = 1 / (1 + StrictMath.exp(-Math.clamp(logit, -MAX_LOGIT, MAX_LOGIT)));
-    double residual = probability - (record.isPositive() ? 1 : 0);
+    double residual = computeProbability(logit) - (record.isPositive() ? 1 : 0);
     residualSum += residual;
     // Unlike clipping the gradient, this weight ignores the label, so it does not bias the risks.
     double weighted =

@@ -29,7 +29,10 @@ final class PatientGrouper {
   private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d(?:[.,]\\d++)?e\\+\\d++");
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
-  /** Each row is its label, and then each feature's index and the bits of its value. */
+  /**
+   * Each row is its label, its evaluation groups, and then each feature's index and the bits of its
+   * value.
+   */
   private static final class Patient {
     final List<int[]> rows = new ArrayList<>(1);
     long size;
@@ -92,6 +95,7 @@ final class PatientGrouper {
       }
       scratchFile.appendInt(row.getFeatureCount());
       scratchFile.appendInt(row.isPositive() ? 1 : 0);
+      scratchFile.appendInt(row.getEvaluationGroups());
       for (int feature = 0; feature < row.getFeatureCount(); feature++) {
         scratchFile.appendInt(row.getIndex(feature));
         scratchFile.appendInt(Float.floatToRawIntBits(row.getValue(feature)));
@@ -108,7 +112,7 @@ final class PatientGrouper {
     for (long remaining = rowCount; remaining > 0; remaining--) {
       int[] key = readInts(reader, KEY_LENGTH);
       int featureCount = reader.readInt();
-      int[] row = readInts(reader, 1 + 2 * featureCount);
+      int[] row = readInts(reader, 2 + 2 * featureCount);
       if (Integer.toUnsignedLong(key[0]) % partitionCount == partition) {
         Patient patient = patients.computeIfAbsent(IntBuffer.wrap(key), _ -> new Patient());
         patient.size += featureCount + 1;
@@ -124,7 +128,8 @@ final class PatientGrouper {
     for (int[] row : patient.rows) {
       record.reset(patientCount);
       record.setPositive(row[0] == 1);
-      for (int i = 1; i < row.length; i += 2) {
+      record.setEvaluationGroups(row[1]);
+      for (int i = 2; i < row.length; i += 2) {
         record.addIndexedFeature(row[i], Float.intBitsToFloat(row[i + 1]));
       }
       consumer.accept(record);

@@ -40,7 +40,7 @@ public final class PatientTrainer implements Trainer {
   public SiteSum computeSum(FloatTensors model, Calibration calibration) throws IOException {
     Dimensions.requireMatch(model.values(), records.getDimension());
     if (calibration.query() == Query.PATIENT_STATISTICS) {
-      return statisticsQuery.sumPatients(records.toCompact());
+      return statisticsQuery.sumPatients(records.toCompact(), model.values());
     }
     FeatureStatistics statistics = FeatureStatistics.readFrom(model, records.getDimension());
     return sumGradients(model, statistics, new GradientScales(statistics, calibration));

@@ -41,7 +41,9 @@ public record RecordSchema(
     @JsonProperty("code_systems") Map<String, CodeSystem> codeSystems,
     @JsonProperty("encoding") int encoding,
     @JsonProperty("patient_id") @JsonInclude(JsonInclude.Include.NON_NULL)
-        @Nullable String patientId) {
+        @Nullable String patientId,
+    @JsonProperty("evaluation") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable EvaluationSettings evaluation) {
   /** The encoding of format-1 rosters and models, which compares numeric codes by value. */
   public static final int FIRST_ENCODING = 1;
 
@@ -119,7 +121,8 @@ public record RecordSchema(
         codeLists,
         Map.of(),
         LATEST_ENCODING,
-        /* patientId= */ null);
+        /* patientId= */ null,
+        /* evaluation= */ null);
   }
 
   /**
@@ -136,7 +139,8 @@ public record RecordSchema(
       @JsonProperty("code_lists") @Nullable List<String> codeLists,
       @JsonProperty("code_systems") @Nullable Map<String, CodeSystem> codeSystems,
       @JsonProperty("encoding") @Nullable Integer encoding,
-      @JsonProperty("patient_id") @Nullable String patientId) {
+      @JsonProperty("patient_id") @Nullable String patientId,
+      @JsonProperty("evaluation") @Nullable EvaluationSettings evaluation) {
     return new RecordSchema(
         label,
         Objects.requireNonNullElse(positiveValues, List.of("1")),
@@ -146,7 +150,8 @@ public record RecordSchema(
         Objects.requireNonNullElse(codeLists, List.of()),
         Objects.requireNonNullElse(codeSystems, Map.of()),
         Objects.requireNonNullElse(encoding, FIRST_ENCODING),
-        patientId);
+        patientId,
+        evaluation);
   }
 
   /** Returns whether no row affects how another row's cells are read. */

@@ -1,7 +1,6 @@
 package org.nareva.model;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,12 +98,8 @@ public final class ScoreExplainer {
   }
 
   private double findMean(Feature feature) {
-    if (statistics == null) {
-      return 0;
-    }
-    int position =
-        Arrays.binarySearch(
-            statistics.indices(), EncodedRecord.computeIndex(feature.hash(), weights.length));
-    return position < 0 ? 0 : statistics.means()[position];
+    return statistics == null
+        ? 0
+        : statistics.getMean(EncodedRecord.computeIndex(feature.hash(), weights.length));
   }
 }

@@ -3,6 +3,7 @@ package org.nareva.model;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.PatientSum;
@@ -12,7 +13,8 @@ import org.nareva.privacy.SiteSum;
 /**
  * The coordinates of a statistics round. Each record adds its features at their own indices, 1 at
  * index 0, and after the last weight its label, its number of categories, and the square of each
- * numeric column's logarithm. The scales make these terms of similar size.
+ * numeric column's logarithm. The scales make these terms of similar size. The coordinates of an
+ * {@link EvaluationQuery} follow.
  */
 public final class StatisticsQuery {
   private static final double LOGARITHM_SCALE = 0.25;
@@ -29,6 +31,7 @@ public final class StatisticsQuery {
   private final int[] numericIndices;
   private final double typicalCategoryCount;
   private final double clipNorm;
+  private final @Nullable EvaluationQuery evaluation;
 
   /**
    * {@code schema} is null for synthetic records.
@@ -53,32 +56,57 @@ public final class StatisticsQuery {
                 + schema.numeric().size()
                 + TYPICAL_CODE_COUNT * schema.codeLists().size();
     clipNorm = CLIP_RATIO * Math.sqrt(2 + typicalCategoryCount + numericIndices.length);
+    evaluation =
+        schema == null || schema.evaluation() == null
+            ? null
+            : new EvaluationQuery(schema.evaluation());
     int paddedLength = Release.getLength(dimension);
-    if (getLength() > paddedLength) {
+    if (getTotalLength() > paddedLength) {
       throw new IllegalArgumentException(
           "the patient unit needs %d values of padding, but dimension %d leaves %d; use dimension %d"
               .formatted(
-                  getLength() - dimension, dimension, paddedLength - dimension, paddedLength));
+                  getTotalLength() - dimension, dimension, paddedLength - dimension, paddedLength));
     }
   }
 
-  /** Returns the number of coordinates in use. */
+  /** Returns the number of coordinates without those of the evaluation. */
   int getLength() {
     return dimension + 2 + numericIndices.length;
   }
 
-  /** Computes a site's contribution. */
-  SiteSum sumPatients(CompactRecords records) throws IOException {
+  int getTotalLength() {
+    return getLength() + (evaluation == null ? 0 : evaluation.getLength());
+  }
+
+  Optional<EvaluationQuery> findEvaluation() {
+    return Optional.ofNullable(evaluation);
+  }
+
+  /** Computes a site's contribution, in which held-out patients evaluate {@code weights}. */
+  SiteSum sumPatients(CompactRecords records, float[] weights) throws IOException {
     int labelSlot = records.indices().length;
     int[] indices =
-        IntStream.concat(Arrays.stream(records.indices()), IntStream.range(dimension, getLength()))
+        IntStream.concat(
+                Arrays.stream(records.indices()), IntStream.range(dimension, getTotalLength()))
             .toArray();
     int[] columnsBySlot =
         Arrays.stream(indices).map(index -> Arrays.binarySearch(numericIndices, index)).toArray();
     var sum = new PatientSum(indices, new int[0], new double[0]);
     double unit = 1 / clipNorm;
+    float[] weightsBySlot = new float[labelSlot];
+    for (int slot = 0; slot < labelSlot; slot++) {
+      weightsBySlot[slot] = weights[indices[slot]];
+    }
     records.forEachPatient(
         record -> {
+          if (evaluation != null && record.getEvaluationGroups() != 0) {
+            evaluation.addRecord(
+                record,
+                record.computeLogit(weightsBySlot),
+                sum,
+                labelSlot + getLength() - dimension);
+            return;
+          }
           int categoryCount = 0;
           for (int feature = 0; feature < record.getFeatureCount(); feature++) {
             int slot = record.getIndex(feature);

@@ -41,8 +41,9 @@ public final class TrainingCopy {
   public static Optional<byte[]> encode(Checkpoint checkpoint) throws InvalidTensorFileException {
     FloatTensors model = checkpoint.weights();
     if (FeatureStatistics.isAttached(checkpoint.optimizerState())) {
-      return Optional.of(
-          SparseCopy.encodeState(checkpoint.optimizerState(), model.values().length));
+      return NesterovState.hasTrainingCopy(checkpoint.optimizerState())
+          ? Optional.of(SparseCopy.encodeState(checkpoint.optimizerState(), model.values().length))
+          : Optional.empty();
     }
     if (!isSparseBuiltIn(model)) {
       return Optional.empty();

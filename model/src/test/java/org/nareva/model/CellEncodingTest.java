@@ -160,14 +160,16 @@ class CellEncodingTest {
             ? Map.of()
             : Map.of("X", CodeSystem.parseName(type));
     var category =
-        RecordSchema.fromJson("y", null, null, column, null, null, systems, encoding, null);
+        RecordSchema.fromJson("y", null, null, column, null, null, systems, encoding, null, null);
     var codeList =
-        RecordSchema.fromJson("y", null, null, null, null, column, systems, encoding, null);
+        RecordSchema.fromJson("y", null, null, null, null, column, systems, encoding, null, null);
     return switch (type) {
       case "category" -> List.of(category);
       case "code list" -> List.of(codeList);
       case "number" ->
-          List.of(RecordSchema.fromJson("y", null, null, null, column, null, null, encoding, null));
+          List.of(
+              RecordSchema.fromJson(
+                  "y", null, null, null, column, null, null, encoding, null, null));
       default -> List.of(category, codeList);
     };
   }

@@ -343,7 +343,7 @@ class CsvRecordsTest {
     return new CsvRecords(
         writeFile(text).getFile(),
         RecordSchema.fromJson(
-            "readmitted", null, null, null, List.of(columns), null, null, encoding, null),
+            "readmitted", null, null, null, List.of(columns), null, null, encoding, null, null),
         DIMENSION);
   }
 

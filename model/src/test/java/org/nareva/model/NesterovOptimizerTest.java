@@ -97,7 +97,7 @@ class NesterovOptimizerTest {
           Calibration.compute(query, dimension, SITE_COUNT, SITE_COUNT, 1L << 33);
       checkpoint =
           NesterovOptimizer.applyStep(
-              checkpoint.optimizerState(), aggregate, calibration, SITE_COUNT, schema);
+              checkpoint.optimizerState(), aggregate, calibration, SITE_COUNT, 9, schema);
     }
     return checkpoint;
   }

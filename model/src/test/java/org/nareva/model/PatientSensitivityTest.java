@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,7 +37,8 @@ class PatientSensitivityTest {
           List.of("codes"),
           null,
           3,
-          "id");
+          "id",
+          new EvaluationSettings(0.5, Map.of("ward", List.of("a", "w1"))));
 
   /** The added patient's lines. The others have the ids 0 to 29, and numbers such as 1.015. */
   private static final List<String> ADDED_LINES =
@@ -73,7 +75,8 @@ class PatientSensitivityTest {
     for (int remaining = 1 << random.nextInt(8); remaining > 0; remaining--) {
       int choice = seed < 2 * ADDED_LINES.size() ? seed : random.nextInt(1000);
       neighbor.add(
-          random.nextInt(neighbor.size() + 1), ADDED_LINES.get(choice % ADDED_LINES.size()));
+          random.nextInt(neighbor.size() + 1),
+          ADDED_LINES.get(choice % ADDED_LINES.size()).replaceAll("(?i)x7", "$0-" + seed));
     }
 
     assertThat(measureChange(lines, neighbor, random)).isLessThanOrEqualTo(1);
@@ -86,7 +89,8 @@ class PatientSensitivityTest {
         Stream.concat(onePatient.stream(), onePatient.stream().map(line -> "Y" + line)).toList();
 
     assertThat(measureChange(List.of(), onePatient, new Random(1))).isBetween(0.99, 1.0);
-    assertThat(measureChange(List.of(), twoPatients, new Random(1))).isGreaterThan(1.9);
+    // Only one of the two is held out, so their vectors are orthogonal.
+    assertThat(measureChange(List.of(), twoPatients, new Random(1))).isGreaterThan(1.4);
   }
 
   @Test

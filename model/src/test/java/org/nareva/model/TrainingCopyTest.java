@@ -61,7 +61,16 @@ class TrainingCopyTest {
     List<String> columns = IntStream.range(0, 30).mapToObj(index -> "lab" + index).toList();
     var schema =
         new RecordSchema(
-            "label", List.of("1"), List.of("0"), List.of(), columns, List.of(), Map.of(), 2, null);
+            "label",
+            List.of("1"),
+            List.of("0"),
+            List.of(),
+            columns,
+            List.of(),
+            Map.of(),
+            2,
+            null,
+            null);
     Checkpoint checkpoint =
         createNoisedCheckpoint(dimension, /* isCalibrated= */ false)
             .withDescription(new ModelDescription("test", ModelDescription.Privacy.NOISED, schema));

@@ -45,9 +45,6 @@ public final class RoundSpec {
   /** Has no failure coordinate and no modulus switching. */
   private static final int FORMAT_1_MECHANISM = 0;
 
-  /** One round in this many refines the statistics, so they get that share of the budget. */
-  private static final int STATISTICS_INTERVAL = 10;
-
   static final int MAX_SIZE = (Roster.KEY_HOLDER_COUNT + 1) * Documents.MAX_SIGNED_SIZE;
 
   /** An upper bound on the tag and length prefix of a protobuf field. */
@@ -81,8 +78,9 @@ public final class RoundSpec {
     if (unit == PrivacyUnit.HOSPITAL) {
       return Query.UPDATE;
     }
-    // A version that no round produced may have no statistics.
-    return base.getRound() == 0 || base.getNumber() % STATISTICS_INTERVAL == 0
+    // A version that no round produced may have no statistics. The server step omits the copy when
+    // they are due.
+    return base.getRound() == 0 || !base.hasTrainingCopy()
         ? Query.PATIENT_STATISTICS
         : Query.PATIENT_GRADIENT;
   }

@@ -107,7 +107,12 @@ public final class ServerStep {
   public Checkpoint apply(FloatTensors previousState) throws IOException {
     if (settings.optimizer() == Optimizer.NESTEROV) {
       return NesterovOptimizer.applyStep(
-          previousState, step.aggregate(), calibration, siteCount, settings.records());
+          previousState,
+          step.aggregate(),
+          calibration,
+          siteCount,
+          turnout.remainingRounds(),
+          settings.records());
     }
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);

@@ -2,6 +2,7 @@ package org.nareva.aggregator.http;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.serving.FileSource;
+import org.nareva.model.PrivateEvaluation;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -73,6 +75,7 @@ final class VersionRoutes implements AutoCloseable {
     return switch (name) {
       case "" -> getDescription(record, isNumbered, headers);
       case "record" -> Reply.ofTaggedBytes(Reply.BINARY, record);
+      case "evaluation" -> getEvaluation(Version.parseFrom(record));
       case "chain" -> getChain(record, isNumbered, request);
       default -> {
         BlobRef file = getFile(Version.parseFrom(record), name);
@@ -119,6 +122,25 @@ final class VersionRoutes implements AutoCloseable {
       }
       return VersionJson.describeVersion(record, Manifest.parseFrom(content));
     }
+  }
+
+  private Reply getEvaluation(Version version) throws IOException, InterruptedException {
+    return responses.getReply(
+        Hashes.toHex(version.getWeights().getHash()) + "-evaluation",
+        Reply.JSON,
+        false,
+        () -> {
+          try (FileLease weights = files.leaseFile(version.getWeights())) {
+            return PrivateEvaluation.findInFile(weights.path())
+                .orElseThrow(
+                    () ->
+                        new RefusedException(
+                            Reason.NOT_FOUND,
+                            "version " + version.getNumber() + " has no evaluation"))
+                .toJson()
+                .getBytes(StandardCharsets.UTF_8);
+          }
+        });
   }
 
   private Reply getChain(ByteString record, boolean isNumbered, Request request)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.nareva.cli.CommandResult.runCommand;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Settings;
 import org.nareva.site.Ledger;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 class PatientUnitTest {
   private static final int ROUND_COUNT = 6;
@@ -45,7 +48,7 @@ class PatientUnitTest {
         privacy = { unit = "patient", epsilon = 20, planned_rounds = 10, min_sites = 8 }
         schedule = { period = "0s", max_rounds = 6, start_paused = true }
         model.dimension = 1000
-        records = { label = "readmitted", patient_id = "id", categorical = ["ward"], numeric = ["stay"] }
+        records = { label = "readmitted", patient_id = "id", categorical = ["ward"], numeric = ["stay"], evaluation = { held_out_fraction = 0.25, subgroups = { stay = ["3", "99"] } } }
         regions = [{ id = "north", sites = 9 }]
         """;
     Settings settings =
@@ -70,6 +73,29 @@ class PatientUnitTest {
       List<String> predictions = runCommand("model", "predict", nodes, csv).out().lines().toList();
       assertThat(Double.parseDouble(predictions.get(1).substring(2))).isCloseTo(0.3, within(0.05));
       assertThat(Double.parseDouble(predictions.get(2).substring(2))).isCloseTo(0.1, within(0.05));
+      JsonNode report = runCommand("model", "report", nodes, "--json").parseJson();
+      assertThat(report.get("gradient_rounds_since").asInt()).isZero();
+      assertThat(report.at("/groups/0/auc/value").asDouble()).isCloseTo(0.656, within(0.06));
+      assertThat(report.at("/groups/0/record_count").asDouble()).isCloseTo(8000, within(1000.0));
+      assertThat(report.at("/groups/1/record_count").asDouble())
+          .isCloseTo(8000 / 7.0, within(400.0));
+      assertThat(runCommand("model", "report", nodes).out())
+          .containsPattern("stay = 99 .*too noisy");
+      try (InputStream reply =
+          federation
+              .getHttpUri("national-0")
+              .resolve("/v1/models/latest/evaluation")
+              .toURL()
+              .openStream()) {
+        assertThat(JsonMapper.shared().readTree(reply)).isEqualTo(report);
+      }
+      assertThat(runCommand("doctor", consenting).out()).contains("the records resemble");
+      Files.writeString(csv, "id,ward,stay,readmitted\n" + "1,ICU,72,0\n".repeat(200));
+      assertThat(runCommand("doctor", consenting).out())
+          .contains("check the label's values", "check the code system", "check the unit");
+      Files.writeString(csv, "id,ward,stay,readmitted\n" + "1,0,,0\n1,0,,0\n1,1,,1\n".repeat(50));
+      assertThat(runCommand("doctor", consenting).out())
+          .contains("may be flipped", "every cell is missing");
       Path foreign =
           Files.writeString(directory.resolve("foreign.csv"), "ward,stay\n0,1\n1,1\n1,2\nICU,1\n");
       assertThat(runCommand("model", "predict", nodes, foreign).err())

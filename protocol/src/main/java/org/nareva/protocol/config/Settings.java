@@ -66,6 +66,9 @@ public record Settings(
         "model.optimizer \"%s\" is not for privacy.unit \"%s\"",
         optimizer.name().toLowerCase(Locale.ROOT),
         unit);
+    ConfigException.require(
+        optimizer == Optimizer.NESTEROV || records == null || records.evaluation() == null,
+        "records.evaluation needs privacy.unit \"patient\" and the built-in trainer");
     if (optimizer == Optimizer.NESTEROV) {
       requirePatientRecords(dimension, records);
     }

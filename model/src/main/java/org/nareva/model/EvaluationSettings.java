@@ -1,0 +1,82 @@
+package org.nareva.model;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The table {@code records.evaluation}: which patients evaluate the model instead of training it.
+ *
+ * @param subgroups by column, the values that are also evaluated separately
+ */
+public record EvaluationSettings(
+    @JsonProperty(value = "held_out_fraction", required = true) double heldOutFraction,
+    @JsonProperty("subgroups") Map<String, List<String>> subgroups) {
+  /** A record's groups are the bits of an int, and group 0 is all held-out records. */
+  private static final int MAX_SUBGROUP_COUNT = 30;
+
+  public EvaluationSettings {
+    if (!(heldOutFraction > 0 && heldOutFraction <= 0.5)) {
+      throw new IllegalArgumentException(
+          "held_out_fraction must be in (0, 0.5], got " + heldOutFraction);
+    }
+    Map<String, List<String>> copy = new TreeMap<>(Objects.requireNonNullElse(subgroups, Map.of()));
+    copy.replaceAll((_, values) -> List.copyOf(values));
+    subgroups = Collections.unmodifiableMap(copy);
+    if (subgroups.values().stream().mapToInt(List::size).sum() > MAX_SUBGROUP_COUNT) {
+      throw new IllegalArgumentException(
+          "subgroups must list at most " + MAX_SUBGROUP_COUNT + " values");
+    }
+  }
+
+  /** Depends on the id alone, so a patient stays on one side in every file and round. */
+  boolean isHeldOut(String patientId) {
+    return (FeatureHash.combine(0, patientId) >>> 32) < heldOutFraction * 0x1p32;
+  }
+
+  /** Returns each group's name, in the order of their bits. */
+  List<String> listGroupNames() {
+    List<String> names = new ArrayList<>(List.of("all"));
+    subgroups.forEach(
+        (column, values) -> values.forEach(value -> names.add(column + " = " + value)));
+    return names;
+  }
+
+  /**
+   * Returns a function from a held-out row's cells, in the order of {@code subgroups}, to its
+   * groups.
+   */
+  ToIntFunction<List<String>> createGroupMatcher() {
+    List<Map<String, Integer>> bitsByValue = new ArrayList<>();
+    int bit = 1;
+    for (List<String> values : subgroups.values()) {
+      bitsByValue.add(new HashMap<>());
+      for (String value : values) {
+        bit <<= 1;
+        bitsByValue.getLast().merge(normalizeValue(value), bit, Integer::sum);
+      }
+    }
+    return cells ->
+        1
+            + IntStream.range(0, cells.size())
+                .map(
+                    column ->
+                        bitsByValue.get(column).getOrDefault(normalizeValue(cells.get(column)), 0))
+                .sum();
+  }
+
+  private static String normalizeValue(String cell) {
+    try {
+      return CellEncoding.create(3, /* system= */ null).normalizeCategory(cell);
+    } catch (InvalidCellException e) {
+      throw new AssertionError("only a code system rejects a category", e);
+    }
+  }
+}
