@@ -82,6 +82,7 @@ class FakeReplica(ThreadingHTTPServer):
         fork_number: int | None = None,
         key_names: Sequence[str] = ("a1", "b1"),
         risk_calibration: str = "",
+        approved_version: int = 0,
     ) -> None:
         """The records from fork_number on differ from those of the default history."""
         records: list[bytes] = []
@@ -97,6 +98,7 @@ class FakeReplica(ThreadingHTTPServer):
                 number=number,
                 round=number,
                 risk_calibration=risk_calibration,
+                approved_version=approved_version if number == latest_number else 0,
                 site_count=9 if number == fork_number else 8,
                 previous_hash=hashlib.sha256(records[0]).digest() if records else b"",
                 weights=create_blob_ref(weights),

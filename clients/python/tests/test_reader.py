@@ -315,3 +315,15 @@ def test_verifies_and_describes_responses_of_a_real_replica(
     reader = nareva.ModelReader(replica.url, state_file, root_public_key=root_key)
     for number in (7, 0, 3, 4, 6):
         assert reader.get_version(number).description == json.loads(replica.files[str(number)])
+
+
+def test_follows_only_a_signed_approval(replica: FakeReplica, state_file: Path) -> None:
+    replica.publish_versions(3, approved_version=1)
+    reader = nareva.ModelReader(replica.url, state_file)
+    with pytest.raises(nareva.VersionNotFoundError):
+        reader.get_approved_version()
+    replica.files["approval/signed_record"] = replica.files["2/signed_record"]
+    with pytest.raises(nareva.ReadError, match="holds no approval"):
+        reader.get_approved_version()
+    replica.files["approval/signed_record"] = replica.files["3/signed_record"]
+    assert reader.get_approved_version().number == 1

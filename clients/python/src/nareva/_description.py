@@ -43,6 +43,8 @@ def describe_record(record: Any, record_hash: str) -> dict[str, Any]:
         description["republished_version"] = record.republished_version
     if origin == "restored":
         description["lost_versions"] = list(record.lost_versions)
+    if record.approved_version:
+        description["approved_version"] = record.approved_version
     if record.risk_calibration:
         description["risk_calibration"] = record.risk_calibration
     if not record.manifest.hash:

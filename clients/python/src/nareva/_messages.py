@@ -44,6 +44,7 @@ FIELDS_BY_MESSAGE = {
         "BlobRef roster = 17",
         "repeated int64 lost_versions = 20",
         "string risk_calibration = 35",
+        "int64 approved_version = 170",
     ],
     "Spec": [
         "int32 dimension = 6",

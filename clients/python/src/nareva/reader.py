@@ -117,6 +117,10 @@ class ModelReader:
             raise ValueError(f"number must be 0 to {_MAX_VERSION_NUMBER}, not {number}")
         return self._read_from_any(lambda endpoint: self._fetch_version(endpoint, number))
 
+    def get_approved_version(self) -> Version:
+        """Return the version that an operator has approved for clinical use."""
+        return self._read_from_any(self._fetch_approved)
+
     def load_weights(self, version: Version) -> Weights:
         """Download the weights of version, and return them as arrays by name."""
         weights, _ = decode_weights(self._download_weights(version))
@@ -166,6 +170,12 @@ class ModelReader:
         while not self._try_record_version(endpoint, version, is_latest=False):
             pass
         return version
+
+    def _fetch_approved(self, endpoint: str) -> Version:
+        approval = self._fetch_version(endpoint, self._fetch_signed(endpoint, "approval").number)
+        if "approved_version" not in approval.description:
+            raise InvalidAnswerError(f"version {approval.number} holds no approval")
+        return self._fetch_version(endpoint, approval.description["approved_version"])
 
     def _fetch_signed(self, endpoint: str, name: str) -> Version:
         content = self._fetch_bytes(endpoint, f"models/{name}/signed_record")

@@ -229,6 +229,11 @@ final class VersionVerifier {
   }
 
   private void verifyRecord() throws IOException {
+    require(
+        OperatorApprovals.hasValidApprovedVersion(version),
+        number,
+        Rule.RECORD,
+        "its approved_version is not an operator's choice of an earlier version");
     for (Artifact artifact : PublishedHistory.DOWNLOADED_ARTIFACTS) {
       boolean isExpected =
           switch (artifact) {

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       PredictCommand.class,
       PublishCommand.Publish.class,
       PublishCommand.Republish.class,
+      PublishCommand.Approve.class,
       FinetuneCommand.class,
       RecalibrateCommand.class,
       ExportCommand.class,

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import org.nareva.client.GroupClient;
 import org.nareva.model.FloatTensors;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.BlobRef;
@@ -49,10 +50,19 @@ final class ModelDownload {
       ClientOptions.refreshRoster(config, timeout);
     }
     try (GroupClient client = ClientOptions.openClient(config)) {
-      Version version = Version.parseFrom(client.getVersion(number, timeout));
+      Version version = fetchVersion(client, number, timeout);
       DurableFiles.write(target, output -> copyBlob(client, version.getWeights(), output, timeout));
       return version;
     }
+  }
+
+  /** Follows {@link Versions#LATEST_APPROVAL} to the version that it approves. */
+  private static Version fetchVersion(GroupClient client, OptionalLong number, Duration timeout)
+      throws InterruptedException {
+    Version version = Versions.parse(client.getVersion(number, timeout));
+    return number.equals(OptionalLong.of(Versions.LATEST_APPROVAL))
+        ? fetchVersion(client, OptionalLong.of(version.getApprovedVersion()), timeout)
+        : version;
   }
 
   private static void copyBlob(

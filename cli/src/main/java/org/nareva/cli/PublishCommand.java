@@ -128,6 +128,47 @@ abstract class PublishCommand implements Callable<Integer> {
     }
   }
 
+  /**
+   * The approval is a field of a signed record, so it is as durable and verifiable as a version.
+   */
+  @Command(name = "approve", description = "Mark a version as the one approved for clinical use.")
+  static final class Approve extends PublishCommand {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "VERSION",
+        description = "It replaces any earlier approval.")
+    long versionNumber;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      if (versionNumber < 1) {
+        throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
+      }
+      NodeConfig config = options.loadOperatorConfig();
+      for (int attempt = 1; ; attempt++) {
+        try (GroupClient client = ClientOptions.openClient(config)) {
+          Version latest =
+              Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
+          publishModel(
+              config,
+              PublishRequest.newBuilder()
+                  .setRepublishedVersion(latest.getNumber())
+                  .setApprovedVersion(versionNumber),
+              null);
+          spec.commandLine().getOut().println("Version " + versionNumber + " is approved.");
+          return ExitCode.OK;
+        } catch (RefusedException e) {
+          // A round has saved a version meanwhile. The leader opens no other while this retries.
+          if (e.getReason() != Reason.ROUND_CLOSED || attempt == MAX_ATTEMPT_COUNT) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
   @Command(name = "republish", description = "Restore an earlier model as the next version.")
   static final class Republish extends PublishCommand {
     @Parameters(index = "1", paramLabel = "VERSION", description = "The version to restore.")

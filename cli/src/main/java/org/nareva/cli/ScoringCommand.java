@@ -125,8 +125,9 @@ abstract class ScoringCommand extends VersionCommand {
   }
 
   private RecordSchema loadStandaloneModel() throws IOException {
-    if (modelFile != null || versionNumber != null) {
-      throw new IllegalArgumentException("CONFIG is a model file, so omit --model and --version");
+    if (modelFile != null || versionNumber != null || usesApproved) {
+      throw new IllegalArgumentException(
+          "CONFIG is a model file, so omit --model, --version and --approved");
     }
     model = ModelFile.readFinite(options.path);
     description =
@@ -164,8 +165,9 @@ abstract class ScoringCommand extends VersionCommand {
 
   private FloatTensors readWeights(NodeConfig config) throws IOException, InterruptedException {
     if (modelFile != null) {
-      if (versionNumber != null) {
-        throw new IllegalArgumentException("give --model or --version, not both");
+      if (versionNumber != null || usesApproved) {
+        throw new IllegalArgumentException(
+            "give --model or " + (usesApproved ? "--approved" : "--version") + ", not both");
       }
       return ModelFiles.readForScoring(config, modelFile, options.getTimeout());
     }

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.FloatTensors;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.Version;
 import picocli.CommandLine.Mixin;
@@ -24,12 +25,19 @@ abstract class VersionCommand implements Callable<Integer> {
   @Option(names = "--version", paramLabel = "N", description = "Default: the latest version.")
   @Nullable Long versionNumber;
 
+  @Option(names = "--approved", description = "Use the version that is approved for clinical use.")
+  boolean usesApproved;
+
   Version saveWeights(NodeConfig config, Path target) throws IOException, InterruptedException {
     if (versionNumber != null && versionNumber < 0) {
       throw new IllegalArgumentException("--version must be 0 or more, not " + versionNumber);
     }
-    OptionalLong number =
-        versionNumber == null ? OptionalLong.empty() : OptionalLong.of(versionNumber);
+    if (usesApproved && versionNumber != null) {
+      throw new IllegalArgumentException("give --approved or --version, not both");
+    }
+    OptionalLong defaultNumber =
+        usesApproved ? OptionalLong.of(Versions.LATEST_APPROVAL) : OptionalLong.empty();
+    OptionalLong number = versionNumber == null ? defaultNumber : OptionalLong.of(versionNumber);
     return ModelDownload.saveWeights(config, number, target, options.getTimeout());
   }
 

@@ -232,7 +232,11 @@ public final class GroupClient implements Upstream {
                 target,
                 AggregatorGrpc.getGetVersionMethod(),
                 request.build(),
-                version -> number.isEmpty() || version.getNumber() == number.getAsLong()));
+                version ->
+                    number.isEmpty()
+                        || version.getNumber() == number.getAsLong()
+                        || (number.getAsLong() == Versions.LATEST_APPROVAL
+                            && version.getApprovedVersion() > 0)));
   }
 
   /** Returns unverified records. */

@@ -38,6 +38,7 @@ record Publication(
             .setPreviousHash(previousHash)
             .setOrigin(request.hasFile() ? Version.Origin.SUPPLIED : Version.Origin.REPUBLISHED)
             .setRepublishedVersion(request.getRepublishedVersion())
+            .setApprovedVersion(request.getApprovedVersion())
             .setWeights(weights);
     return request.toBuilder()
         .setApproval(OperatorApprovals.sign(operator.getIdentity(), version))

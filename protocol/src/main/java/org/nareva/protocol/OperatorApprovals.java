@@ -10,6 +10,7 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.OperatorApproval;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionOrBuilder;
 
 /**
@@ -40,6 +41,18 @@ public final class OperatorApprovals {
         operator.id());
   }
 
+  /**
+   * Returns whether an approved_version, if any, is an earlier one and has an operator to sign it.
+   */
+  public static boolean hasValidApprovedVersion(Version version) {
+    long approved = version.getApprovedVersion();
+    return approved == 0
+        || (version.getOrigin() == Version.Origin.REPUBLISHED
+            && version.getFormatVersion() > 1
+            && approved > 0
+            && approved < version.getNumber());
+  }
+
   /** Returns the hash of the record that {@code signed} must follow, without verifying it. */
   public static ByteString getPreviousHash(Signed signed) {
     return Documents.parseBody(OperatorApproval.parser(), signed, "operator approval")
@@ -54,6 +67,7 @@ public final class OperatorApprovals {
         .setPreviousHash(version.getPreviousHash())
         .setOriginValue(version.getOriginValue())
         .setRepublishedVersion(version.getRepublishedVersion())
+        .setApprovedVersion(version.getApprovedVersion())
         .setWeights(version.getWeights())
         .build();
   }

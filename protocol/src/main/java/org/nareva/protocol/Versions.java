@@ -20,6 +20,9 @@ public final class Versions {
   /** The read API accepts 18 digits. */
   private static final long MAX_NUMBER = 999_999_999_999_999_999L;
 
+  /** In place of a version number: the newest version whose record has an approved_version. */
+  public static final long LATEST_APPROVAL = -1;
+
   private Versions() {}
 
   /** Parses an untrusted record, and checks the range of its number. */

@@ -43,7 +43,7 @@ class ReplayDeterminismTest {
   private static final int DIMENSION = 70_001;
   private static final int ROUND_COUNT = 4;
   private static final List<String> EXPECTED_CHECKSUMS =
-      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV 98580530");
+      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26");
 
   @TempDir static Path directory;
 

@@ -40,6 +40,10 @@ record DashboardJson(
         .put("latest_version", Math.max(0, state.getRecovery().getWitnessed().getCount() - 1))
         .put("paused", status.paused())
         .put("finished", status.finishCause() != null)
+        .put(
+            "has_evaluation",
+            roster.getSettings().records() != null
+                && roster.getSettings().records().evaluation() != null)
         .put("validation_problem", scores.problem());
     addRound(json.putObject("round"));
     addBudget(json.putObject("budget"));

@@ -33,6 +33,9 @@ final class VersionJson {
             .put("previous_hash", Hashes.toHex(version.getPreviousHash()))
             .put("site_count", version.getSiteCount());
     addOrigin(json, version);
+    if (version.getApprovedVersion() > 0) {
+      json.put("approved_version", version.getApprovedVersion());
+    }
     if (!version.getRiskCalibration().isEmpty()) {
       json.put("risk_calibration", version.getRiskCalibration());
     }

@@ -18,6 +18,7 @@ import org.nareva.model.PrivateEvaluation;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
@@ -58,9 +59,8 @@ final class VersionRoutes implements AutoCloseable {
     if (!matcher.matches()) {
       throw new RefusedException(Reason.NOT_FOUND, "the path must be /v1/models/VERSION[/FILE]");
     }
-    boolean isNumbered = !matcher.group(1).equals("latest");
-    OptionalLong number =
-        isNumbered ? OptionalLong.of(parseNumber(matcher.group(1))) : OptionalLong.empty();
+    OptionalLong number = resolveVersion(matcher.group(1));
+    boolean isNumbered = Character.isDigit(matcher.group(1).charAt(0));
     String name = Objects.requireNonNullElse(matcher.group(2), "");
     // The signatures change with the national keys.
     if (name.equals("signed_record")) {
@@ -93,6 +93,18 @@ final class VersionRoutes implements AutoCloseable {
   public void close() {
     versions.close();
     responses.close();
+  }
+
+  private OptionalLong resolveVersion(String name) throws InterruptedException {
+    OptionalLong approval = OptionalLong.of(Versions.LATEST_APPROVAL);
+    return switch (name) {
+      case "latest" -> OptionalLong.empty();
+      case "approval" -> approval;
+      case "approved" ->
+          OptionalLong.of(
+              Versions.parse(versions.getVersion(approval).getRecord()).getApprovedVersion());
+      default -> OptionalLong.of(parseNumber(name));
+    };
   }
 
   private Reply getDescription(ByteString record, boolean isNumbered, HttpFields.Mutable headers)
@@ -161,7 +173,8 @@ final class VersionRoutes implements AutoCloseable {
 
   private static long parseNumber(String version) {
     if (!version.matches("[0-9]{1,18}")) {
-      throw new RefusedException(Reason.MALFORMED, "version must be a number or \"latest\"");
+      throw new RefusedException(
+          Reason.MALFORMED, "version must be a number or \"latest\", \"approved\" or \"approval\"");
     }
     return Long.parseLong(version);
   }

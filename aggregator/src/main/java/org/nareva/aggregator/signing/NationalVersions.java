@@ -9,6 +9,7 @@ import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.Versions;
 import org.nareva.protocol.v1.ChainRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SignedVersion;
@@ -29,7 +30,16 @@ public final class NationalVersions implements VersionSource {
 
   @Override
   public SignedVersion getVersion(OptionalLong number) throws InterruptedException {
-    return signatures.collectSignatures(readRecord(number));
+    boolean selectsApproval = number.equals(OptionalLong.of(Versions.LATEST_APPROVAL));
+    return signatures.collectSignatures(selectsApproval ? readApproval() : readRecord(number));
+  }
+
+  private ByteString readApproval() throws InterruptedException {
+    long latest = Versions.parse(readRecord(OptionalLong.empty())).getNumber();
+    return replica.getState().getVersionsList().subList(0, (int) latest + 1).reversed().stream()
+        .filter(record -> Versions.parse(record).getApprovedVersion() > 0)
+        .findFirst()
+        .orElseThrow(() -> new RefusedException(Reason.NOT_FOUND, "no version is approved"));
   }
 
   @Override

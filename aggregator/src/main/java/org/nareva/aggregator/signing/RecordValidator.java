@@ -60,6 +60,7 @@ public final class RecordValidator {
     require(
         isFormat1 || version.getFormatVersion() == Versions.FORMAT_VERSION,
         "its format_version is unknown");
+    require(OperatorApprovals.hasValidApprovedVersion(version), "its approved_version is invalid");
     List<ByteString> earlier = state.getVersionsList().subList(0, (int) version.getNumber());
     if (version.getOrigin() == Version.Origin.ORIGIN_UNSPECIFIED && !earlier.isEmpty()) {
       validateRound(version, earlier, readRoster(state, version));

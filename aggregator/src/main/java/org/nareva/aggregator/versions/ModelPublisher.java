@@ -89,6 +89,7 @@ public final class ModelPublisher {
       if (Rounds.findPublished(state, request.getRequestId()).isEmpty()) {
         Rounds.requireBetweenRounds(state);
         witnesses.requireAvailable(state);
+        validateApprovedVersion(state, request);
         ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
         if ((request.hasFile() && file.isEmpty())
             || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
@@ -102,6 +103,7 @@ public final class ModelPublisher {
             state,
             version
                 .setOperatorId(operatorId)
+                .setApprovedVersion(request.getApprovedVersion())
                 .setRequestId(request.getRequestId())
                 .setOperatorApproval(request.getApproval()));
       }
@@ -140,6 +142,23 @@ public final class ModelPublisher {
           Reason.NOT_FOUND, "the files of version " + number + " were lost in a restore");
     }
     return request;
+  }
+
+  private static void validateApprovedVersion(GroupState state, PublishRequest request) {
+    long number = request.getApprovedVersion();
+    if (number == 0) {
+      return;
+    }
+    if (number < 0
+        || number >= state.getVersionsCount()
+        || !RecoveryTransitions.hasFiles(state, number)) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "version " + number + " does not exist, or has lost its files");
+    }
+    if (request.getRepublishedVersion() != state.getVersionsCount() - 1L) {
+      throw new RefusedException(
+          Reason.ROUND_CLOSED, "an approval must republish the latest version");
+    }
   }
 
   private Version.Builder prepareSupplied(GroupState state, PublishRequest request, ByteString file)

@@ -193,6 +193,32 @@ function renderPage() {
 /** A request fails if its URL inherits a user name from the page's address; the origin has none. */
 const createUrl = (path) => new URL(path, location.origin + location.pathname);
 
+const evaluationTable = new Table("evaluation", 8, (group) => [
+  group.name,
+  `about ${group.record_count.toLocaleString("en")}`,
+  ...[group.auc, group.brier_score, group.mean_prediction, group.observed_rate].map((estimate) =>
+    estimate ? `${estimate.value.toFixed(3)} ± ${estimate.margin.toFixed(3)}` : "too noisy",
+  ),
+]);
+let evaluatedVersion = null;
+
+/** Requests each version's private evaluation once, and again at the next poll after a failure. */
+async function fetchEvaluation() {
+  if (!state.has_evaluation || state.latest_version === evaluatedVersion) return;
+  const version = (evaluatedVersion = state.latest_version);
+  try {
+    const response = await fetch(createUrl(`v1/models/${version}/evaluation`), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    if (!response.ok && response.status !== 404) throw new Error(`status ${response.status}`);
+    const { groups = [], gradient_rounds_since: age = 0 } = await response.json();
+    if (version !== evaluatedVersion) return;
+    document.getElementById("evaluation-section").hidden = groups.length === 0;
+    evaluationTable.renderRows(groups);
+    setContent("evaluation-note", `Measured ${age ? `${formatCount(age, "training round")} before` : "on"} version ${version}. The 95% intervals include the privacy noise.`);
+  } catch {
+    evaluatedVersion = null;
+  }
+}
+
 async function fetchState() {
   const timer = isResuming ? null : setTimeout(() => (requestFailure ||= "timeout"), MAX_RESPONSE_MS);
   try {
@@ -202,6 +228,7 @@ async function fetchState() {
     state = await response.json();
     requestFailure = "";
     renderPlots();
+    fetchEvaluation();
   } catch (error) {
     requestFailure = error.name === "TimeoutError" ? "timeout" : error.message;
   }

@@ -81,14 +81,8 @@ class PatientUnitTest {
           .isCloseTo(8000 / 7.0, within(400.0));
       assertThat(runCommand("model", "report", nodes).out())
           .containsPattern("stay = 99 .*too noisy");
-      try (InputStream reply =
-          federation
-              .getHttpUri("national-0")
-              .resolve("/v1/models/latest/evaluation")
-              .toURL()
-              .openStream()) {
-        assertThat(JsonMapper.shared().readTree(reply)).isEqualTo(report);
-      }
+      assertThat(fetchJson(federation, "/v1/models/latest/evaluation")).isEqualTo(report);
+
       assertThat(runCommand("doctor", consenting).out()).contains("the records resemble");
       Files.writeString(csv, "id,ward,stay,readmitted\n" + "1,ICU,72,0\n".repeat(200));
       assertThat(runCommand("doctor", consenting).out())
@@ -101,6 +95,16 @@ class PatientUnitTest {
       assertThat(runCommand("model", "predict", nodes, foreign).err())
           .contains("rare in training: 25.0% of ward");
       assertThat(runCommand("model", "republish", nodes, 3).status()).isZero();
+      assertThat(runCommand("model", "predict", consenting, foreign, "--approved").err())
+          .contains("no version is approved");
+      assertThat(runCommand("model", "approve", nodes, 99).err()).contains("does not exist");
+      for (int approved : new int[] {5, 2}) {
+        assertThat(runCommand("model", "approve", nodes, approved).status()).isZero();
+        assertThat(runCommand("model", "predict", consenting, foreign, "--approved").err())
+            .contains("Using version " + approved);
+        assertThat(fetchJson(federation, "/v1/models/approved").get("version").asInt())
+            .isEqualTo(approved);
+      }
       CommandResult audit =
           AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");
       assertThat(audit.status()).as(audit.err()).isZero();
@@ -115,6 +119,14 @@ class PatientUnitTest {
       assertThat(runCommand("privacy", "report", consenting).out())
           .contains("covers **each patient**")
           .doesNotContain("covers any change");
+    }
+  }
+
+  private static JsonNode fetchJson(InProcessFederation federation, String path)
+      throws IOException {
+    try (InputStream reply =
+        federation.getHttpUri("national-0").resolve(path).toURL().openStream()) {
+      return JsonMapper.shared().readTree(reply);
     }
   }
 
