@@ -182,7 +182,12 @@ public final class JvmCommand {
     if (siteCount == 1) {
       // The serial collector otherwise gives a third of the heap to short-lived objects.
       options.add("-Xmn24m");
+    } else {
+      // G1 otherwise marks a small heap all the time, and fills a large one with garbage.
+      options.addAll(List.of("-Xms160m", "-XX:MaxNewSize=96m"));
     }
+    // Loading the first round's classes would otherwise cause a full collection.
+    options.add("-XX:MetaspaceSize=128m");
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
       options.add("-XX:TrimNativeHeapInterval=60000");

@@ -1,13 +1,16 @@
 package org.nareva.protocol;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 import org.bouncycastle.crypto.InvalidCipherTextException;
@@ -36,6 +39,18 @@ public final class ShareSealing {
   private static final int SHARE_SEED_SIZE = 32;
   private static final int KEY_SEED_SIZE = 32;
   private static final int ENCAPSULATION_SEED_SIZE = 64;
+
+  private static final BigInteger FIELD_PRIME =
+      BigInteger.TWO.pow(255).subtract(BigInteger.valueOf(19));
+
+  /** The u-coordinates of the points of order 2, 4 or 8 on Curve25519 and its twist. */
+  private static final Set<BigInteger> LOW_ORDER_POINTS =
+      Set.of(
+          BigInteger.ZERO,
+          BigInteger.ONE,
+          FIELD_PRIME.subtract(BigInteger.ONE),
+          new BigInteger("b8495f16056286fdb1329ceb8d09da6ac49ff1fae35616aeb8413b7c7aebe0", 16),
+          new BigInteger("57119fd0dd4e22d8868e1c58c45c44045bef839c55b1d0b1248c50a3bc959c5f", 16));
 
   private ShareSealing() {}
 
@@ -209,7 +224,7 @@ public final class ShareSealing {
 
   /**
    * Keeps a dishonest holder's key from making every site fail to seal. Decoding rejects unreduced
-   * ML-KEM coefficients, and an X25519 agreement with any scalar rejects a point of low order.
+   * ML-KEM coefficients, and an X25519 agreement would fail on a point of low order.
    */
   static boolean isValidPublicKey(ByteString publicKey) {
     if (publicKey.size() != PUBLIC_KEY_SIZE) {
@@ -218,10 +233,10 @@ public final class ShareSealing {
     try {
       byte[] bytes = publicKey.toByteArray();
       createHpke().deserializePublicKey(bytes);
-      byte[] scalar = new byte[X25519.SCALAR_SIZE];
-      int pointOffset = PUBLIC_KEY_SIZE - X25519.POINT_SIZE;
-      return X25519.calculateAgreement(
-          scalar, 0, bytes, pointOffset, new byte[X25519.POINT_SIZE], 0);
+      byte[] point =
+          Arrays.copyOfRange(bytes, PUBLIC_KEY_SIZE - X25519.POINT_SIZE, PUBLIC_KEY_SIZE);
+      Bytes.reverse(point);
+      return !LOW_ORDER_POINTS.contains(new BigInteger(1, point).clearBit(255).mod(FIELD_PRIME));
     } catch (IllegalArgumentException e) {
       return false;
     }

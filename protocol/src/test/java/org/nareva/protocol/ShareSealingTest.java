@@ -9,11 +9,15 @@ import static org.nareva.protocol.testing.TestFederation.createRandom;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.bouncycastle.math.ec.rfc7748.X25519;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.masking.Shamir;
 import org.nareva.protocol.testing.TestFederation;
 import org.nareva.protocol.v1.Reason;
@@ -35,6 +39,28 @@ class ShareSealingTest {
     share = spec.createMask().sampleKey(createRandom("share"));
     sealedShare =
         ShareSealing.seal(spec, SITE_ID, KEY_PAIR.getPublicKey(), share, createRandom("seal"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0000000000000000000000000000000000000000000000000000000000000080",
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "0200000000000000000000000000000000000000000000000000000000000000",
+        "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+        "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f11d7",
+        "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff",
+        "ffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff"
+      })
+  void acceptsAPointExactlyIfAnAgreementSucceeds(String hex) {
+    byte[] point = HexFormat.of().parseHex(hex);
+    ByteString valid = ShareSealing.generateKeyPair(createRandom("holder")).getPublicKey();
+    ByteString key =
+        valid.substring(0, valid.size() - point.length).concat(ByteString.copyFrom(point));
+    assertThat(ShareSealing.isValidPublicKey(key))
+        .isEqualTo(X25519.calculateAgreement(new byte[32], 0, point, 0, new byte[32], 0));
   }
 
   @Test
