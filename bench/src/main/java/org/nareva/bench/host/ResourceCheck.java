@@ -20,7 +20,10 @@ import org.nareva.site.SiteProcess;
 final class ResourceCheck {
   private static final double JVM_BYTES = 200 << 20;
   private static final double PAYLOAD_BYTES_PER_VALUE = 3.2;
-  private static final double VERSION_BYTES_PER_VALUE = 12;
+  private static final double VERSION_BYTES_PER_VALUE = 3;
+
+  /** Version 0, and the cached files of the newest versions. */
+  private static final double MODEL_BYTES_PER_VALUE = 32;
 
   private ResourceCheck() {}
 
@@ -71,7 +74,7 @@ final class ResourceCheck {
                   .map(workload.regions()::get)
                   .sum();
       case NATIONAL ->
-          (workload.rounds() + 1.0) * VERSION_BYTES_PER_VALUE
+          MODEL_BYTES_PER_VALUE + workload.rounds() * VERSION_BYTES_PER_VALUE
               + workload.regions().size() * PAYLOAD_BYTES_PER_VALUE;
       case KEY_HOLDER, OPERATOR -> 0;
     };
