@@ -1,5 +1,8 @@
 package org.nareva.protocol;
 
+import java.io.InputStream;
+import java.nio.file.Files;
+import org.nareva.model.RiceCode;
 import static org.nareva.protocol.Documents.require;
 
 import com.google.protobuf.ByteString;
@@ -134,9 +137,13 @@ public final class PayloadFormat {
     }
   }
 
-  /** Writes the residues of {@code aggregate}, whose values are centered, with no trailer. */
+  /** Writes {@code aggregate}, whose values are centered. Format 2 packed its residues as in a summary. */
   public static void writeAggregate(OutputStream output, RoundSpec spec, int[] aggregate)
       throws IOException {
+    if (usesRiceCode(spec)) {
+      RiceCode.writeValues(output, aggregate);
+      return;
+    }
     int modulus = spec.getModulus().getValue();
     writeVector(
         output,
@@ -152,6 +159,13 @@ public final class PayloadFormat {
 
   /** Reads a file of {@link #writeAggregate}. */
   public static int[] readAggregate(Path file, RoundSpec spec) throws IOException {
+    if (usesRiceCode(spec)) {
+      long size = Files.size(file);
+      Documents.requireSize(size, RiceCode.computeMaxSize(spec.getPaddedLength()), "packed aggregate");
+      try (InputStream input = Files.newInputStream(file)) {
+        return RiceCode.readValues(input, Math.toIntExact(size), spec.getPaddedLength());
+      }
+    }
     Modulus modulus = spec.getModulus();
     int[] aggregate = new int[spec.getPaddedLength()];
     try (FileChannel channel = FileChannel.open(file)) {
@@ -168,6 +182,10 @@ public final class PayloadFormat {
           });
     }
     return aggregate;
+  }
+
+  private static boolean usesRiceCode(RoundSpec spec) {
+    return spec.getMessage().getMechanism() > RoundSpec.FORMAT_2_MECHANISM;
   }
 
   /** Reads the trailer of a payload of {@code siteCount} sites that was verified earlier. */

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.unmasking;
 
+import java.io.OutputStream;
+import org.nareva.protocol.PayloadFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -76,6 +78,7 @@ public final class WarmUp {
     spec.createMask().remove(total, Arrays.copyOf(total, Ring.DEGREE));
     int siteCount = spec.getCalibration().floor();
     var _ = spec.getCalibration().isWithinNormBound(total, siteCount);
+    PayloadFormat.writeAggregate(OutputStream.nullOutputStream(), spec, total);
     Arrays.fill(total, 0); // The weights stay sparse, so they have a training copy.
     var step =
         ServerStep.createUnweighted(
