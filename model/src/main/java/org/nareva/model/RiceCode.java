@@ -3,17 +3,17 @@ package org.nareva.model;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * A lossless code for integers near zero, within 0.25 bits a value of a Gaussian's entropy.
  *
- * <p>Bits fill each byte from its lowest. A block of 4,096 values starts with a width {@code k} of 5
- * bits. A value is mapped to {@code u} by zigzag encoding, and written as {@code u >> k} zeros, a
- * one, and the low {@code k} bits of {@code u}. Replicas compare the output's hash, so it must never
- * change.
+ * <p>Bits fill each byte from its lowest. A block of 4,096 values starts with a width {@code k} of
+ * 5 bits. A value is mapped to {@code u} by zigzag encoding, and written as {@code u >> k} zeros, a
+ * one, and the low {@code k} bits of {@code u}. Replicas compare the output's hash, so it must
+ * never change.
  */
 public final class RiceCode {
   private static final int BLOCK_LENGTH = 4096;
@@ -23,7 +23,8 @@ public final class RiceCode {
   /** With its one and its low bits, this many zeros fit the 57 bits that one load yields. */
   private static final int MAX_ZEROS_PER_LOAD = 24;
 
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private RiceCode() {}
 
@@ -58,7 +59,9 @@ public final class RiceCode {
     int[] values = new int[valueCount];
     int offset = 0;
     for (int start = 0; start < valueCount; start += BLOCK_LENGTH) {
-      offset = decodeBlock(bytes, offset, size, values, start, Math.min(start + BLOCK_LENGTH, valueCount));
+      offset =
+          decodeBlock(
+              bytes, offset, size, values, start, Math.min(start + BLOCK_LENGTH, valueCount));
     }
     requireValid(offset == size);
     return values;
@@ -97,7 +100,8 @@ public final class RiceCode {
   }
 
   /** Returns the offset after the block. */
-  private static int decodeBlock(byte[] bytes, int offset, int size, int[] values, int start, int end) {
+  private static int decodeBlock(
+      byte[] bytes, int offset, int size, int[] values, int start, int end) {
     int width = bytes[offset] & MAX_WIDTH;
     long position = (long) offset * Byte.SIZE + WIDTH_BITS;
     long limit = (long) size * Byte.SIZE;
@@ -110,7 +114,9 @@ public final class RiceCode {
         high += MAX_ZEROS_PER_LOAD;
         position += MAX_ZEROS_PER_LOAD;
       } else {
-        int code = ((high + zeroCount) << width) | (int) ((bits >>> (zeroCount + 1)) & ((1L << width) - 1));
+        int code =
+            ((high + zeroCount) << width)
+                | (int) ((bits >>> (zeroCount + 1)) & ((1L << width) - 1));
         values[index++] = (code >>> 1) ^ -(code & 1);
         position += zeroCount + 1 + width;
         high = 0;
@@ -125,7 +131,8 @@ public final class RiceCode {
 
   private static void requireValid(boolean condition) {
     if (!condition) {
-      throw new IllegalArgumentException("the Rice code does not hold the expected number of values");
+      throw new IllegalArgumentException(
+          "the Rice code does not hold the expected number of values");
     }
   }
 }

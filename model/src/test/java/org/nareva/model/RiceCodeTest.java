@@ -1,5 +1,8 @@
 package org.nareva.model;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -9,8 +12,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 class RiceCodeTest {
   @Test
@@ -22,7 +23,8 @@ class RiceCodeTest {
         int[] values = random.ints(length).map(value -> value >> currentShift).toArray();
         assertThat(decodeValues(encodeValues(values), length)).isEqualTo(values);
         for (int index = 0; index < length; index += 1 + random.nextInt(9000)) {
-          values[index] = index % 2 == 0 ? Integer.MIN_VALUE : Integer.MAX_VALUE >> random.nextInt(31);
+          values[index] =
+              index % 2 == 0 ? Integer.MIN_VALUE : Integer.MAX_VALUE >> random.nextInt(31);
         }
         byte[] code = encodeValues(values);
         assertThat((long) code.length).isLessThanOrEqualTo(RiceCode.computeMaxSize(length));
@@ -45,13 +47,19 @@ class RiceCodeTest {
     Arrays.setAll(values, _ -> (int) Math.round(deviation * random.nextGaussian()));
     double entropy = Math.log(deviation * Math.sqrt(2 * Math.PI * Math.E)) / Math.log(2);
 
-    assertThat(8.0 * encodeValues(values).length / values.length).isBetween(entropy, entropy + 0.25);
+    assertThat(8.0 * encodeValues(values).length / values.length)
+        .isBetween(entropy, entropy + 0.25);
   }
 
   @Test
   void rejectsTruncatedExtendedAndZeroedCodes() throws IOException {
     byte[] code = encodeValues(new Random(1).ints(5000, -500, 500).toArray());
-    for (byte[] invalid : List.of(new byte[0], Arrays.copyOf(code, code.length - 1), Arrays.copyOf(code, code.length + 1), new byte[code.length])) {
+    for (byte[] invalid :
+        List.of(
+            new byte[0],
+            Arrays.copyOf(code, code.length - 1),
+            Arrays.copyOf(code, code.length + 1),
+            new byte[code.length])) {
       assertThatIllegalArgumentException().isThrownBy(() -> decodeValues(invalid, 5000));
     }
   }

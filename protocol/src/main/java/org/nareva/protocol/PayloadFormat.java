@@ -1,16 +1,15 @@
 package org.nareva.protocol;
 
-import java.io.InputStream;
-import java.nio.file.Files;
-import org.nareva.model.RiceCode;
 import static org.nareva.protocol.Documents.require;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +20,7 @@ import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
+import org.nareva.model.RiceCode;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
@@ -137,7 +137,10 @@ public final class PayloadFormat {
     }
   }
 
-  /** Writes {@code aggregate}, whose values are centered. Format 2 packed its residues as in a summary. */
+  /**
+   * Writes {@code aggregate}, whose values are centered. Format 2 packed its residues as in a
+   * summary.
+   */
   public static void writeAggregate(OutputStream output, RoundSpec spec, int[] aggregate)
       throws IOException {
     if (usesRiceCode(spec)) {
@@ -161,7 +164,8 @@ public final class PayloadFormat {
   public static int[] readAggregate(Path file, RoundSpec spec) throws IOException {
     if (usesRiceCode(spec)) {
       long size = Files.size(file);
-      Documents.requireSize(size, RiceCode.computeMaxSize(spec.getPaddedLength()), "packed aggregate");
+      Documents.requireSize(
+          size, RiceCode.computeMaxSize(spec.getPaddedLength()), "packed aggregate");
       try (InputStream input = Files.newInputStream(file)) {
         return RiceCode.readValues(input, Math.toIntExact(size), spec.getPaddedLength());
       }

@@ -1,5 +1,8 @@
 package org.nareva.replication;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.replication.TestCluster.waitUntil;
+
 import com.google.common.primitives.Ints;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,12 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.TestCluster.Node;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.nareva.replication.TestCluster.waitUntil;
-
-import org.nareva.replication.TestCluster.Node;
 
 /** Times the rebuild of a wiped replica with the files of 500 full-size versions. Needs 10 GB. */
 @EnabledIfSystemProperty(named = "nareva.rebuild.measure", matches = "true")
@@ -35,7 +35,8 @@ class RebuildTimingTest {
       wiped.stop();
       List<BlobId> files = new ArrayList<>();
       for (int number = 0; number < VERSION_COUNT; number++) {
-        for (int size : number % 32 == 0 ? Ints.concat(FILE_SIZES, new int[] {16_000_000}) : FILE_SIZES) {
+        for (int size :
+            number % 32 == 0 ? Ints.concat(FILE_SIZES, new int[] {16_000_000}) : FILE_SIZES) {
           files.add(cluster.commitPayload(TestCluster.createContent(files.size(), size)));
         }
       }
@@ -54,7 +55,9 @@ class RebuildTimingTest {
 
       System.out.printf(
           "rebuilt %d MB in %d ms; the slowest summary took %d ms%n",
-          files.stream().mapToLong(BlobId::size).sum() / 1_000_000, (System.nanoTime() - startNanos) / 1_000_000, worstCommitNanos / 1_000_000);
+          files.stream().mapToLong(BlobId::size).sum() / 1_000_000,
+          (System.nanoTime() - startNanos) / 1_000_000,
+          worstCommitNanos / 1_000_000);
       assertThat(files).allMatch(wiped.getPayloads()::contains);
     }
   }

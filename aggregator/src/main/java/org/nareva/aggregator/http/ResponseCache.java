@@ -28,7 +28,7 @@ final class ResponseCache implements AutoCloseable {
   ResponseCache(Path directory) throws IOException {
     // Earlier files were not fsynced, and may be in another release's format.
     DurableFiles.deleteRecursively(directory);
-    cache = new FileCache(directory, CAPACITY);
+    cache = new FileCache(directory, CAPACITY, Integer.MAX_VALUE);
   }
 
   /**

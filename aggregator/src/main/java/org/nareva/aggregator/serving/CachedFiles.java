@@ -73,8 +73,9 @@ public final class CachedFiles implements FileSource {
 
   private long lastReportNanos = System.nanoTime();
 
-  public CachedFiles(Path directory, long capacity, Origin origin) throws IOException {
-    cache = new FileCache(directory, capacity);
+  public CachedFiles(Path directory, long capacity, int maxIdleCount, Origin origin)
+      throws IOException {
+    cache = new FileCache(directory, capacity, maxIdleCount);
     this.origin = origin;
   }
 

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.nareva.storage.DurableFiles;
@@ -37,6 +36,7 @@ public final class FileCache {
 
   private final Path directory;
   private final long capacity;
+  private final int maxIdleCount;
 
   /** By file name, least recently used first. */
   private final SequencedMap<String, Long> sizes = new LinkedHashMap<>();
@@ -45,8 +45,12 @@ public final class FileCache {
   private Set<String> retainedNames = Set.of();
   private long totalSize;
 
-  /** Adopts the files in {@code directory}, which is created when the first file is stored. */
-  public FileCache(Path directory, long capacity) throws IOException {
+  /**
+   * Adopts the files in {@code directory}, which is created when the first file is stored. Each new
+   * file leaves at most {@code maxIdleCount} without a lease.
+   */
+  public FileCache(Path directory, long capacity, int maxIdleCount) throws IOException {
+    this.maxIdleCount = maxIdleCount;
     this.directory = directory;
     this.capacity = capacity;
     if (Files.notExists(directory)) {
@@ -95,10 +99,16 @@ public final class FileCache {
   /** Treats {@code names} as leased until the next call, and evicts every file without a lease. */
   synchronized void retainFiles(Set<String> names) throws IOException {
     retainedNames = names;
-    for (String name : List.copyOf(sizes.keySet())) {
-      if (!isLeased(name)) {
-        evictFile(name);
-      }
+    evictIdleFiles(0);
+  }
+
+  private void evictIdleFiles(int keptCount) throws IOException {
+    for (String name :
+        sizes.sequencedKeySet().reversed().stream()
+            .filter(each -> !isLeased(each))
+            .skip(keptCount)
+            .toList()) {
+      evictFile(name);
     }
   }
 
@@ -121,6 +131,7 @@ public final class FileCache {
 
   private synchronized void installFile(String name, Path temporary) throws IOException {
     evictFile(name);
+    evictIdleFiles(maxIdleCount);
     long size = Math.max(Files.size(temporary), MIN_ENTRY_SIZE);
     long retainedSize =
         retainedNames.stream().mapToLong(each -> sizes.getOrDefault(each, 0L)).sum();

@@ -1,8 +1,7 @@
 package org.nareva.aggregator.unmasking;
 
-import java.io.OutputStream;
-import org.nareva.protocol.PayloadFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -17,6 +16,7 @@ import org.nareva.masking.Ring;
 import org.nareva.masking.Vectors;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.TrainingCopy;
+import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.PayloadKind;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ServerStep;

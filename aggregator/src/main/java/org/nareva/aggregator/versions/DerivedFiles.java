@@ -28,6 +28,9 @@ import org.nareva.storage.BlobId;
  * optimizer state and the aggregates since. Thread-safe.
  */
 final class DerivedFiles {
+  /** Enough for a reader of consecutive versions to find the previous optimizer state. */
+  private static final int MAX_IDLE_FILE_COUNT = 3;
+
   final CachedFiles cache;
   private final LocalReplica replica;
 
@@ -37,6 +40,7 @@ final class DerivedFiles {
         new CachedFiles(
             replica.config.getDataDirectory().resolve("cache/files"),
             CachedFiles.DEFAULT_CAPACITY,
+            MAX_IDLE_FILE_COUNT,
             this::copyFile);
   }
 

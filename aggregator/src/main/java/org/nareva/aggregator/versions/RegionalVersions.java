@@ -115,6 +115,7 @@ public final class RegionalVersions implements VersionSource {
     return new CachedFiles(
         replica.config.getDataDirectory().resolve("cache/files"),
         CachedFiles.DEFAULT_CAPACITY,
+        Integer.MAX_VALUE,
         this::copyPublishedFile);
   }
 

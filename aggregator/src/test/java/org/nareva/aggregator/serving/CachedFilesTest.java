@@ -72,6 +72,20 @@ class CachedFilesTest {
   }
 
   @Test
+  void retainedFileOutlivesIdleOnesAndNeedsNoOrigin() throws Exception {
+    try (CachedFiles files = openCache(0)) {
+      files.retainFiles(List.of(first));
+      files.startStore(
+          first, output -> output.write(contents.get(first)), Thread::startVirtualThread);
+      for (BlobRef file : List.of(first, second, third, second, first)) {
+        assertThat(readFile(files, file)).isEqualTo(contents.get(file));
+      }
+    }
+    assertThat(fetches).containsExactly(second, third, second);
+    assertThat(directory.toFile().list()).hasSize(2);
+  }
+
+  @Test
   void corruptOrDeletedCopyIsFetchedAgain() throws Exception {
     try (CachedFiles files = openCache()) {
       try (FileLease lease = files.leaseFile(first)) {
@@ -106,9 +120,14 @@ class CachedFilesTest {
   }
 
   private CachedFiles openCache() throws IOException {
+    return openCache(Integer.MAX_VALUE);
+  }
+
+  private CachedFiles openCache(int maxIdleCount) throws IOException {
     return new CachedFiles(
         directory,
         2L * FILE_SIZE,
+        maxIdleCount,
         (file, output) -> {
           fetches.add(file);
           output.write(contents.get(file));

@@ -74,7 +74,8 @@ final class ResourceCheck {
                   .map(workload.regions()::get)
                   .sum();
       case NATIONAL ->
-          MODEL_BYTES_PER_VALUE + workload.rounds() * VERSION_BYTES_PER_VALUE
+          MODEL_BYTES_PER_VALUE
+              + workload.rounds() * VERSION_BYTES_PER_VALUE
               + workload.regions().size() * PAYLOAD_BYTES_PER_VALUE;
       case KEY_HOLDER, OPERATOR -> 0;
     };
