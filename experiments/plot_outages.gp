@@ -2,7 +2,7 @@
 set terminal svg size 820,480 font "sans,13" background "white"
 set output "journal/failure-detection.svg"
 set datafile separator ","
-set title "Points: site timeouts of 2, 3, 4 (derived, circled), 5, 10, 20, 30 and 60 s"
+set title "Points: site timeouts of 2, 3, 3.25 (derived, circled), 5, 10, 20, 30 and 60 s"
 set xlabel "Mean time to the seal, s"
 set ylabel "Lost releases of that site, %"
 set logscale x

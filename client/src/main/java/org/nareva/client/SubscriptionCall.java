@@ -15,7 +15,7 @@ import org.nareva.protocol.v1.RoundView;
 /** One {@code Subscribe} stream on one route. An overdue acknowledgement starts probes. */
 final class SubscriptionCall {
   /** Every replica is asked this often, so that one leader cannot withhold a new roster. */
-  private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration ROSTER_PROBE_INTERVAL = Duration.ofMinutes(5);
 
   private final Target target;
   private final LeaderTracker tracker;

@@ -222,8 +222,9 @@ public final class FailureDetector {
         continue;
       }
       silentIds.add(childIds.get(index));
-      if (!isDerived
-          || (clock.hasElapsed(child.heardAtNanos, ABSENCE_TIMEOUT)
+      // No site has paid in a region that fell silent before it opened the round.
+      boolean isUnopened = tier == Tier.NATIONAL && child.report.hasCheckIn() && child.report.getCheckIn().getRound() < roundNumber;
+      if (!isDerived || isUnopened || (clock.hasElapsed(child.heardAtNanos, ABSENCE_TIMEOUT)
               && clock.hasElapsed(
                   roundStartNanos, mayBeStarting ? STARTUP_TIMEOUT : getTimeout()))) {
         absentIds.add(childIds.get(index));

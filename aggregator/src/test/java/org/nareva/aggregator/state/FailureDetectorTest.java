@@ -17,6 +17,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Silences;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Spec;
 
@@ -157,6 +158,23 @@ class FailureDetectorTest {
         .isEmpty());
 
     assertThat(millis).isEqualTo(7000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10", "2, 30"})
+  void regionGetsTheLongerTimeoutOnlyOnceItHasOpenedTheRound(int reportedRound, int expectedSeconds) {
+    List<String> ids = List.of("paused", "other");
+    var detector = new FailureDetector(Tier.NATIONAL, schedule, 0);
+    var checkIn = CheckIn.newBuilder().setRound(reportedRound);
+    detector.recordReport("paused", ChildReport.newBuilder().setCheckIn(checkIn).build(), 0);
+    Round round = Round.newBuilder().setNumber(2).build();
+
+    long seconds = -1;
+    do {
+      detector.recordActivity("other", ++seconds * 1_000_000_000);
+    } while (detector.classifyChildren(ids, round, schedule, new PolicyClock(seconds * 1_000_000_000)).absentIds().isEmpty());
+
+    assertThat(seconds).isEqualTo(expectedSeconds);
   }
 
   private void deliverAllButSiteZero(int siteCount, int floor) {
