@@ -20,29 +20,31 @@ gnuplot experiments/plot_outages.gp
 
 | Timeout | Seal with a 2 s outage, s | Releases lost in an outage of 2 s | 3 s | 5 s | 10 s |
 | --- | --- | --- | --- | --- | --- |
-| 3 s | 5.0 | 18.5% | 56% | 100% | 100% |
-| Derived, from 4 s | 5.6 | 0 | 18.5% | 90% | 100% |
-| 5 s | 6.5 | 0 | 0 | 56% | 100% |
-| 10 s | 11.5 | 0 | 0 | 0 | 56% |
+| 3 s | 5.2 | 3.5% | 46% | 100% | 100% |
+| The default, from 3.25 s | 5.4 | 0 | 35% | 98% | 100% |
+| The former default, from 4 s with heartbeats each second | 5.6 | 0 | 18.5% | 90% | 100% |
+| 5 s | 6.8 | 0 | 0 | 47% | 100% |
+| 10 s | 11.6 | 0 | 0 | 0 | 56% |
 | 30 s | 31.5 | 0 | 0 | 0 | 0 |
 
 Each further second of timeout adds a second to every round with a dropout, and covers one more second of outage. The default is the smallest that lost nothing at 2 s.
-The margin of 3 times the common heartbeat delay, the 30 s for a needed site, the 10 s for a region and the first round's 20 s and 60 s were chosen, not tuned.
+Heartbeats every 250 ms gain only 0.25 s, not the expected 0.75 s: a dropout's last heartbeat used to be half a second old already. They also lose more at 3 s.
+The margins for late heartbeats, the 30 s for a needed site, the 10 s for a region and the first round's 20 s and 60 s were chosen, not tuned.
 
 ## Options
 
 | Option | Verdict |
 | --- | --- |
 | A shorter timeout after a closed connection | An outage of 2 s can close the connection too, so it saves at most one heartbeat interval. Not built. |
-| A shorter timeout under a new leader | A site can be cut off just before it finds the leader. The new leader waits the same 4 s. |
+| A shorter timeout under a new leader | A site can be cut off just before it finds the leader. A new leader now [inherits the silences](control-path.md), and omits the time without a leader. |
 | Do not await a site that was unheard for 4 s at the opening | With back-to-back rounds, that includes every dropout of the previous round while it reconnects. The threshold is 30 s. |
 | Keep heartbeat delays across rounds | A dropout that returned would have a timeout of up to 31 s in the next round. Only the time of the last message is kept. |
 | The national tier tells regions whether the floor needs their silent sites | Exact, but needs a round trip before each seal. Each region checks its proportional share instead. |
-| Make the spec from connected sites, without check-ins | A connected site may decline, for its own cap, policy or records. The others would then pay for a refused round. Not built; the window ends when check-ins stop arriving. |
+| Make the spec from connected sites, without check-ins | A connected site may decline, for its own cap, policy or records. The others would then pay for a refused round. Sites [state their willingness](control-path.md) instead. |
 
 ## Measured
 
-One run of `workloads/default-timeouts.json`: 35 sites, 100,000 values, three sites offline from each opening. The 32-core machine had a load average near 200.
+One run of `workloads/default-timeouts.json` at the former default: 35 sites, 100,000 values, three sites offline from each opening. The 32-core machine had a load average near 200.
 
 | Round | Further fault | Spec, s | Round, s | Included, of 32 |
 | --- | --- | --- | --- | --- |
@@ -57,6 +59,4 @@ The demo used a timeout of 30 s below 8 cores. With the derived one, on 2 shared
 
 ## Left
 
-- The spec still follows the check-ins. A site could state in each poll whether it would join the next round; the spec could then be committed with the opening.
 - A region that meets its share seals without its silent sites, even if the loss of another region makes the floor depend on them.
-- Heartbeats every 250 ms during a round would allow a timeout of 3.25 s. Replicating which sites are silent would spare a new leader its 4 s.

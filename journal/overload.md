@@ -1,5 +1,7 @@
 # Silence under overload
 
+[The control path](control-path.md) has since capped the margins below, and replaced the polls and the rules for a new leader.
+
 ## Problem
 
 `main.json` on one 32-core machine had regions refused because sites seemed silent. On 2 cores the demo lost its first round, so it

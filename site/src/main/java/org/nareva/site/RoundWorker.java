@@ -98,7 +98,7 @@ final class RoundWorker implements Runnable {
             outcomeReported = true;
             site.subscription()
                 .updateReport(report -> report.setFinishedRound(round).clearRefusal());
-site.updateCheckIn();
+            site.updateCheckIn();
           }
           return;
         }

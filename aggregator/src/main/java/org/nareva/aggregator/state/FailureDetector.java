@@ -223,8 +223,13 @@ public final class FailureDetector {
       }
       silentIds.add(childIds.get(index));
       // No site has paid in a region that fell silent before it opened the round.
-      boolean isUnopened = tier == Tier.NATIONAL && child.report.hasCheckIn() && child.report.getCheckIn().getRound() < roundNumber;
-      if (!isDerived || isUnopened || (clock.hasElapsed(child.heardAtNanos, ABSENCE_TIMEOUT)
+      boolean isUnopened =
+          tier == Tier.NATIONAL
+              && child.report.hasCheckIn()
+              && child.report.getCheckIn().getRound() < roundNumber;
+      if (!isDerived
+          || isUnopened
+          || (clock.hasElapsed(child.heardAtNanos, ABSENCE_TIMEOUT)
               && clock.hasElapsed(
                   roundStartNanos, mayBeStarting ? STARTUP_TIMEOUT : getTimeout()))) {
         absentIds.add(childIds.get(index));

@@ -162,7 +162,8 @@ class FailureDetectorTest {
 
   @ParameterizedTest
   @CsvSource({"1, 10", "2, 30"})
-  void regionGetsTheLongerTimeoutOnlyOnceItHasOpenedTheRound(int reportedRound, int expectedSeconds) {
+  void regionGetsTheLongerTimeoutOnlyOnceItHasOpenedTheRound(
+      int reportedRound, int expectedSeconds) {
     List<String> ids = List.of("paused", "other");
     var detector = new FailureDetector(Tier.NATIONAL, schedule, 0);
     var checkIn = CheckIn.newBuilder().setRound(reportedRound);
@@ -172,7 +173,10 @@ class FailureDetectorTest {
     long seconds = -1;
     do {
       detector.recordActivity("other", ++seconds * 1_000_000_000);
-    } while (detector.classifyChildren(ids, round, schedule, new PolicyClock(seconds * 1_000_000_000)).absentIds().isEmpty());
+    } while (detector
+        .classifyChildren(ids, round, schedule, new PolicyClock(seconds * 1_000_000_000))
+        .absentIds()
+        .isEmpty());
 
     assertThat(seconds).isEqualTo(expectedSeconds);
   }

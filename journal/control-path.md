@@ -1,0 +1,33 @@
+# The control path on events
+
+## Problem
+
+With a model of 16,384 values, the main job took 8.3 to 9.8 s on 97 machines, and 4.0 to 6.4 s without dropouts or faults. Each site polled once a second and had its check-in
+committed. The spec waited for those commits and for the regions' reports of them. Commands and headers waited for timers of 100 ms, each leader evaluated its policy
+20 times a second, and a new leader restarted every site's timeout.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How does a site check in? | Each heartbeat says whether it would join the next round. | A check-in for a numbered round: back to back, the dropouts of the last round are missing from the count, which lowers the floor by 10% and adds 5% of noise. An announcement before each opening: a further phase, to shorten a window of 30 s in 20 minutes. |
+| When do check-ins made ahead not count? | After a change of the roster or of the excluded sites. The round then opens without its spec. | Subtracting the excluded sites nationally: a barred site that is also offline would be subtracted twice. |
+| Which floor do sites draw ahead for? | That of their last spec, which the next keeps within 2%. | An announced floor: it changes with each site that connects. |
+| When are the keys fetched? | Before the opening, which then carries the spec. | After it, in parallel with the model's download: about as fast on paper, with a second entry and push at each tier. |
+| When does the leader loop wake? | The policies compare times through `PolicyClock`, which records the earliest deadline. | A second function that computes the deadline, and must agree with the first. |
+| How does a stalled leader avoid false timeouts? | It must observe the last second of each silence itself. That is also the new leader's minimum. | Detecting a stall by a late tick. |
+| What if the leader hears nobody? | 10 s more. A site's first idle interval is random, so that a tail with only dropouts does not look like that. | The old rule of omitting gaps of over 1.25 s, which idle heartbeats would have triggered in each tail. |
+| Margins for late heartbeats | Twice the recent delay, at most 2 s for a site's own and 5 s for a common one. Chosen, not tuned. | The old factor of 6 with no limit. It rode out gaps of 15 s on 2 cores; under default timeouts such sites are now kept only if the floor needs them. |
+
+Fetching the keys first moves that call out of `round_s`: one round trip normally, and 0.7 s with a holder that does not answer. It also made a holder's round no proof that the
+round had opened, and could bind a key to a roster that was replaced before the opening. A holder therefore reports whether its key has served a spec, and replaces an unused one.
+
+A site with a round trip of 5.5 s used to hold each round until the deadline: its probes for the leader timed out after 5 s, but counted as signs of life. Probes now have 25 s and count for nothing.
+With 8 such sites, both rounds of one run included all of them, in 25 and 23 s.
+
+## Wrong guesses
+
+- Copying the state for each command looked expensive. In a profile of a leader with 39 sites and 16,384 values, applying commands took 1.5% of its CPU, the leader loop 2.2% and the handling of
+  heartbeats 1%. The JIT compiler took 24%. The state stayed an immutable message.
+- Counting a region in the early spec first gave it the 30 s of a region whose sites may have paid. One that was paused at the opening held its round for 30 s instead of 11.
+  It now gets them only after it has reported that it opened the round.
