@@ -26,7 +26,7 @@ class LargeAuditTest {
     var history = new TestHistory(federation, directory.resolve("served"));
     history.packsAggregates = true;
     history.publishInitial();
-    for (int round = 1; round <= 500; round++) {
+    for (int round = 1; round <= Integer.getInteger("nareva.audit.versions", 500); round++) {
       history.publishRound(_ -> {});
       for (String name : List.of("weights", "optimizer_state", "aggregate")) {
         if (round > 1) {
