@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
@@ -24,6 +25,7 @@ import org.nareva.client.Blobs;
 import org.nareva.masking.Fingerprint;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
+import org.nareva.model.TensorLayout;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.PayloadFormat;
@@ -135,6 +137,25 @@ public final class ScriptedLeader {
     version.setOperatorApproval(OperatorApprovals.sign(operator, version));
     replica.commit(Commands.forRound(0).setPublishModel(version.build().toByteString()).build());
     return version.build();
+  }
+
+  /** Commits a supplied model whose files no other version has. */
+  public void supplyModel(Identity operator) throws Exception {
+    GroupState state = getState();
+    float[] weights = new float[replica.getRoster().getSettings().dimension()];
+    weights[1] = state.getVersionsCount();
+    var writer = new VersionWriter(replica);
+    Version.Builder version =
+        writer
+            .putSupplied(
+                new FloatTensors(
+                    TensorLayout.ofVector("weights", weights.length), weights, Map.of()))
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .setOrigin(Version.Origin.SUPPLIED)
+            .setOperatorId(operator.getId())
+            .setRequestId(ByteString.copyFromUtf8("%016d".formatted(state.getVersionsCount())));
+    writer.savePublished(
+        state, version.setOperatorApproval(OperatorApprovals.sign(operator, version)));
   }
 
   private BlobRef putSummary(int[] total, ShareBundle shares, RoundSpec spec) throws IOException {

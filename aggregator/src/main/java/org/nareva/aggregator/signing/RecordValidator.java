@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
@@ -40,6 +41,8 @@ public final class RecordValidator {
   private final FileSource files;
   private final Function<ByteString, Roster> rosterVerifier;
   private volatile Map<BlobRef, Roster> lastRosterByFile = Map.of();
+  private ByteString scannedRecord = ByteString.EMPTY;
+  private long highestRound;
 
   RecordValidator(FileSource files, Function<ByteString, Roster> rosterVerifier) {
     this.files = files;
@@ -95,15 +98,24 @@ public final class RecordValidator {
             && manifest.getRegionsList().stream().mapToInt(ManifestRegion::getHeadersCount).sum()
                 == version.getSiteCount(),
         "its roster, round or site_count differs from its manifest's");
-    long previousRound =
-        earlier.stream()
-            .mapToLong(record -> Rounds.parseVersion(record).getRound())
-            .max()
-            .orElse(0);
+    long previousRound = findHighestRound(earlier);
     BlobRef baseModel = Versions.getTrainingModel(Rounds.parseVersion(earlier.getLast()));
     require(
         spec.getRound() > previousRound && spec.getModelHash().equals(baseModel.getHash()),
         "its manifest is not of a round that trained from the previous version");
+  }
+
+  /** Reads only the records since the previous call, unless the chain has been replaced. */
+  private synchronized long findHighestRound(List<ByteString> records) {
+    boolean isExtension =
+        !scannedRecord.isEmpty() && RecordChains.containsRecord(records, scannedRecord);
+    int firstNumber = isExtension ? (int) Rounds.parseVersion(scannedRecord).getNumber() : 0;
+    highestRound =
+        records.subList(firstNumber, records.size()).stream()
+            .mapToLong(record -> Rounds.parseVersion(record).getRound())
+            .reduce(isExtension ? highestRound : 0, Math::max);
+    scannedRecord = records.getLast();
+    return highestRound;
   }
 
   private void validateModelSource(Version version, List<ByteString> earlier, Roster roster)

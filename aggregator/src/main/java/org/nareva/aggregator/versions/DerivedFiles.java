@@ -1,12 +1,16 @@
 package org.nareva.aggregator.versions;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Future;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.CachedFiles;
 import org.nareva.aggregator.serving.FileLease;
@@ -30,6 +34,9 @@ import org.nareva.storage.BlobId;
 final class DerivedFiles {
   /** Enough for a reader of consecutive versions to find the previous optimizer state. */
   private static final int MAX_IDLE_FILE_COUNT = 3;
+
+  /** Reading and decoding a version's inputs takes longer than its step. */
+  private static final int READ_AHEAD_COUNT = 2;
 
   final CachedFiles cache;
   private final LocalReplica replica;
@@ -91,9 +98,14 @@ final class DerivedFiles {
     try (FileLease base = findBase(state, number, steps)) {
       optimizerState = Safetensors.readFloats(base.path());
     }
-    for (Version step : steps) {
-      optimizerState =
-          RoundInputs.readFiles(replica, step).applyStep(optimizerState).optimizerState();
+    Iterator<Version> unread = steps.iterator();
+    Queue<Future<RoundInputs>> reads = new ArrayDeque<>();
+    while (unread.hasNext() || !reads.isEmpty()) {
+      while (unread.hasNext() && reads.size() <= READ_AHEAD_COUNT) {
+        Version step = unread.next();
+        reads.add(VersionFiles.THREADS.submit(() -> RoundInputs.readFiles(replica, step)));
+      }
+      optimizerState = awaitInputs(reads.remove()).applyStep(optimizerState).optimizerState();
     }
     FloatTensors result = optimizerState;
     if (!steps.isEmpty()
@@ -103,6 +115,15 @@ final class DerivedFiles {
           "the replayed optimizer state of version " + number + " differs from its record");
     }
     return result;
+  }
+
+  private static RoundInputs awaitInputs(Future<RoundInputs> read) throws IOException {
+    try {
+      return VersionFiles.awaitResult(read);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the replay was interrupted");
+    }
   }
 
   /** Returns the nearest optimizer state, and adds the versions after it to {@code steps}. */

@@ -113,7 +113,7 @@ public final class VersionWriter {
   }
 
   /** Commits an operator's version after the latest version of {@code state}. */
-  void savePublished(GroupState state, Version.Builder model)
+  public void savePublished(GroupState state, Version.Builder model)
       throws IOException, InterruptedException {
     Version version =
         model
@@ -126,7 +126,7 @@ public final class VersionWriter {
   }
 
   /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
-  Version.Builder putSupplied(FloatTensors model) throws IOException, InterruptedException {
+  public Version.Builder putSupplied(FloatTensors model) throws IOException, InterruptedException {
     Checkpoint initial = ServerOptimizer.createInitial(model);
     return putModel(ModelDescription.isAttached(model) ? describeAsPublic(initial) : initial);
   }
