@@ -13,3 +13,15 @@ An operator's trial found that two stopped regions of 36 read "collecting" below
 | How a missing hospital is found | From its connection and its last inclusion | From the rounds' lists of refused children. Those cover 32 rounds, and a refused round omits the silent sites. |
 | Who waits for a hung server | One background poller | The viewers, under a lock. Each then waited up to the probe's timeout, and the page could not tell a slow peer from a stopped replica. |
 | Updating the page | Patch only the nodes that differ | Replacing a table, which loses the focus and the selection each second once it shows ages. |
+
+## The check at full size
+
+One run in headless Chromium, with real nodes on 3 shared cores: 1,400 sites, 36 regions (8 of them with 3 replicas), 3 national replicas and 2,048 values.
+
+| Step | Result |
+| --- | --- |
+| Two regions, one more replica and 5 of a region's 12 sites stopped; one site never started | Four lines at the top named them, and their regions came first. |
+| 20 viewers, one of them a browser, and a paused key holder, for 25 s | No false notice. The slowest response took 278 ms, and each was 10 kB. |
+| The serving replica paused | The notice and its links appeared after 3.9 s. |
+| The browser closed | The replica closed 57 descriptors within 16 s. |
+| A width of 360 pixels; the Tab key | No horizontal scrolling. The download, the search and both buttons worked or took the focus. |

@@ -97,7 +97,7 @@ function renderSummary() {
   setContent("round", round.number);
   setLines(
     "round-note",
-    [round.refused ? "Refused" : PHASE_NAMES[round.phase], round.floor ? `, needs ${formatCount(round.floor, "site")}` : ""],
+    [round.refused ? "Refused" : PHASE_NAMES[round.phase], round.floor && round.phase !== "PHASE_ENDED" ? `, needs ${formatCount(round.floor, "site")}` : ""],
     timeline.round_opened_at && ["Opened ", createTime(timeline.round_opened_at)],
     timeline.next_round_at && (new Date(timeline.next_round_at) > getServerTime() ? ["Next round ", createTime(timeline.next_round_at)] : "Next round is due"),
   );

@@ -127,7 +127,9 @@ class CertificateRenewalTest {
     installRoster(List.of("operator"));
 
     JsonNode status = runCommand("status", operator, "--json").parseJson();
-    assertThat(status.findValuesAsString("state")).hasSize(13).containsOnly("unknown");
+    assertThat(status.findValuesAsString("state"))
+        .hasSize(13 + status.get("sites").size())
+        .containsOnly("unknown");
     assertThat(status.findValuesAsString("safe_to_restart")).containsOnly("false");
     String message = "the certificate of operator expired at " + PAST_EXPIRY;
     assertThat(runCommand("status", operator).out()).contains(message).doesNotContain("down");
