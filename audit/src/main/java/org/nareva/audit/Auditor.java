@@ -2,12 +2,10 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
-import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
@@ -25,6 +23,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Optimizer;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
+import org.nareva.storage.TaskFailures;
 
 /**
  * One audit, from the version after the last verified one to the latest.
@@ -212,10 +211,7 @@ public final class Auditor {
     try {
       return future.get();
     } catch (ExecutionException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      Throwables.throwIfInstanceOf(cause, IOException.class);
-      Throwables.throwIfUnchecked(cause);
-      throw new IOException(cause);
+      throw TaskFailures.unwrapCause(e);
     }
   }
 }

@@ -299,13 +299,19 @@ public final class GroupClient implements Upstream {
 
   /** Returns whether the leader answers within {@code timeout}, on any route. */
   public boolean reachesLeader(Duration timeout) throws InterruptedException {
+    Operation operation = createOperation("GetStatus", timeout);
     try {
-      StatusRequest request = StatusRequest.getDefaultInstance();
-      if (callLeader(AggregatorGrpc.getGetStatusMethod(), request, timeout).getLeader()) {
-        return true;
-      }
-      tracker.probeAll();
-      return false;
+      return operation.callLeader(
+          target -> {
+            var request = StatusRequest.getDefaultInstance();
+            Duration limit = operation.limitTimeout(timeout);
+            if (!ReplicaCall.callUnary(
+                    target, AggregatorGrpc.getGetStatusMethod(), request, Duration.ZERO, limit)
+                .getLeader()) {
+              throw Status.UNAVAILABLE.withDescription("the replica no longer leads").asException();
+            }
+            return true;
+          });
     } catch (UnavailableException | RefusedException _) {
       return false;
     }

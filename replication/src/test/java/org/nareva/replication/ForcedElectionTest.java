@@ -7,11 +7,15 @@ import static org.nareva.replication.TestCluster.waitUntil;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.LogWorkerBlocker;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,11 +30,14 @@ class ForcedElectionTest {
   private static final String DURING_APPEND = "RaftServerImpl.appendEntries.logComplete";
   private static final String BEFORE_ELECTION = "RaftServerImpl.startLeaderElection";
 
+  private static final String LOG_WORKER_START = "SegmentedRaftLogWorker.runWorker";
+
   @TempDir Path directory;
 
   @AfterEach
   void removeHooks() {
-    List.of(BEFORE_APPEND, DURING_APPEND, BEFORE_ELECTION).forEach(CodeInjectionForTesting::remove);
+    List.of(BEFORE_APPEND, DURING_APPEND, BEFORE_ELECTION, LOG_WORKER_START)
+        .forEach(CodeInjectionForTesting::remove);
   }
 
   @Test
@@ -106,6 +113,26 @@ class ForcedElectionTest {
     }
   }
 
+  @Test
+  void leaderWhoseDiskHangsBeforeItsFirstCommitIsReplaced() throws Exception {
+    Map<String, Object> logQueues = new ConcurrentHashMap<>();
+    installHook(LOG_WORKER_START, (id, arguments) -> logQueues.put(id, arguments[0]));
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      Node hanging = cluster.getOthers(leader).getFirst();
+      var resumed = new CompletableFuture<Boolean>();
+      LogWorkerBlocker.blockUntil(logQueues.get(hanging.id), resumed);
+      try {
+        leader.group.transferLeadership(hanging.id);
+        waitUntil(() -> leader.group.findLeaderId().equals(Optional.of(hanging.id)));
+
+        cluster.awaitLeader(hanging).propose("later").get();
+      } finally {
+        resumed.complete(true);
+      }
+    }
+  }
+
   private static boolean hasCommand(AppendEntriesRequestProto request) {
     return request.getEntriesList().stream().anyMatch(LogEntryProto::hasStateMachineLogEntry);
   }
@@ -115,7 +142,7 @@ class ForcedElectionTest {
     CodeInjectionForTesting.put(
         injectionPoint,
         (localId, _, arguments) -> {
-          hook.accept(localId.toString(), arguments);
+          hook.accept(String.valueOf(localId), arguments);
           return true;
         });
   }

@@ -6,6 +6,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.nareva.storage.TaskFailures;
 
 /**
  * Runs work that computes or blocks in native code on a platform thread. Virtual threads are not
@@ -39,11 +40,7 @@ final class PlatformTask {
     try {
       return Uninterruptibles.getUninterruptibly(EXECUTOR.submit(task));
     } catch (ExecutionException failure) {
-      switch (failure.getCause()) {
-        case IOException cause -> throw cause;
-        case RuntimeException cause -> throw cause;
-        case null, default -> throw new IllegalStateException(failure);
-      }
+      throw TaskFailures.unwrapCause(failure);
     }
   }
 }

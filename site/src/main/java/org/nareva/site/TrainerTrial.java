@@ -17,6 +17,7 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.TrainerConfig;
+import org.nareva.storage.ExponentialBackoff;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,14 +140,14 @@ public final class TrainerTrial {
   private static TrainingPlan runWithRetries(
       NodeConfig config, Trainer trainer, boolean sharesCores)
       throws IOException, InterruptedException {
-    Duration delay = FIRST_RETRY_DELAY;
+    var backoff = new ExponentialBackoff(FIRST_RETRY_DELAY, ReloadPolicy.RETRY_DELAY);
     while (true) {
       try {
         return run(config, trainer, sharesCores);
       } catch (SlowTrialException e) {
-        LOGGER.error("{}; the trial is retried in {} s", e.getMessage(), delay.toSeconds());
-        Thread.sleep(delay);
-        delay = Comparators.min(delay.multipliedBy(2), ReloadPolicy.RETRY_DELAY);
+        LOGGER.error(
+            "{}; the trial is retried in {} s", e.getMessage(), backoff.getDelay().toSeconds());
+        backoff.sleep();
       }
     }
   }

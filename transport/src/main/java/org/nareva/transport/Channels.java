@@ -15,7 +15,9 @@ import org.nareva.protocol.config.NodeConfig;
 
 /** Opens channels to roster members. */
 public final class Channels {
-  private static final int KEEPALIVE_SECONDS = 15;
+  /** Under the 60 s after which many proxies close an idle connection. */
+  private static final int KEEPALIVE_SECONDS = 45;
+
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 15;
   private static final int CONNECT_TIMEOUT_MILLIS = 7500;
   private static final Executor CALLBACKS = Thread::startVirtualThread;

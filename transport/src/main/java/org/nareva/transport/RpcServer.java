@@ -20,7 +20,7 @@ import org.nareva.protocol.config.NodeConfig;
  * {@link Callers}, and refuse a call by throwing a {@code RefusedException}.
  */
 public final class RpcServer implements AutoCloseable {
-  private static final int KEEPALIVE_SECONDS = 30;
+  private static final int KEEPALIVE_SECONDS = 55;
   private static final int KEEPALIVE_TIMEOUT_SECONDS = 20;
   private static final int MIN_CLIENT_KEEPALIVE_SECONDS = 5;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;

@@ -24,6 +24,7 @@ import org.nareva.protocol.config.RosterRules;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
+import org.nareva.storage.ExponentialBackoff;
 
 /**
  * Keeps this replica's roster current, and commits an operator's next one.
@@ -153,15 +154,14 @@ public final class RosterUpdates implements AutoCloseable {
   }
 
   private void repeatStep(String name, Step step) {
-    Duration delay = RETRY_DELAY;
+    var backoff = new ExponentialBackoff(RETRY_DELAY, INTERVAL);
     try {
       while (true) {
         try {
           step.run();
-          delay = RETRY_DELAY;
+          backoff.reset();
         } catch (IOException | RuntimeException e) {
-          Thread.sleep(delay);
-          delay = delay.compareTo(INTERVAL) < 0 ? delay.multipliedBy(2) : delay;
+          backoff.sleep();
           replica.listener.accept(new AggregatorEvent.StepFailed(name, e));
         }
       }

@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -78,7 +79,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   @SuppressWarnings("ReferenceEquality") // Each commit makes a new state, and equals walks it.
   private void handleStateChange() {
     // The signal is also raised without a commit.
-    Object state = replica.group.isLeader() ? replica.getState() : this;
+    Object state = isElected() ? replica.getState() : this;
     if (lastState.getAndSet(state) == state) {
       return;
     }
@@ -138,17 +139,21 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     return trials.getLastDuration(step).compareTo(LeaderSteps.TIMEOUT) >= 0;
   }
 
+  /** Also true while the leader is not ready, since its disk may be the cause. */
+  private boolean isElected() {
+    return replica.group.findLeaderId().equals(Optional.of(replica.config.getSelf().id()));
+  }
+
   private void run() {
     try {
       while (!probes.getPeerIds().isEmpty()) {
         isWaitingForChange = true;
-        long waitNanos =
-            replica.group.isLeader() ? getNextCheckNanos() - System.nanoTime() : Long.MAX_VALUE;
+        long waitNanos = isElected() ? getNextCheckNanos() - System.nanoTime() : Long.MAX_VALUE;
         isWaitingForChange = waitNanos > STALL_NANOS;
         if (signals.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
           signals.drainPermits();
         }
-        if (replica.group.isLeader()) {
+        if (isElected()) {
           checkSteps(selectDueSteps());
         }
       }
@@ -212,7 +217,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     Map<String, Future<byte[]>> calls = new HashMap<>();
     Map<LeaderStep, StepTrials.Trial> running =
         Maps.toMap(dueSteps, step -> trials.startTrial(step, Duration.ZERO));
-    while (replica.group.isLeader() && !running.isEmpty()) {
+    while (isElected() && !running.isEmpty()) {
       Thread.sleep(COMPARISON_INTERVAL);
       boolean isDone = running.values().stream().allMatch(StepTrials.Trial::isDone);
       var own = Map.copyOf(Maps.transformValues(running, StepTrials.Trial::getDuration));

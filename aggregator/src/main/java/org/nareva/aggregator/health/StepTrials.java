@@ -84,6 +84,13 @@ final class StepTrials implements AutoCloseable {
       return isDone() ? result : Comparators.max(measureElapsed(), previousDuration);
     }
 
+    /** Such a trial is cheap to repeat, unlike one that has timed out. */
+    private boolean hasFailedQuickly() {
+      return isDone()
+          && result.equals(LeaderStep.FAILED)
+          && endNanos - startNanos < RESULT_VALIDITY.toNanos();
+    }
+
     private boolean isOlderThan(Duration age) {
       return isDone() && System.nanoTime() - endNanos >= age.toNanos();
     }
@@ -97,7 +104,7 @@ final class StepTrials implements AutoCloseable {
   /** Returns a running trial, or one that has ended within {@code maxAge}, or else a new one. */
   synchronized Trial startTrial(LeaderStep step, Duration maxAge) {
     Trial last = trials.get(step);
-    if (last != null && !last.isOlderThan(maxAge)) {
+    if (last != null && !last.isOlderThan(last.hasFailedQuickly() ? Duration.ZERO : maxAge)) {
       return last;
     }
     var trial =

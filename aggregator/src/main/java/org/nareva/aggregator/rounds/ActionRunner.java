@@ -9,6 +9,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.state.Action;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.ExponentialBackoff;
 
 /** Keeps one virtual thread for each action that a policy requires. Used by one thread. */
 final class ActionRunner {
@@ -46,29 +47,25 @@ final class ActionRunner {
   }
 
   private void runWithRetry(Action action) {
-    Duration delay = FIRST_RETRY_DELAY;
+    var backoff = new ExponentialBackoff(FIRST_RETRY_DELAY, MAX_RETRY_DELAY);
     try {
-      while (!tryPerform(action, delay)) {
-        delay = delay.compareTo(MAX_RETRY_DELAY) < 0 ? delay.multipliedBy(2) : delay;
+      while (true) {
+        try {
+          performer.perform(action);
+          return;
+        } catch (InterruptedException e) {
+          throw e;
+        } catch (Exception e) {
+          // Reported after the delay, so that a failure caused by a state change is cancelled.
+          backoff.sleep();
+          if (!(e instanceof RefusedException refusal
+              && refusal.getReason() == Reason.NOT_LEADER)) {
+            listener.accept(new AggregatorEvent.StepFailed(getName(action), e));
+          }
+        }
       }
     } catch (InterruptedException e) {
       // Cancelled: the policy no longer requires the action.
-    }
-  }
-
-  private boolean tryPerform(Action action, Duration retryDelay) throws InterruptedException {
-    try {
-      performer.perform(action);
-      return true;
-    } catch (InterruptedException e) {
-      throw e;
-    } catch (Exception e) {
-      // Reported after the delay, so that a failure caused by a state change is cancelled instead.
-      Thread.sleep(retryDelay);
-      if (!(e instanceof RefusedException refusal && refusal.getReason() == Reason.NOT_LEADER)) {
-        listener.accept(new AggregatorEvent.StepFailed(getName(action), e));
-      }
-      return false;
     }
   }
 

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.versions;
 
-import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -26,6 +25,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.ExponentialBackoff;
 
 /**
  * The end of a national replica's repair path. A file that no peer supplies is derived, or fetched
@@ -140,10 +140,9 @@ public final class FileRepair implements AutoCloseable {
   /** A region or a peer that has the files may have been down during the recovery. */
   private void retryLostVersions() {
     try {
-      for (Duration delay = MIN_RETRY_DELAY;
-          ;
-          delay = Comparators.min(delay.multipliedBy(2), MAX_RETRY_DELAY)) {
-        Thread.sleep(delay);
+      var backoff = new ExponentialBackoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+      while (true) {
+        backoff.sleep();
         GroupState state = replica.getState();
         // RollbackGuard would refuse to sign the record of a loss that has ended.
         if (replica.group.isLeader()

@@ -2,10 +2,9 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.fail;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
-import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -158,7 +156,7 @@ class CertificateRenewalTest {
   }
 
   /** A round without its region would last until its deadline, and so delay the next roster. */
-  private static void pauseTraining() throws InterruptedException {
+  private static void pauseTraining() throws Exception {
     runSuccessfully("pause", operator, "--timeout=120");
     awaitStatus(
         status ->
@@ -207,7 +205,7 @@ class CertificateRenewalTest {
   }
 
   /** Waits until every server answers under the last roster, and a new version has all sites. */
-  private static JsonNode awaitTraining() throws InterruptedException {
+  private static JsonNode awaitTraining() throws Exception {
     long version =
         awaitStatus(CertificateRenewalTest::isEveryServerCurrent).get("latest_version").asLong();
     return awaitStatus(
@@ -235,27 +233,14 @@ class CertificateRenewalTest {
         .toList();
   }
 
-  private static void awaitConfigs(Predicate<NodeConfig> condition) throws InterruptedException {
+  private static void awaitConfigs(Predicate<NodeConfig> condition) throws Exception {
     waitUntil(
         () -> WATCHERS.keySet().stream().map(federation::getStartedConfig),
         configs -> configs.allMatch(condition));
   }
 
-  private static JsonNode awaitStatus(Predicate<JsonNode> condition) throws InterruptedException {
+  private static JsonNode awaitStatus(Predicate<JsonNode> condition) throws Exception {
     return waitUntil(() -> runCommand("status", operator, "--json").parseJson(), condition);
-  }
-
-  private static <T> T waitUntil(Supplier<T> source, Predicate<T> condition)
-      throws InterruptedException {
-    long endNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (System.nanoTime() - endNanos < 0) {
-      T value = source.get();
-      if (condition.test(value)) {
-        return value;
-      }
-      Thread.sleep(200);
-    }
-    return fail("timeout; status: %s", runCommand("status", operator));
   }
 
   private static JsonNode fetchJson(String replicaId, String resource) throws IOException {

@@ -3,6 +3,7 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.File;
 import java.net.URI;
@@ -13,8 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -219,17 +218,6 @@ class DashboardTest {
     waitUntil(
         () -> String.valueOf(browser.executeScript(script, selector)),
         text -> text.contains(expected));
-  }
-
-  private static <T> T waitUntil(Callable<T> reader, Predicate<T> condition) throws Exception {
-    long endNanos = System.nanoTime() + InProcessFederation.TIMEOUT.toNanos();
-    T value = reader.call();
-    while (!condition.test(value) && System.nanoTime() - endNanos < 0) {
-      Thread.sleep(100);
-      value = reader.call();
-    }
-    assertThat(value).matches(condition);
-    return value;
   }
 
   private static ChromeDriver startBrowser() {

@@ -203,12 +203,21 @@ final class InProcessFederation implements AutoCloseable {
   }
 
   static void waitUntil(Callable<Boolean> condition) throws Exception {
+    waitUntil(condition, Boolean::booleanValue);
+  }
+
+  /** Returns the first value of {@code source} that satisfies {@code condition}. */
+  static <T> T waitUntil(Callable<T> source, Predicate<T> condition) throws Exception {
     long endNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.call()) {
-      if (System.nanoTime() - endNanos > 0) {
-        fail("the condition did not hold within %s", TIMEOUT);
+    while (true) {
+      T value = source.call();
+      if (condition.test(value)) {
+        return value;
       }
-      Thread.sleep(50);
+      if (System.nanoTime() - endNanos > 0) {
+        fail("the condition did not hold within %s; last value: %s", TIMEOUT, value);
+      }
+      Thread.sleep(100);
     }
   }
 

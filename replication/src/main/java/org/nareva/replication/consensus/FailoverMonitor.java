@@ -41,6 +41,10 @@ final class FailoverMonitor {
   /** The state of one silence, which began at {@code deadlineNanos}. */
   private final class Poll {
     final long deadlineNanos;
+
+    /** A new leader's entries are in the log before its call counts as a contact. */
+    final LogPosition position = receiver.getLogPosition();
+
     final Map<String, CompletableFuture<byte[]>> calls = new HashMap<>();
     final Map<String, FailoverStatus> statuses = new HashMap<>();
 
@@ -52,6 +56,10 @@ final class FailoverMonitor {
 
     Poll(long deadlineNanos) {
       this.deadlineNanos = deadlineNanos;
+    }
+
+    boolean isCurrent(LogPosition currentPosition) {
+      return deadlineNanos == contactDeadlineNanos && position.equals(currentPosition);
     }
   }
 
@@ -93,7 +101,7 @@ final class FailoverMonitor {
     FailoverStatus.Role role = node.getFailoverRole(position);
     Poll current = poll;
     // Without a poll of its own, a replica ranks as high as it could, so that its peers wait.
-    return current == null || current.deadlineNanos != contactDeadlineNanos
+    return current == null || !current.isCurrent(position)
         ? new FailoverStatus(role, false, position, 0)
         : new FailoverStatus(role, current.isLeaderLost, position, current.missingPayloadCount);
   }
@@ -108,7 +116,7 @@ final class FailoverMonitor {
       return hasQuorum ? Long.MAX_VALUE : deadlineNanos - now;
     }
     Poll current = poll;
-    if (current == null || current.deadlineNanos != deadlineNanos) {
+    if (current == null || !current.isCurrent(receiver.getLogPosition())) {
       current = new Poll(deadlineNanos);
       poll = current;
     }

@@ -50,12 +50,14 @@ final class FollowerAppender extends LogAppenderBase {
   private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
   private static final long IDLE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long ATTACHMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long FIRST_FSYNC_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_BATCH_SIZE = 256 * 1024;
   private static final long NO_INDEX = RaftLog.INVALID_LOG_INDEX;
 
   private record Call(CompletableFuture<byte[]> reply, long sentNanos) {}
 
   final long term;
+  private final long startNanos = System.nanoTime();
   private final PeerClient peer;
   private final QuorumTracker quorum;
   private final ReplicatedState application;
@@ -242,6 +244,12 @@ final class FollowerAppender extends LogAppenderBase {
     // Checked last, so that the entries and the commit index are this term's.
     if (getServer().getInfo().getCurrentTerm() != term || !getServer().getInfo().isLeader()) {
       throw new IOException("term " + term + " has ended");
+    }
+    // Ratis cannot transfer a leadership before its first commit, so the followers must time out.
+    if (now - startNanos > FIRST_FSYNC_TIMEOUT_NANOS
+        && getRaftLog().getFlushIndex() < matchIndex
+        && !getServer().getInfo().isLeaderReady()) {
+      throw new IOException("the first entry of term " + term + " is not fsynced");
     }
     announcedCommitIndex =
         Math.max(announcedCommitIndex, Math.min(commitIndex, Math.max(lastIndex, matchIndex)));

@@ -62,6 +62,7 @@ public final class StateAdapter extends BaseStateMachine {
 
   private final Object appliedMonitor = new Object();
   private volatile @Nullable RaftStorageDirectory directory;
+  private volatile boolean applyFailed;
   private Set<String> syncedLogFiles = Set.of();
 
   StateAdapter(
@@ -167,7 +168,7 @@ public final class StateAdapter extends BaseStateMachine {
   @Override
   public long takeSnapshot() throws IOException {
     synchronized (stateLock) {
-      if (getLifeCycleState() != LifeCycle.State.RUNNING) {
+      if (applyFailed || getLifeCycleState() != LifeCycle.State.RUNNING) {
         return RaftLog.INVALID_LOG_INDEX;
       }
       TermIndex last = getLastAppliedTermIndex();
@@ -203,6 +204,9 @@ public final class StateAdapter extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
+    if (applyFailed) {
+      return CompletableFuture.failedFuture(new IOException("an earlier entry has failed"));
+    }
     byte[] result;
     try {
       synchronized (stateLock) {
@@ -210,8 +214,10 @@ public final class StateAdapter extends BaseStateMachine {
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
       }
     } catch (RuntimeException | Error e) {
+      // Thrown, it would make Ratis's thread spin if the server is closing, and block that close.
+      applyFailed = true;
       fatalErrorHandler.accept(e);
-      throw e;
+      return CompletableFuture.failedFuture(e);
     }
     notifyApplied();
     return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(result)));
