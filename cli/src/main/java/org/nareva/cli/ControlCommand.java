@@ -1,9 +1,11 @@
 package org.nareva.cli;
 
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.RegionWaiver;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -52,6 +54,38 @@ abstract class ControlCommand implements Callable<Integer> {
     @Override
     String getConfirmation() {
       return "Resumed.";
+    }
+  }
+
+  @Command(
+      name = "waive",
+      description = {
+        "Let the national recovery in progress finish without these regions.",
+        "If the national group has lost data, a version that only they store is lost, and its number is used again."
+      })
+  static final class Waive extends ControlCommand {
+    @Parameters(
+        index = "1..*",
+        arity = "1..*",
+        paramLabel = "REGION",
+        description = "A region's id.")
+    List<String> regionIds;
+
+    @Override
+    ControlRequest createRequest(Roster roster) {
+      for (String regionId : regionIds) {
+        if (!roster.getRegionIds().contains(regionId)) {
+          throw new IllegalArgumentException("the roster has no region \"" + regionId + "\"");
+        }
+      }
+      return ControlRequest.newBuilder()
+          .setWaiveRegions(RegionWaiver.newBuilder().addAllRegionIds(regionIds))
+          .build();
+    }
+
+    @Override
+    String getConfirmation() {
+      return "Waived " + String.join(", ", regionIds) + " for this recovery.";
     }
   }
 

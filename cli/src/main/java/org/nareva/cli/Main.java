@@ -43,6 +43,7 @@ import picocli.CommandLine.ParameterException;
       AuditCommand.class,
       ControlCommand.Pause.class,
       ControlCommand.Resume.class,
+      ControlCommand.Waive.class,
       ControlCommand.Readmit.class
     },
     footer = {

@@ -1,6 +1,7 @@
 package org.nareva.simulation;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,8 +52,8 @@ final class RestoreSchedule {
     SERVE_BEFORE_RECOVERY,
     SERVE_UNWITNESSED_VERSION,
     RECOVER_FROM_ONE_REGION,
-    COUNT_WIPED_REGION,
-    COUNT_RESTORED_REGION,
+    SKIP_WAIT_FOR_OTHER_REGIONS,
+    SERVE_BEFORE_ADOPTED_RECORD_IS_WITNESSED,
     SELECT_CHAIN_WITHOUT_GENERATION,
     KEEP_OWN_RECORDS
   }
@@ -67,6 +68,7 @@ final class RestoreSchedule {
   private static final class Leadership {
     final Map<String, Answer> answers = new LinkedHashMap<>();
     final Set<String> claimedIds = new HashSet<>();
+    final Set<String> intactIds = new HashSet<>();
     final Map<String, Long> retryNumbers = new HashMap<>();
     final Map<String, Acknowledgement> acknowledgements = new HashMap<>();
     long generation;
@@ -82,13 +84,14 @@ final class RestoreSchedule {
   private final Map<String, GroupState> regions = new HashMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
   private final Set<String> restoredIds = new HashSet<>();
-  private final Set<String> confirmedIds = new HashSet<>();
+
   private final Map<String, GroupState> regionBackups = new HashMap<>();
   private final List<GroupState> backups = new ArrayList<>(List.of(GroupTransitions.INITIAL_STATE));
   private final List<Message> messages = new ArrayList<>();
   private GroupState national = GroupTransitions.INITIAL_STATE;
   private Leadership leadership = new Leadership();
   private List<ByteString> servedChain = List.of();
+  private Instant now = Instant.EPOCH;
   private @Nullable String violation;
 
   RestoreSchedule(long seed, Roster roster, @Nullable Bug bug) {
@@ -139,10 +142,8 @@ final class RestoreSchedule {
 
   /** Fewer regions than a write quorum are without their data at any time. */
   private void restoreRegion(String regionId, GroupState backup) {
-    restoredIds.removeAll(confirmedIds);
     if (restoredIds.size() + 1 < WitnessQuorum.computeWriteSize(regions.size())) {
       restoredIds.add(regionId);
-      confirmedIds.remove(regionId);
       regions.put(regionId, backup);
       messages.removeIf(message -> message.regionId().equals(regionId));
       incrementCounter(backup.hasWitness() ? "region restored" : "region wiped");
@@ -150,6 +151,7 @@ final class RestoreSchedule {
   }
 
   private void runStep(String regionId) {
+    now = now.plusSeconds(1);
     if (!messages.isEmpty()) {
       Message message = selectElement(messages);
       if (random.nextInt(10) > 0) {
@@ -171,13 +173,16 @@ final class RestoreSchedule {
   }
 
   private void readLatest() {
-    int latest = national.getVersionsCount() - 1;
-    if (latest < 0
-        || !(leadership.confirmed || bug == Bug.SERVE_BEFORE_RECOVERY)
-        || !(WitnessPolicy.isWitnessed(national, latest) || bug == Bug.SERVE_UNWITNESSED_VERSION)) {
+    int latest = (int) WitnessPolicy.findLatestServed(national).orElse(-1);
+    if (bug == Bug.SERVE_UNWITNESSED_VERSION) {
+      latest = national.getVersionsCount() - 1;
+    } else if (bug == Bug.SERVE_BEFORE_ADOPTED_RECORD_IS_WITNESSED) {
+      latest = (int) national.getRecovery().getWitnessed().getCount() - 1;
+    }
+    if (latest < 0 || !(leadership.confirmed || bug == Bug.SERVE_BEFORE_RECOVERY)) {
       return;
     }
-    List<ByteString> chain = national.getVersionsList();
+    List<ByteString> chain = national.getVersionsList().subList(0, latest + 1);
     require(chain.size() >= servedChain.size(), "P5: the latest version is older");
     require(
         chain.subList(0, Math.min(chain.size(), servedChain.size())).equals(servedChain),
@@ -218,7 +223,7 @@ final class RestoreSchedule {
     Leadership sender = message.sender();
     if (reply.getStored()) {
       if (update.getHead().getIsLatest()) {
-        confirmedIds.add(regionId);
+        restoredIds.remove(regionId);
       }
       long count = message.firstNumber() + update.getEarlierRecordsCount() + 1;
       sender.retryNumbers.remove(regionId);
@@ -234,11 +239,15 @@ final class RestoreSchedule {
     List<Answer> answers = List.copyOf(leadership.answers.values());
     boolean isReachable = !unreachableIds.contains(regionId);
     if (leadership.generation == 0) {
-      if (RecoveryPlanner.hasQuorum(national, roster, answers)
-          || (bug == Bug.RECOVER_FROM_ONE_REGION && !answers.isEmpty())) {
-        leadership.generation = RecoveryPlanner.computeGeneration(national, answers);
-      } else if (isReachable) {
-        leadership.answers.putIfAbsent(regionId, fetchAnswer(regionId));
+      if (mayStopWaiting(answers)) {
+        // Without a regional loss, the claims must suffice with a stopped clock.
+        Instant clock = leadership.intactIds.size() == answers.size() ? Instant.EPOCH : now;
+        leadership.generation = RecoveryPlanner.computeGeneration(national, answers, clock);
+        incrementCounter(answers.size() < regions.size() ? "region omitted" : "all answered");
+      } else if (isReachable
+          && leadership.answers.putIfAbsent(regionId, fetchAnswer(regionId)) == null
+          && !restoredIds.contains(regionId)) {
+        leadership.intactIds.add(regionId);
       }
     } else if (!WitnessQuorum.create(national, roster).isWriteQuorum(leadership.claimedIds)) {
       if (isReachable) {
@@ -254,6 +263,21 @@ final class RestoreSchedule {
     }
   }
 
+  /**
+   * The wait for the other regions may end at any step after a quorum, except in the documented
+   * limit: a quorum that depends on a region that has lost data.
+   */
+  private boolean mayStopWaiting(List<Answer> answers) {
+    if (bug == Bug.RECOVER_FROM_ONE_REGION) {
+      return !answers.isEmpty();
+    }
+    return RecoveryPlanner.hasQuorum(national, roster, answers, Set.of())
+        && (answers.size() == regions.size()
+            || answers.size() == leadership.intactIds.size()
+            || leadership.intactIds.size() > regions.size() / 2
+            || bug == Bug.SKIP_WAIT_FOR_OTHER_REGIONS);
+  }
+
   private Answer fetchAnswer(String regionId) {
     int witnessedCount = (int) national.getRecovery().getWitnessed().getCount();
     ChainPage.Builder page =
@@ -262,9 +286,6 @@ final class RestoreSchedule {
         national.getVersionsList().subList(0, witnessedCount), page.getRecordsList())) {
       page.clearRecords();
     }
-    Bug countingBug =
-        page.getStatus().getRecordCount() == 0 ? Bug.COUNT_WIPED_REGION : Bug.COUNT_RESTORED_REGION;
-    page.setIsConfirmed(confirmedIds.contains(regionId) || bug == countingBug);
     if (bug == Bug.SELECT_CHAIN_WITHOUT_GENERATION) {
       page.getStatusBuilder().setGeneration(Long.MAX_VALUE);
     }

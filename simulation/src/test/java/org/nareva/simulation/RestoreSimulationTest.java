@@ -54,6 +54,7 @@ class RestoreSimulationTest {
             "restore",
             "empty start",
             "region wiped",
+            "region omitted",
             "recovery with a gap",
             "recovery without a gap",
             "region discarded an unserved record",

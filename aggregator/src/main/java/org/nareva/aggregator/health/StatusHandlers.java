@@ -11,6 +11,7 @@ import org.nareva.aggregator.state.OpeningPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.state.TrainerFailures;
+import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.ExpiringCertificates;
@@ -76,6 +77,8 @@ public final class StatusHandlers {
       status.setReady(status.getReady() && replica.confirmation.getConfirmedTerm() > 0);
       if (status.getLeader() && replica.confirmation.needsRecovery()) {
         status.setRecoveryProgress(replica.confirmation.getDetail());
+      } else if (status.getLeader() && WitnessPolicy.findLatestServed(state).isEmpty()) {
+        status.setRecoveryProgress(WitnessPolicy.describeWait(state));
       }
     }
     for (LeaderStep step : getReportedSteps()) {
@@ -93,7 +96,7 @@ public final class StatusHandlers {
                 : Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
         .addAllRecentRounds(state.getRecentRoundsList())
-        .setLatestVersion(Math.max(0, state.getVersionsCount() - 1))
+        .setLatestVersion(Math.max(0, state.getRecovery().getWitnessed().getCount() - 1))
         .setPaused(!state.getPauseCause().isEmpty())
         .setPauseCause(state.getPauseCause())
         .setFailureEvidence(TrainerFailures.getEvidence(state))

@@ -46,12 +46,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class NationalRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(NationalRecovery.class);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
 
-  /** How long the other regions may take after a quorum. Only they may store some files. */
-  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final Duration STRAGGLER_TIMEOUT_WHEN_BEHIND = Duration.ofSeconds(10);
+  /** How long the other regions may take after a quorum, which may include a restored region. */
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(30);
 
   private final LocalReplica replica;
   private final RegionClients regions;
@@ -77,7 +74,7 @@ public final class NationalRecovery {
     GroupState before = replica.readLinearizable();
     List<Answer> answers = collectAnswers(before);
     awaitRosterCommit();
-    long generation = RecoveryPlanner.computeGeneration(before, answers);
+    long generation = RecoveryPlanner.computeGeneration(before, answers, Instant.now());
     witnesses.claimGeneration(generation);
     Optional<Answer> source = RecoveryPlanner.selectChain(before, replica.getRoster(), answers);
     if (source.isPresent()) {
@@ -115,24 +112,44 @@ public final class NationalRecovery {
   private List<Answer> collectAnswers(GroupState state) throws InterruptedException {
     try (var survey =
         new RegionSurvey<Answer>(replica, "ReadChain", id -> fetchAnswer(state, id))) {
-      List<Answer> answers;
-      do {
-        while (!survey.waitUntil(
-            replies -> RecoveryPlanner.hasQuorum(state, replica.getRoster(), replies.values()),
-            PROGRESS_INTERVAL)) {
-          replica.confirmation.setDetail("no answer from " + survey.getUnansweredIds());
+      while (true) {
+        if (survey.waitUntil(_ -> checkQuorum(state, survey), STRAGGLER_TIMEOUT)) {
+          survey.waitUntil(
+              _ ->
+                  checkQuorum(state, survey)
+                      && replica.confirmation.getWaivedIds().containsAll(survey.getUnansweredIds()),
+              STRAGGLER_TIMEOUT);
+          // A straggler may have sent a roster with other regions.
+          if (checkQuorum(state, survey)) {
+            break;
+          }
         }
-        survey.waitUntil(
-            _ -> survey.getUnansweredIds().isEmpty(),
-            RecoveryPlanner.selectChain(state, replica.getRoster(), survey.getReplies().values())
-                    .isPresent()
-                ? STRAGGLER_TIMEOUT_WHEN_BEHIND
-                : STRAGGLER_TIMEOUT);
-        answers = List.copyOf(survey.getReplies().values());
-        // A straggler may have sent a roster with other regions.
-      } while (!RecoveryPlanner.hasQuorum(state, replica.getRoster(), answers));
-      return answers;
+      }
+      if (!survey.getUnansweredIds().isEmpty()) {
+        LOGGER.warn(
+            "recovering without {}; an operator waived {}",
+            survey.getUnansweredIds(),
+            replica.confirmation.getWaivedIds());
+      }
+      return List.copyOf(survey.getReplies().values());
     }
+  }
+
+  /** Returns whether a quorum has answered, and updates the progress that operators see. */
+  private boolean checkQuorum(GroupState state, RegionSurvey<Answer> survey) {
+    boolean hasQuorum =
+        RecoveryPlanner.hasQuorum(
+            state,
+            replica.getRoster(),
+            survey.getReplies().values(),
+            replica.confirmation.getWaivedIds());
+    replica.confirmation.setDetail(
+        "no answer from "
+            + survey.getUnansweredIds()
+            + (hasQuorum
+                ? ", which get at most " + STRAGGLER_TIMEOUT.toSeconds() + " s"
+                : ", and too few others; start them, or see 'nareva waive --help'"));
+    return hasQuorum;
   }
 
   /** Reads and verifies one region's chain, and adopts the roster under which it was signed. */
@@ -157,7 +174,7 @@ public final class NationalRecovery {
         answer.addAllRecords(records);
       }
     } else {
-      answer.clearHead().clearIsConfirmed();
+      answer.clearHead();
     }
     return new Answer(regionId, answer.build());
   }

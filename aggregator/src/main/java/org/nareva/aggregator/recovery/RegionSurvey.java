@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
-import org.nareva.aggregator.group.Signal;
 
 /** Repeats one call at each region of the current roster until it succeeds. Used by one thread. */
 public final class RegionSurvey<T> implements AutoCloseable {
@@ -25,7 +24,6 @@ public final class RegionSurvey<T> implements AutoCloseable {
   private final Call<T> call;
   private final Map<String, Thread> threads = new HashMap<>();
   private final Map<String, T> replies = new ConcurrentHashMap<>();
-  private final Signal replied = new Signal();
 
   public RegionSurvey(LocalReplica replica, String name, Call<T> call) {
     this.replica = replica;
@@ -36,7 +34,7 @@ public final class RegionSurvey<T> implements AutoCloseable {
   /** Returns whether the replies, by region, satisfy {@code condition} within {@code timeout}. */
   public boolean waitUntil(Predicate<Map<String, T>> condition, Duration timeout)
       throws InterruptedException {
-    return replied.waitUntil(
+    return replica.applied.stateChanged.waitUntil(
         () -> {
           for (String regionId : getUnansweredIds()) {
             threads.computeIfAbsent(
@@ -67,7 +65,7 @@ public final class RegionSurvey<T> implements AutoCloseable {
       while (!replies.containsKey(regionId)) {
         try {
           replies.put(regionId, call.callRegion(regionId));
-          replied.raise();
+          replica.applied.stateChanged.raise();
         } catch (IOException | RuntimeException e) {
           Thread.sleep(RETRY_DELAY);
           replica.listener.accept(new AggregatorEvent.StepFailed(name, e));

@@ -1,6 +1,9 @@
 package org.nareva.aggregator.recovery;
 
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.protocol.RefusedException;
@@ -20,6 +23,7 @@ public final class TermConfirmation {
   private volatile long confirmedTerm;
   private volatile long recoveryTerm;
   private volatile String detail = DEFAULT_DETAIL;
+  private final Set<String> waivedIds = new HashSet<>();
 
   public TermConfirmation(LongSupplier currentTerm, AppliedState applied) {
     this.currentTerm = currentTerm;
@@ -46,6 +50,7 @@ public final class TermConfirmation {
   synchronized void confirmTerm(long term) {
     confirmedTerm = Math.max(confirmedTerm, term);
     recoveryTerm = 0;
+    waivedIds.clear();
     detail = DEFAULT_DETAIL;
     applied.stateChanged.raise();
   }
@@ -59,7 +64,21 @@ public final class TermConfirmation {
 
   synchronized void requestRecovery(long term) {
     recoveryTerm = term;
+    waivedIds.clear();
     applied.stateChanged.raise();
+  }
+
+  /** Lets this term's recovery finish without {@code regionIds}. */
+  public synchronized void waiveRegions(Collection<String> regionIds) {
+    if (!needsRecovery()) {
+      throw new RefusedException(Reason.MALFORMED, "no recovery is waiting for a region");
+    }
+    waivedIds.addAll(regionIds);
+    applied.stateChanged.raise();
+  }
+
+  synchronized Set<String> getWaivedIds() {
+    return Set.copyOf(waivedIds);
   }
 
   /** Returns what an unconfirmed replica is waiting for. */

@@ -33,9 +33,6 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
   private final LocalReplica replica;
   private final GroupClient national;
 
-  /** The last term in which this process stored the latest record. No backup may contain it. */
-  private volatile long confirmedTerm = -1;
-
   public WitnessService(LocalReplica replica, GroupClient national) {
     this.replica = replica;
     this.national = national;
@@ -46,13 +43,7 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
     requireNationalAtLeader();
     sendReply(
         response,
-        () -> {
-          boolean isConfirmed = confirmedTerm == replica.group.getTerm();
-          return WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber())
-              .toBuilder()
-              .setIsConfirmed(isConfirmed)
-              .build();
-        });
+        () -> WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber()));
   }
 
   @Override
@@ -76,17 +67,12 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
     sendReply(
         response,
         () -> {
-          long term = replica.group.getTerm();
           // The applied state is committed, so a repeated update needs no log entry.
           WitnessState witness = replica.getState().getWitness();
           if (!WitnessTransitions.storeChain(witness, update).equals(witness)) {
             commitUpdate(witness, update);
           }
-          ChainUpdateReply reply = WitnessTransitions.createReply(replica.getState(), update);
-          if (reply.getStored() && update.getHead().getIsLatest()) {
-            confirmedTerm = term;
-          }
-          return reply;
+          return WitnessTransitions.createReply(replica.getState(), update);
         });
   }
 

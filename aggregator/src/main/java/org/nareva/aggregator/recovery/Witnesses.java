@@ -1,5 +1,6 @@
 package org.nareva.aggregator.recovery;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -115,6 +116,7 @@ public final class Witnesses {
   void claimGeneration(long generation) throws InterruptedException {
     GenerationClaim claim = GenerationClaim.newBuilder().setGeneration(generation).build();
     WitnessQuorum quorum = WitnessQuorum.create(replica.getState(), replica.getRoster());
+    Set<String> waivedIds = replica.confirmation.getWaivedIds();
     try (var survey =
         new RegionSurvey<WitnessStatus>(
             replica,
@@ -123,7 +125,9 @@ public final class Witnesses {
                 regions
                     .getClient(id)
                     .callLeader(WitnessGrpc.getClaimGenerationMethod(), claim, CALL_TIMEOUT))) {
-      if (!survey.waitUntil(replies -> quorum.isWriteQuorum(replies.keySet()), QUORUM_TIMEOUT)) {
+      if (!survey.waitUntil(
+          replies -> quorum.isWriteQuorum(Sets.union(replies.keySet(), waivedIds)),
+          QUORUM_TIMEOUT)) {
         throw new RefusedException(
             Reason.BUSY,
             "too few regions can store a version; no answer from " + survey.getUnansweredIds());

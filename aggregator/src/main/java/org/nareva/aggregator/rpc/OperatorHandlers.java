@@ -49,7 +49,10 @@ public final class OperatorHandlers {
     authorizer.requireOperatorAtLeader();
     if (request.hasPublishRoster()) {
       rosters.publishRoster(request.getPublishRoster());
+    } else if (request.hasWaiveRegions()) {
+      replica.confirmation.waiveRegions(request.getWaiveRegions().getRegionIdsList());
     } else {
+      authorizer.requireConfirmedTerm();
       replica.commit(Commands.forRound(0).setControl(request).build());
     }
     return ControlReply.getDefaultInstance();

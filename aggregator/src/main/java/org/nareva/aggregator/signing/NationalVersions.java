@@ -60,12 +60,12 @@ public final class NationalVersions implements VersionSource {
         state = replica.readLinearizable();
       }
     }
-    if (state.getVersionsCount() == 0) {
-      throw new RefusedException(Reason.BUSY, "version 0 is not saved yet");
+    long latest = WitnessPolicy.findLatestServed(state).orElse(-1);
+    if (latest < 0 && (number.isEmpty() || state.getVersionsCount() == 0)) {
+      throw new RefusedException(Reason.BUSY, WitnessPolicy.describeWait(state));
     }
-    long latest = state.getVersionsCount() - 1L;
     long requested = number.orElse(latest);
-    if (requested < 0 || requested > latest) {
+    if (requested < 0 || requested >= state.getVersionsCount()) {
       throw new RefusedException(
           Reason.NOT_FOUND, "version " + requested + " does not exist; the latest is " + latest);
     }

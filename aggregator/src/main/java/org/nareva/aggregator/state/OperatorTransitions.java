@@ -46,7 +46,7 @@ final class OperatorTransitions {
       case SKIP_THROUGH_ROUND -> {
         return skipRounds(state, request.getSkipThroughRound());
       }
-      case PUBLISH_ROSTER, ACTION_NOT_SET ->
+      case PUBLISH_ROSTER, WAIVE_REGIONS, ACTION_NOT_SET ->
           throw new RefusedException(Reason.MALFORMED, "control request has no action");
     }
     return next.build();

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
@@ -19,6 +20,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ControlState;
 import org.nareva.protocol.v1.Version;
@@ -39,10 +41,6 @@ public final class RecoveryPlanner {
 
     long getRosterVersion() {
       return page.getHead().getVersion().getRosterVersion();
-    }
-
-    boolean isOlderThan(Roster roster) {
-      return getRosterVersion() < roster.getVersion();
     }
   }
 
@@ -72,39 +70,41 @@ public final class RecoveryPlanner {
   }
 
   /**
-   * Returns whether {@code answers} include every served record. All regions must answer unless the
-   * confirmed ones are a read quorum, and also before a chain is restored whose keys {@code roster}
-   * may have revoked.
+   * Returns whether {@code answers} include every served record, provided that none of their
+   * regions has lost data and no waived region has the only copy.
    */
-  public static boolean hasQuorum(GroupState state, Roster roster, Collection<Answer> answers) {
-    return getRegionIds(answers.stream()).containsAll(roster.getRegionIds())
-        || (hasConfirmedQuorum(state, roster, answers)
-            && selectChain(state, roster, answers)
-                .filter(answer -> answer.isOlderThan(roster))
-                .isEmpty());
+  public static boolean hasQuorum(
+      GroupState state, Roster roster, Collection<Answer> answers, Set<String> waivedIds) {
+    WitnessQuorum quorum = WitnessQuorum.create(state, roster);
+    Set<String> regionIds = Sets.union(getRegionIds(answers.stream()), waivedIds);
+    List<ChainHead> heads =
+        Stream.concat(
+                Stream.of(state.getRecovery().getWitnessed().getHead()),
+                answers.stream().map(answer -> answer.page().getHead()))
+            .filter(ChainHead::getIsLatest)
+            .toList();
+    // One whole chain of format 3 contains every record that format 2 served.
+    return (heads.isEmpty() || heads.stream().anyMatch(ChainHead::getUsesHalfQuorum))
+        ? quorum.isReadQuorum(regionIds)
+        : quorum.isFormat2ReadQuorum(regionIds);
   }
 
-  /** An unconfirmed region may have been restored from a backup, or from empty disks. */
-  private static boolean hasConfirmedQuorum(
-      GroupState state, Roster roster, Collection<Answer> answers) {
-    return WitnessQuorum.create(state, roster)
-        .isReadQuorum(
-            getRegionIds(answers.stream().filter(answer -> answer.page().getIsConfirmed())));
-  }
-
-  public static long computeGeneration(GroupState state, Collection<Answer> answers) {
+  /**
+   * Returns a generation above all that {@code answers} know. The clock matters only if they miss a
+   * claim, after a waiver or a region's loss of data.
+   */
+  public static long computeGeneration(GroupState state, Collection<Answer> answers, Instant now) {
     return 1
         + answers.stream()
             .mapToLong(answer -> answer.getStatus().getClaimedGeneration())
-            .reduce(state.getRecovery().getGeneration(), Math::max);
+            .reduce(Math.max(state.getRecovery().getGeneration(), now.getEpochSecond()), Math::max);
   }
 
   /**
    * Returns the answer whose records the group must restore, or nothing if its own chain stands.
    *
    * <p>Chains are taken in descending order of generation, and each replaces the selected one only
-   * if it extends it. The group's own chain follows those of its last witnessed generation. A chain
-   * of an older roster is omitted if the other answers include every served record.
+   * if it extends it. The group's own chain follows those of its last witnessed generation.
    */
   public static Optional<Answer> selectChain(
       GroupState state, Roster roster, Collection<Answer> answers) {
@@ -134,15 +134,7 @@ public final class RecoveryPlanner {
         selected = candidate;
       }
     }
-    Optional<Answer> source = selected.answer();
-    if (source.isPresent() && source.get().isOlderThan(roster)) {
-      List<Answer> others =
-          answers.stream().filter(answer -> !answer.equals(source.get())).toList();
-      if (hasConfirmedQuorum(state, roster, others)) {
-        return selectChain(state, roster, others);
-      }
-    }
-    return source;
+    return selected.answer();
   }
 
   /**

@@ -150,6 +150,7 @@ public final class RecoveryTransitions {
           "the restored version does not follow from the recovered ones");
       next.addVersions(finish.getRestoredVersion());
     }
+    next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
     if (state.getPauseCause().isEmpty()) {
       next.setPauseCause(finish.getPauseCause());
     }

@@ -35,7 +35,9 @@ public final class WitnessPolicy {
         .setGeneration(recovery.getGeneration())
         .addAllEarlierRecords(page.subList(0, page.size() - 1))
         .setHead(
-            head.toBuilder().setIsLatest(page.getLast().equals(state.getVersionsList().getLast())))
+            head.toBuilder()
+                .setUsesHalfQuorum(true)
+                .setIsLatest(page.getLast().equals(state.getVersionsList().getLast())))
         .setWitnessedCount(recovery.getWitnessed().getCount())
         .setControls(
             ControlState.newBuilder()
@@ -105,6 +107,22 @@ public final class WitnessPolicy {
     return state.getVersionsCount() == 0
         || (recovery.getWitnessed().getGeneration() == recovery.getGeneration()
             && isWitnessed(state, state.getVersionsCount() - 2L));
+  }
+
+  /**
+   * Returns the newest witnessed version, unless a later one may have been served before a restore.
+   */
+  public static OptionalLong findLatestServed(GroupState state) {
+    long count = state.getRecovery().getWitnessed().getCount();
+    return count > 0 && count >= state.getRecovery().getAdoptedCount()
+        ? OptionalLong.of(count - 1)
+        : OptionalLong.empty();
+  }
+
+  /** Returns why {@link #findLatestServed} finds no version. */
+  public static String describeWait(GroupState state) {
+    return "version %d is not yet signed and stored by half of the regions"
+        .formatted(Math.max(0, state.getRecovery().getAdoptedCount() - 1));
   }
 
   public static boolean isWitnessed(GroupState state, long number) {

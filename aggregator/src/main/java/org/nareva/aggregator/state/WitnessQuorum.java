@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import com.google.common.collect.Sets;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.config.Roster;
 
@@ -18,9 +19,9 @@ public record WitnessQuorum(Set<String> previousIds, Set<String> currentIds) {
         Set.copyOf(roster.getRegionIds()));
   }
 
-  /** Tolerates one region that is down from 2 regions on, and at a recovery from 3 on. */
+  /** Returns half of {@code regionCount}, rounded up, so that a majority is a read quorum. */
   public static int computeWriteSize(int regionCount) {
-    return regionCount <= 2 ? 1 : Math.max(2, Math.ceilDiv(regionCount, 3));
+    return Math.max(1, Math.ceilDiv(regionCount, 2));
   }
 
   /**
@@ -35,9 +36,19 @@ public record WitnessQuorum(Set<String> previousIds, Set<String> currentIds) {
   }
 
   public boolean isReadQuorum(Set<String> regionIds) {
-    return Sets.difference(currentIds, regionIds).size() < computeWriteSize(currentIds.size())
+    return intersectsWriteQuorums(regionIds, WitnessQuorum::computeWriteSize);
+  }
+
+  /** Format 2 served a record that a third of the regions stored. */
+  boolean isFormat2ReadQuorum(Set<String> regionIds) {
+    return intersectsWriteQuorums(
+        regionIds, count -> count <= 2 ? 1 : Math.max(2, Math.ceilDiv(count, 3)));
+  }
+
+  private boolean intersectsWriteQuorums(Set<String> regionIds, IntUnaryOperator writeSize) {
+    return Sets.difference(currentIds, regionIds).size() < writeSize.applyAsInt(currentIds.size())
         && Sets.difference(getRetainedIds(), regionIds).size()
-            < computeWriteSize(previousIds.size());
+            < writeSize.applyAsInt(previousIds.size());
   }
 
   private Set<String> getRetainedIds() {

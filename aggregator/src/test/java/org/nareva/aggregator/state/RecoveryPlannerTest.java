@@ -91,7 +91,8 @@ class RecoveryPlannerTest {
       assertThat(RecoveryPlanner.isPlausible(group.state, status.build(), now)).isTrue();
       var answer = new Answer("c0", ChainPage.newBuilder().setStatus(status).build());
 
-      status.setClaimedGeneration(RecoveryPlanner.computeGeneration(group.state, List.of(answer)));
+      status.setClaimedGeneration(
+          RecoveryPlanner.computeGeneration(group.state, List.of(answer), now));
 
       assertThat(RecoveryPlanner.isPlausible(group.state, status.build(), now.plusSeconds(1)))
           .isTrue();

@@ -3,12 +3,20 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Sets;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.RecoveryPlanner.Answer;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.ChainHead;
+import org.nareva.protocol.v1.ChainPage;
 
 class WitnessQuorumTest {
   @Test
@@ -28,6 +36,48 @@ class WitnessQuorumTest {
         }
       }
     }
+  }
+
+  @Test
+  void halfOfTheRegionsStoreAndAMajorityAnswers() {
+    for (int regionCount = 1; regionCount <= 40; regionCount++) {
+      var quorum = new WitnessQuorum(Set.of(), createIds(0, regionCount));
+      for (int count = 0; count <= regionCount; count++) {
+        assertThat(quorum.isWriteQuorum(createIds(0, count))).isEqualTo(2 * count >= regionCount);
+        assertThat(quorum.isReadQuorum(createIds(0, count))).isEqualTo(2 * count > regionCount);
+      }
+    }
+  }
+
+  @Test
+  void format2QuorumAppliesUntilOneWholeChainOfFormat3IsKnown(@TempDir Path directory) {
+    Roster roster = new TestRoster(directory, Schedule.DEFAULT, Collections.nCopies(5, 8)).roster;
+    ChainHead format2 = ChainHead.newBuilder().setIsLatest(true).build();
+    ChainHead format3 = format2.toBuilder().setUsesHalfQuorum(true).build();
+    ChainHead partial = format3.toBuilder().clearIsLatest().build();
+    ChainHead empty = ChainHead.getDefaultInstance();
+
+    assertThat(hasQuorum(roster, format2, empty, empty, empty)).isFalse();
+    assertThat(hasQuorum(roster, empty, format2, format2, partial)).isFalse();
+    assertThat(hasQuorum(roster, format2, format2, format2, format2, format2)).isTrue();
+    assertThat(hasQuorum(roster, format2, format2, format2, format3)).isTrue();
+    assertThat(hasQuorum(roster, format3, format2, format2, format2)).isTrue();
+    assertThat(hasQuorum(roster, empty, empty, empty, empty)).isTrue();
+    assertThat(hasQuorum(roster, format3, format3, format3)).isFalse();
+  }
+
+  private static boolean hasQuorum(Roster roster, ChainHead ownHead, ChainHead... regionHeads) {
+    GroupState.Builder state = GroupState.newBuilder();
+    state.getRecoveryBuilder().getWitnessedBuilder().setHead(ownHead);
+    List<Answer> answers =
+        IntStream.range(0, regionHeads.length)
+            .mapToObj(
+                index ->
+                    new Answer(
+                        "region-" + index,
+                        ChainPage.newBuilder().setHead(regionHeads[index]).build()))
+            .toList();
+    return RecoveryPlanner.hasQuorum(state.build(), roster, answers, Set.of());
   }
 
   @Test

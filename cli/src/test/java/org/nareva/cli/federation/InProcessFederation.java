@@ -181,21 +181,39 @@ final class InProcessFederation implements AutoCloseable {
     control(ControlRequest.newBuilder().setSetPaused(false));
   }
 
-  /** Returns the national leader's status once {@code round} has ended. */
+  /**
+   * Returns the national leader's status once {@code round} has ended and its version is served.
+   */
   ReplicaStatus awaitRoundEnd(long round) throws InterruptedException {
+    return awaitLeaderStatus(
+        status ->
+            status.getRecentRoundsCount() >= round
+                && status.getRecentRoundsList().stream()
+                    .limit(round)
+                    .allMatch(result -> result.getVersion() <= status.getLatestVersion()));
+  }
+
+  ReplicaStatus awaitLeaderStatus(Predicate<ReplicaStatus> condition) throws InterruptedException {
     long endNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (System.nanoTime() - endNanos < 0) {
       Optional<ReplicaStatus> status =
           operator.getStatuses(Duration.ofSeconds(5)).values().stream()
               .flatMap(Optional::stream)
-              .filter(replica -> replica.getLeader() && replica.getRecentRoundsCount() >= round)
+              .filter(replica -> replica.getLeader() && condition.test(replica))
               .findAny();
       if (status.isPresent()) {
         return status.get();
       }
       Thread.sleep(50);
     }
-    return fail("round %d did not end: %s", round, operator.getStatuses(Duration.ofSeconds(5)));
+    return fail(
+        "no leader has the expected status: %s", operator.getStatuses(Duration.ofSeconds(5)));
+  }
+
+  /** Does not wait until the round's version is served. */
+  RoundResult awaitCommittedResult(int round) throws InterruptedException {
+    return awaitLeaderStatus(status -> status.getRecentRoundsCount() >= round)
+        .getRecentRounds(round - 1);
   }
 
   RoundResult awaitResult(int round) throws InterruptedException {

@@ -60,7 +60,7 @@ class IncompleteBackupTest {
   void versionThatBackupHasAsPendingIsServedWithoutItsSummaries() throws Exception {
     federation.isMethodBlocked = "StoreChain"::equals;
     federation.resumeTraining();
-    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
+    assertThat(federation.awaitCommittedResult(1).getVersion()).isEqualTo(1);
     federation.stopNode(NATIONAL_ID);
     InProcessFederation.copyDirectory(getDataDirectory(NATIONAL_ID), directory.resolve("backup"));
     federation.isMethodBlocked = _ -> false;
@@ -80,7 +80,7 @@ class IncompleteBackupTest {
   void versionThatWasNeverServedIsDiscarded() throws Exception {
     federation.isMethodBlocked = "StoreChain"::equals;
     federation.resumeTraining();
-    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
+    assertThat(federation.awaitCommittedResult(1).getVersion()).isEqualTo(1);
     federation.stopNode(NATIONAL_ID);
     federation.isMethodBlocked = _ -> false;
 

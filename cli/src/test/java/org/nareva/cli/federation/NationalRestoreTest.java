@@ -58,6 +58,7 @@ import org.nareva.storage.DurableFiles;
 /** Restores the national group as docs/recovery.md describes, and reads it over HTTP. */
 class NationalRestoreTest {
   private static final String NATIONAL_ID = "national-0";
+  private static final long FUTURE_GENERATION = 1L << 36;
   private static final String SITE_ID = "region-0-site-0";
 
   @TempDir Path directory;
@@ -224,11 +225,11 @@ class NationalRestoreTest {
             WitnessGrpc.getReadChainMethod(),
             ChainPageRequest.getDefaultInstance());
     ChainUpdate replay =
-        ChainUpdate.newBuilder().setGeneration(100).setHead(page.getHead()).build();
+        ChainUpdate.newBuilder().setGeneration(FUTURE_GENERATION).setHead(page.getHead()).build();
 
     assertThatThrownBy(
             () -> callRegion(caller, "region-0", WitnessGrpc.getStoreChainMethod(), replay))
-        .hasMessageContaining("generation 100");
+        .hasMessageContaining("generation " + FUTURE_GENERATION);
   }
 
   @Test
@@ -297,7 +298,7 @@ class NationalRestoreTest {
     stopNationalGroup();
     startNodes("region-1-replica-0");
     ByteString forged = served.getLast().toBuilder().setOperatorId("nobody").build().toByteString();
-    ChainUpdate.Builder update = ChainUpdate.newBuilder().setGeneration(100);
+    ChainUpdate.Builder update = ChainUpdate.newBuilder().setGeneration(FUTURE_GENERATION);
     update
         .getHeadBuilder()
         .setRoster(served.getFirst().getRoster())

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.grpc.ManagedChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.AggregatorEvent;
@@ -35,12 +36,15 @@ class SignedVersionsTest {
           };
       federation.startNodes();
       federation.resumeTraining();
-      assertThat(federation.awaitResult(1).getVersion()).isEqualTo(1);
+      assertThat(federation.awaitCommittedResult(1).getVersion()).isEqualTo(1);
 
       try (ModelReader reader = Readers.openReader(federation, "national-0")) {
-        assertThatThrownBy(reader::getLatestVersion).hasMessageContaining("HTTP status 503");
+        assertThat(reader.getLatestVersion().version().getNumber()).isZero();
+        assertThatThrownBy(() -> reader.getUnlinkedVersion(OptionalLong.of(1)))
+            .hasMessageContaining("HTTP status 503");
       }
       federation.isLinkCut = (_, _) -> false;
+      federation.awaitRoundEnd(1);
       assertThat(federation.getLatestVersion().getNumber()).isEqualTo(1);
     }
   }
