@@ -126,8 +126,9 @@ public final class JvmCommand {
         switch (role) {
           case REGION -> createRegionalOptions(Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
           case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
-          case SITE -> createSiteOptions(nodeCount);
-          case KEY_HOLDER, OPERATOR -> List.of();
+          // A key holder opens shares with the code that a site seals them with.
+          case SITE, KEY_HOLDER -> createSiteOptions(nodeCount);
+          case OPERATOR -> List.of();
         });
     return options;
   }

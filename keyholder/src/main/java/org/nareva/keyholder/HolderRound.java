@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.masking.Ring;
-import org.nareva.masking.Vectors;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.RefusedException;
@@ -131,15 +130,19 @@ final class HolderRound {
     RoundManifest manifest = RoundManifest.verify(manifestBytes, roster, this::isDelivered);
     RoundSpec spec = manifest.getSpec();
     getHolderIndex(spec);
-    int[] sum = new int[Ring.DEGREE];
+    // A scalar loop: this runs once a round, and the Vector API takes 0.3 s before it is compiled.
+    long[] sum = new long[Ring.DEGREE];
     for (int index = 0; index < manifest.getHeaders().size(); index++) {
       String siteId = manifest.getHeaders().get(index).getSiteId();
       int[] share = getShare(siteId, manifest.getSignedHeaders().get(index));
-      Vectors.add(spec.getModulus(), sum, 0, share, 0, Ring.DEGREE);
+      for (int position = 0; position < sum.length; position++) {
+        sum[position] += share[position];
+      }
     }
     Signed approval = ManifestApprovals.sign(identity, manifest.getHash());
     ShareSum.Builder shareSum = ShareSum.newBuilder();
-    Arrays.stream(sum).forEach(shareSum::addValues);
+    Arrays.stream(sum)
+        .forEach(value -> shareSum.addValues((int) (value % spec.getModulus().getValue())));
     decision = new Decision(spec, manifest.getHash(), approval, shareSum.build());
     eraseKeyAndShares();
     return approval;

@@ -7,7 +7,7 @@ import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.state.ShareVerdict;
 import org.nareva.protocol.Hashes;
@@ -53,6 +52,9 @@ public final class KeyHolders implements AutoCloseable {
 
   /** How long a summary's acceptance waits for the slowest holders once 5 have answered. */
   private static final Duration RELAY_LINGER = Duration.ofMillis(100);
+
+  /** By holder id and site id, the last header whose share that holder has opened. */
+  private final Map<String, Map<String, Signed>> openedHeaders = new ConcurrentHashMap<>();
 
   private final NodeConfig config;
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
@@ -186,22 +188,37 @@ public final class KeyHolders implements AutoCloseable {
   }
 
   /**
-   * Sends the holder at {@code keyIndex} of the spec its shares, and returns what it cannot open.
+   * Sends the holder at {@code keyIndex} of the spec the shares that it has not opened yet, and
+   * returns the sites whose shares it cannot open.
    */
   Set<String> deliverShares(
       RoundSpec spec, int keyIndex, List<Signed> headers, ShareBundle shares) {
-    ShareDelivery.Builder delivery =
-        ShareDelivery.newBuilder().setSpec(spec.getBytes()).addAllHeaders(headers);
-    shares.getSitesList().forEach(site -> delivery.addSealedShares(site.getSealedShares(keyIndex)));
     Member holder = spec.getHolderKeys().get(keyIndex).holder();
+    Map<String, Signed> opened =
+        openedHeaders.computeIfAbsent(holder.id(), _ -> new ConcurrentHashMap<>());
+    Map<String, Signed> sent = new HashMap<>();
+    ShareDelivery.Builder delivery = ShareDelivery.newBuilder().setSpec(spec.getBytes());
+    for (int index = 0; index < headers.size(); index++) {
+      String siteId = shares.getSites(index).getSiteId();
+      // A header names its spec, and thereby the holder's key, and has the hash of the share.
+      if (!headers.get(index).equals(opened.get(siteId))) {
+        sent.put(siteId, headers.get(index));
+        delivery
+            .addHeaders(headers.get(index))
+            .addSealedShares(shares.getSites(index).getSealedShares(keyIndex));
+      }
+    }
+    if (sent.isEmpty()) {
+      return Set.of();
+    }
     Set<String> reported =
-        new HashSet<>(
+        new TreeSet<>(
             call(holder, CALL_TIMEOUT, stub -> stub.deliverShares(delivery.build()))
                 .getUnopenableSitesList());
-    return shares.getSitesList().stream()
-        .map(site -> site.getSiteId())
-        .filter(reported::contains)
-        .collect(Collectors.toCollection(TreeSet::new));
+    reported.retainAll(sent.keySet());
+    sent.keySet().removeAll(reported);
+    opened.putAll(sent);
+    return reported;
   }
 
   /**
