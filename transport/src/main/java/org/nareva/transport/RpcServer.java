@@ -55,7 +55,7 @@ public final class RpcServer implements AutoCloseable {
             .channelFactory(() -> EventLoops.createServerChannel(subscriptions))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .executor(task -> executeHandler(handlers, task))
-            .flowControlWindow(ServerLimits.getFlowControlWindow(config.getSelf().role()))
+            .flowControlWindow(ServerLimits.getFlowControlWindow(config))
             .maxInboundMessageSize(limits.maxMessageSize())
             .maxConcurrentCallsPerConnection(limits.maxCallsPerConnection())
             .keepAliveTime(KEEPALIVE_SECONDS, TimeUnit.SECONDS)

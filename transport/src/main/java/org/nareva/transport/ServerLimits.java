@@ -1,5 +1,7 @@
 package org.nareva.transport;
 
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
 import java.util.Set;
 import org.nareva.protocol.config.Role;
 
@@ -15,10 +17,13 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   static final int FLOW_CONTROL_WINDOW = 1 << 20;
 
   /**
-   * A region buffers this for each upload that is paused, or waits for a disk or a follower. gRPC
-   * renews a window when half is used, so a site with a round trip of 30 ms gets 70 Mbit/s or more.
+   * A region buffers a window for each upload that is paused, or waits for a disk or a follower. Its
+   * sites share this size, within the two limits. The smaller one allows 40 Mbit/s at a round trip of 30 ms.
    */
-  private static final int REGIONAL_FLOW_CONTROL_WINDOW = 512 << 10;
+  private static final int TOTAL_REGIONAL_WINDOW = 32 << 20;
+
+  private static final int MIN_REGIONAL_WINDOW = 256 << 10;
+  private static final int MAX_REGIONAL_WINDOW = 512 << 10;
 
   /** Summaries and key shares cross a wide-area link on a round's critical path. */
   private static final int NATIONAL_FLOW_CONTROL_WINDOW = 4 << 20;
@@ -26,9 +31,14 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   /** Over all of one site's connections, including lost ones that keepalive has yet to close. */
   static final int MAX_CALLS_PER_SITE = 32;
 
-  /** Returns the unread bytes that a server of {@code role} buffers for one call. */
-  public static int getFlowControlWindow(Role role) {
-    return role == Role.REGION ? REGIONAL_FLOW_CONTROL_WINDOW : NATIONAL_FLOW_CONTROL_WINDOW;
+  /** Returns the unread bytes that the node's server buffers for one call. */
+  public static int getFlowControlWindow(NodeConfig config) {
+    Member self = config.getSelf();
+    if (self.role() != Role.REGION) {
+      return NATIONAL_FLOW_CONTROL_WINDOW;
+    }
+    int siteCount = Math.max(1, config.getRoster().getSites(self.group()).size());
+    return Math.clamp(TOTAL_REGIONAL_WINDOW / siteCount, MIN_REGIONAL_WINDOW, MAX_REGIONAL_WINDOW);
   }
 
   static ServerLimits getForRole(Role role) {

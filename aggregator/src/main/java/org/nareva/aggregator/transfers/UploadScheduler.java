@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Pauses fast uploads so that only {@link #SLOT_COUNT} run at once. With equal shares of the
+ * Pauses fast uploads so that only a few dozen run at once. With equal shares of the
  * leader's link, a large region's uploads would all end together: slow sites would wait behind
  * their verification, and a failover would have to copy every prefix.
  *
@@ -17,7 +17,9 @@ import java.util.Objects;
  * that it has shown. So a slow link is never paused. Thread-safe; reads no clock.
  */
 final class UploadScheduler<T> {
-  static final int SLOT_COUNT = 24;
+  /** The windows of the uploads with a slot: about 250 MB/s at a round trip of 30 ms. */
+  private static final int TOTAL_SLOT_SIZE = 12 << 20;
+
   static final Duration TARGET_DURATION = Duration.ofSeconds(4);
 
   /** An upload that delivers nothing for this long loses its slot. */
@@ -85,7 +87,7 @@ final class UploadScheduler<T> {
     List<T> resumed = new ArrayList<>();
     pauseEndNanos.forEach(
         (upload, endNanos) -> {
-          if (slotExpiryNanos.size() < SLOT_COUNT) {
+          if (slotExpiryNanos.size() < TOTAL_SLOT_SIZE / windowSize) {
             slotExpiryNanos.put(upload, nowNanos + SLOT_TIMEOUT.toNanos());
             resumed.add(upload);
           } else if (nowNanos - endNanos >= 0) {

@@ -74,7 +74,7 @@ final class Uploads {
     this.validator = validator;
     this.activityListener = activityListener;
     scheduler =
-        new UploadScheduler<>(ServerLimits.getFlowControlWindow(replica.config.getSelf().role()));
+        new UploadScheduler<>(ServerLimits.getFlowControlWindow(replica.config));
   }
 
   /** A copy is only stored, so that the leader need not push it. Its receipt is empty. */

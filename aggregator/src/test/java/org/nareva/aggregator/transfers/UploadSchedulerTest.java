@@ -1,7 +1,6 @@
 package org.nareva.aggregator.transfers;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.nareva.aggregator.transfers.UploadScheduler.SLOT_COUNT;
 
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 class UploadSchedulerTest {
   private static final long MILLISECOND = 1_000_000;
   private static final int CHUNK_SIZE = 256 << 10;
+  private static final int SLOT_COUNT = 24;
   private static final int CHUNK_COUNT = 21;
 
   private final UploadScheduler<Integer> scheduler = new UploadScheduler<>(2 * CHUNK_SIZE);

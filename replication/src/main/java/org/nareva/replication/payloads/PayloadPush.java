@@ -139,7 +139,7 @@ final class PayloadPush {
     for (; continueOrStop(peer); isNew = false) {
       try {
         sendChunks(peer, isNew ? 0 : fetchStoredLength(peer));
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         LOGGER.debug("pushing {} failed", blob.getId(), e);
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }

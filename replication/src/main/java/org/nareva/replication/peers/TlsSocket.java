@@ -28,7 +28,7 @@ final class TlsSocket {
   /** Exceeds a TLS record's size, encrypted or not. */
   private static final int RECORD_BUFFER_SIZE = 20 << 10;
 
-  private static final int SOCKET_BUFFER_SIZE = 320 << 10;
+  private static final int SOCKET_BUFFER_SIZE = 304 << 10;
 
   private final SocketChannel socket;
   private final SSLEngine engine;
