@@ -155,7 +155,7 @@ public final class JvmCommand {
   private static List<String> createRegionalOptions(int carrierCount) {
     List<String> options = new ArrayList<>();
     // The serial collector otherwise gives a third of the heap limit to short-lived objects.
-    options.add("-Xmn24m");
+    options.add("-Xmn16m");
     options.add(createCarrierOption(carrierCount));
     if (IS_LINUX) {
       options.add("-XX:+UseTransparentHugePages");
@@ -231,7 +231,7 @@ public final class JvmCommand {
           (160 + 2L * nodeCount) * MIB
               + countBusyNodes(nodeCount) * 13L * vectorSize
               + SiteProcess.computePrecomputationSize(nodeCount, dimension);
-      case REGION -> nodeCount * (128 * MIB + 2 * vectorSize);
+      case REGION -> nodeCount * (104 * MIB + vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;
     };

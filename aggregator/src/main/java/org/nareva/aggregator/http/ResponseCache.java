@@ -14,7 +14,7 @@ import org.nareva.storage.DurableFiles;
 
 /** Keeps large computed responses on disk, so that their slow readers hold no heap. */
 final class ResponseCache implements AutoCloseable {
-  private static final long CAPACITY = 64 << 20;
+  private static final long CAPACITY = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final FileCache cache;

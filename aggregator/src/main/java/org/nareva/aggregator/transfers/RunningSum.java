@@ -62,8 +62,8 @@ public final class RunningSum {
     }
   }
 
-  /** Returns the masked sum of a sealed round, checked against the signed fingerprints. */
-  private int[] getTotal(Round round) throws IOException, InterruptedException {
+  /** Returns the masked sum of a sealed round, checked against the signed fingerprints. The next round overwrites it. */
+  public int[] getTotal(Round round) throws IOException, InterruptedException {
     Rounds.requireSealed(round, round.getNumber());
     int[] total = addMissing(round);
     RoundSpec spec = replica.getSpec(round.getSpec());

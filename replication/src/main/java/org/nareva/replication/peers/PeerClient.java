@@ -26,7 +26,7 @@ public final class PeerClient {
    */
   static final int BULK_CONNECTION_COUNT = 4;
 
-  private static final int MAX_BULK_CALLS = 16;
+  private static final int MAX_BULK_CALLS = 12;
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(10);
   private static final long RESPONSIVE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
