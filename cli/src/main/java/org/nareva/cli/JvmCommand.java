@@ -23,7 +23,7 @@ import org.nareva.transport.EventLoops;
  */
 public final class JvmCommand {
   private static final long MIB = 1 << 20;
-  private static final int MAX_REGIONAL_CARRIER_COUNT = 2;
+  private static final int MAX_REGIONAL_CARRIER_COUNT = 4;
   private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
   private static final int NODES_PER_IO_THREAD = 20;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");

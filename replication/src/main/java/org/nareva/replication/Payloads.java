@@ -21,10 +21,13 @@ public interface Payloads {
   PayloadWriter openWriter(BlobId id) throws IOException;
 
   /**
-   * As {@link #openWriter}, on any replica, for an uploader that sends the payload to each of them.
-   * The leader pushes only what a follower lacks at the end, and never blocks a write.
+   * As {@link #openWriter}, for a payload that is never served: once it is unused, a later upload
+   * overwrites its file, even while that is open.
+   *
+   * @param isDirect whether the uploader sends the payload to every replica. The leader then pushes
+   *     only what a follower lacks at the end, and never blocks a write.
    */
-  PayloadWriter openDirectWriter(BlobId id) throws IOException;
+  PayloadWriter openUpload(BlobId id, boolean isDirect) throws IOException;
 
   /** Extends the local prefix to the longest among a majority, and returns its length. */
   long fetchLongestPrefix(BlobId id) throws IOException;

@@ -112,11 +112,11 @@ class PayloadCopiesTest {
     try (TestCluster cluster = TestCluster.start(directory, 3, COPY_DELAY)) {
       Node leader = cluster.commit(TestState.formatCommand("reserve", ID));
       for (Node node : cluster.getOthers(leader)) {
-        try (PayloadWriter copy = node.getPayloads().openDirectWriter(ID)) {
+        try (PayloadWriter copy = node.getPayloads().openUpload(ID, /* isDirect= */ true)) {
           copy.write(ByteBuffer.wrap(CONTENT, 0, copiedLength));
         }
       }
-      try (PayloadWriter writer = leader.getPayloads().openDirectWriter(ID)) {
+      try (PayloadWriter writer = leader.getPayloads().openUpload(ID, /* isDirect= */ true)) {
         writer.write(ByteBuffer.wrap(CONTENT));
         writer.finish();
         leader.propose(USE_COMMAND, ID).get();

@@ -1,8 +1,8 @@
 package org.nareva.transport;
 
+import java.util.Set;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
-import java.util.Set;
 import org.nareva.protocol.config.Role;
 
 /**
@@ -17,8 +17,9 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   static final int FLOW_CONTROL_WINDOW = 1 << 20;
 
   /**
-   * A region buffers a window for each upload that is paused, or waits for a disk or a follower. Its
-   * sites share this size, within the two limits. The smaller one allows 40 Mbit/s at a round trip of 30 ms.
+   * A region buffers a window for each upload that is paused, or waits for a disk or a follower.
+   * Its sites share this size, within the two limits. The smaller one allows 40 Mbit/s at a round
+   * trip of 30 ms.
    */
   private static final int TOTAL_REGIONAL_WINDOW = 32 << 20;
 

@@ -62,7 +62,10 @@ public final class RunningSum {
     }
   }
 
-  /** Returns the masked sum of a sealed round, checked against the signed fingerprints. The next round overwrites it. */
+  /**
+   * Returns the masked sum of a sealed round, checked against the signed fingerprints. The next
+   * round overwrites it.
+   */
   public int[] getTotal(Round round) throws IOException, InterruptedException {
     Rounds.requireSealed(round, round.getNumber());
     int[] total = addMissing(round);

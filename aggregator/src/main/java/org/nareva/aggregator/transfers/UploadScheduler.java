@@ -9,52 +9,61 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Pauses fast uploads so that only a few dozen run at once. With equal shares of the
- * leader's link, a large region's uploads would all end together: slow sites would wait behind
- * their verification, and a failover would have to copy every prefix.
+ * Lets only a few dozen fast uploads run at once. With equal shares of the leader's link, a large
+ * region's uploads would all end together: their verifications would follow the last byte, and a
+ * failover would have to copy every one.
  *
- * <p>An upload is paused only while it could still end within {@link #TARGET_DURATION} at a rate
- * that it has shown. So a slow link is never paused. Thread-safe; reads no clock.
+ * <p>With equal shares, every link would also look slow. So each upload first takes a slot to show
+ * its rate. A slow one then runs without a slot, and a fast one waits for its turn. Thread-safe;
+ * reads no clock.
  */
 final class UploadScheduler<T> {
-  /** The windows of the uploads with a slot: about 250 MB/s at a round trip of 30 ms. */
-  private static final int TOTAL_SLOT_SIZE = 12 << 20;
+  /** The windows of the uploads with a slot: about 140 MB/s at a round trip of 30 ms. */
+  private static final int TOTAL_SLOT_SIZE = 7 << 20;
 
-  static final Duration TARGET_DURATION = Duration.ofSeconds(4);
+  /** 12 Mbit/s. */
+  private static final double SLOW_NANOS_PER_BYTE = 1e9 / 1.5e6;
+
+  private static final int MAX_SAMPLE_SIZE = 768 << 10;
+
+  /** These two bound the cost of the slots where the sites' own links are the bottleneck. */
+  static final Duration MAX_START_DELAY = Duration.ofMillis(1500);
+
+  static final Duration MAX_PAUSE = Duration.ofSeconds(6);
 
   /** An upload that delivers nothing for this long loses its slot. */
-  static final Duration SLOT_TIMEOUT = Duration.ofMillis(400);
+  private static final Duration SLOT_TIMEOUT = Duration.ofMillis(700);
 
   private static final class Progress {
-    long deadlineNanos;
-    long resumeNanos;
-    long sizeSinceResume;
+    long sampleStartNanos;
+    long sampleSize;
+    boolean isFast;
   }
 
   private final int windowSize;
   private final Map<T, Progress> progressByUpload = new HashMap<>();
   private final Map<T, Long> slotExpiryNanos = new HashMap<>();
 
-  /** When each paused upload must resume, in the order of pausing. */
-  private final Map<T, Long> pauseEndNanos = new LinkedHashMap<>();
+  // When each waiting upload runs even without a slot, in the order of arrival.
+  private final Map<T, Long> unmeasured = new LinkedHashMap<>();
+  private final Map<T, Long> paused = new LinkedHashMap<>();
 
   /** Up to {@code windowSize} bytes of an upload may be buffered, so they show no rate. */
   UploadScheduler(int windowSize) {
     this.windowSize = windowSize;
   }
 
-  /** A resumed upload gets only {@code remainingFraction} of the target duration. */
-  synchronized void addUpload(T upload, double remainingFraction, long startNanos) {
-    var progress = new Progress();
-    progress.deadlineNanos = startNanos + (long) (TARGET_DURATION.toNanos() * remainingFraction);
-    progress.resumeNanos = startNanos;
-    progressByUpload.put(upload, progress);
+  /** The upload waits until {@link #resumeUploads} returns it. */
+  synchronized void addUpload(T upload, long nowNanos) {
+    progressByUpload.put(upload, new Progress());
+    unmeasured.put(upload, nowNanos + MAX_START_DELAY.toNanos());
   }
 
   synchronized void removeUpload(T upload) {
     progressByUpload.remove(upload);
     slotExpiryNanos.remove(upload);
-    pauseEndNanos.remove(upload);
+    unmeasured.remove(upload);
+    paused.remove(upload);
   }
 
   /** Returns whether {@code upload} continues. If not, {@link #resumeUploads} returns it later. */
@@ -64,46 +73,51 @@ final class UploadScheduler<T> {
       removeUpload(upload);
       return true;
     }
-    progress.sizeSinceResume += chunkSize;
-    if (slotExpiryNanos.replace(upload, nowNanos + SLOT_TIMEOUT.toNanos()) != null
-        || progress.sizeSinceResume <= windowSize) {
+    slotExpiryNanos.replace(upload, nowNanos + SLOT_TIMEOUT.toNanos());
+    progress.sampleSize += chunkSize;
+    if (progress.isFast || progress.sampleSize <= 0) {
       return true;
     }
-    double nanosPerByte =
-        (double) (nowNanos - progress.resumeNanos) / (progress.sizeSinceResume - windowSize);
-    double slackNanos = (progress.deadlineNanos - nowNanos) - remainingSize * nanosPerByte;
-    if (slackNanos > 0) {
-      pauseEndNanos.put(upload, nowNanos + (long) slackNanos);
+    double nanosPerByte = (double) (nowNanos - progress.sampleStartNanos) / progress.sampleSize;
+    if (nanosPerByte < SLOW_NANOS_PER_BYTE) {
+      progress.isFast = true;
+      slotExpiryNanos.remove(upload);
+      paused.put(upload, nowNanos + MAX_PAUSE.toNanos());
+    } else if (progress.sampleSize >= MAX_SAMPLE_SIZE) {
+      // It may have been the leader that was slow, so the next sample can still pause it.
+      slotExpiryNanos.remove(upload);
+      startSample(progress, nowNanos);
     }
-    return slackNanos <= 0;
+    return !progress.isFast;
   }
 
-  /** Returns the paused uploads that get a slot, or that have no slack left. */
+  /** Returns the waiting uploads that get a slot, or that may wait no longer. */
   synchronized List<T> resumeUploads(long nowNanos) {
-    if (pauseEndNanos.isEmpty()) {
-      return List.of();
-    }
     slotExpiryNanos.values().removeIf(expiryNanos -> nowNanos - expiryNanos >= 0);
     List<T> resumed = new ArrayList<>();
-    pauseEndNanos.forEach(
-        (upload, endNanos) -> {
-          if (slotExpiryNanos.size() < TOTAL_SLOT_SIZE / windowSize) {
-            slotExpiryNanos.put(upload, nowNanos + SLOT_TIMEOUT.toNanos());
-            resumed.add(upload);
-          } else if (nowNanos - endNanos >= 0) {
-            resumed.add(upload);
-          }
-        });
-    for (T upload : resumed) {
-      pauseEndNanos.remove(upload);
-      Progress progress = Objects.requireNonNull(progressByUpload.get(upload));
-      progress.resumeNanos = nowNanos;
-      progress.sizeSinceResume = 0;
+    for (Map<T, Long> queue : List.of(unmeasured, paused)) {
+      queue.forEach(
+          (upload, endNanos) -> {
+            if (slotExpiryNanos.size() < TOTAL_SLOT_SIZE / windowSize) {
+              slotExpiryNanos.put(upload, nowNanos + SLOT_TIMEOUT.toNanos());
+              resumed.add(upload);
+            } else if (nowNanos - endNanos >= 0) {
+              resumed.add(upload);
+            }
+          });
+      resumed.forEach(queue::remove);
     }
+    resumed.forEach(
+        upload -> startSample(Objects.requireNonNull(progressByUpload.get(upload)), nowNanos));
     return resumed;
   }
 
-  synchronized boolean hasPausedUploads() {
-    return !pauseEndNanos.isEmpty();
+  private void startSample(Progress progress, long nowNanos) {
+    progress.sampleStartNanos = nowNanos;
+    progress.sampleSize = -windowSize;
+  }
+
+  synchronized boolean hasWaitingUploads() {
+    return !unmeasured.isEmpty() || !paused.isEmpty();
   }
 }

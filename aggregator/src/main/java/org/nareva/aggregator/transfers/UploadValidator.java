@@ -35,6 +35,9 @@ final class UploadValidator {
   /** A summary's verification mostly waits for the key holders. */
   private static final int NATIONAL_PERMIT_COUNT = 32;
 
+  /** With the running sum, this leaves one of four carrier threads to calls and chunks. */
+  private static final int REGIONAL_PERMIT_COUNT = 2;
+
   /** Bounds the buffers and share bundles in memory, whatever the number of children. */
   private final Semaphore verificationPermits;
 
@@ -46,9 +49,7 @@ final class UploadValidator {
     this.role = role;
     verificationPermits =
         new Semaphore(
-            replica.tier == Tier.NATIONAL
-                ? NATIONAL_PERMIT_COUNT
-                : Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
+            replica.tier == Tier.NATIONAL ? NATIONAL_PERMIT_COUNT : REGIONAL_PERMIT_COUNT);
   }
 
   Reservation reserveOffer(String childId, Offer offer) throws IOException, InterruptedException {

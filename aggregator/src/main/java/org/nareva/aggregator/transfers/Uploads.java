@@ -29,7 +29,6 @@ import org.nareva.protocol.v1.UploadChunk;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.PayloadWriter;
-import org.nareva.replication.Payloads;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Refusals;
 import org.nareva.transport.ServerLimits;
@@ -73,8 +72,7 @@ final class Uploads {
     this.replica = replica;
     this.validator = validator;
     this.activityListener = activityListener;
-    scheduler =
-        new UploadScheduler<>(ServerLimits.getFlowControlWindow(replica.config));
+    scheduler = new UploadScheduler<>(ServerLimits.getFlowControlWindow(replica.config));
   }
 
   /** A copy is only stored, so that the leader need not push it. Its receipt is empty. */
@@ -88,7 +86,12 @@ final class Uploads {
     if (previous != null) {
       previous.sendRefusal(new RefusedException(Reason.BUSY, "superseded by a newer upload"));
     }
-    stream.response.request(1);
+    if (replica.tier == Tier.REGIONAL) {
+      scheduler.addUpload(stream, System.nanoTime());
+      resumeUploads();
+    } else {
+      stream.response.request(1);
+    }
     return stream;
   }
 
@@ -123,7 +126,7 @@ final class Uploads {
         }
         openStreams.forEach(stream -> stream.runStep(stream::requireUseful));
         resumeUploads();
-        change.await(scheduler.hasPausedUploads() ? PAUSE_CHECK_INTERVAL : IDLE_CHECK_INTERVAL);
+        change.await(scheduler.hasWaitingUploads() ? PAUSE_CHECK_INTERVAL : IDLE_CHECK_INTERVAL);
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("nothing interrupts the upload monitor", e);
@@ -143,8 +146,7 @@ final class Uploads {
     private final boolean isCopy;
     private final AtomicBoolean ended = new AtomicBoolean();
     private volatile @Nullable OpenUpload upload;
-    private final long startNanos = System.nanoTime();
-    private volatile long lastChunkNanos = startNanos;
+    private volatile long lastChunkNanos = System.nanoTime();
     private volatile boolean isFinishing;
     private long nextOffset;
 
@@ -169,7 +171,8 @@ final class Uploads {
 
     @Override
     public void onError(Throwable cause) {
-      var _ = tryEnd();
+      ended.set(true);
+      releaseResources();
     }
 
     private void receiveChunk(UploadChunk chunk) throws IOException, InterruptedException {
@@ -182,16 +185,13 @@ final class Uploads {
         }
         upload = openUpload(chunk.getRound());
         nextOffset = chunk.getOffset();
-        if (replica.tier == Tier.REGIONAL) {
-          scheduler.addUpload(this, 1 - (double) nextOffset / upload.getSize(), startNanos);
-        }
         if (ended.get()) {
           releaseResources();
         }
       }
       boolean isReplicated = writeChunk(upload, chunk);
       long size = upload.getSize();
-      if (!isCopy) {
+      if (replica.group.isLeader()) {
         replica.listener.accept(
             new AggregatorEvent.UploadProgressed(chunk.getRound(), childId, nextOffset, size));
       }
@@ -232,11 +232,10 @@ final class Uploads {
         throw new RefusedException(Reason.NOT_RESERVED, childId + " has no reservation");
       }
       BlobId id = Blobs.toId(child.getOffer().getPayload());
-      Payloads payloads = replica.getPayloads();
       return new OpenUpload(
           round,
           child,
-          replica.tier == Tier.NATIONAL ? payloads.openDirectWriter(id) : payloads.openWriter(id));
+          replica.getPayloads().openUpload(id, /* isDirect= */ replica.tier == Tier.NATIONAL));
     }
 
     private boolean hasOffer(long number) {

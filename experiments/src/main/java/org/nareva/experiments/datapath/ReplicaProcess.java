@@ -178,7 +178,7 @@ final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
       this.offer = offer;
       this.response = response;
       id = Blobs.toId(offer.getPayload());
-      writer = groups.get(setup.index()).getPayloads().openWriter(id);
+      writer = groups.get(setup.index()).getPayloads().openUpload(id, /* isDirect= */ false);
     }
 
     @Override

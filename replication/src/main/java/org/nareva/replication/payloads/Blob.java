@@ -45,6 +45,7 @@ final class Blob {
   private final BlobId id;
   private final Path prefixFile;
   private final Path completeFile;
+  private final SpareFiles spares;
   private final Consumer<IOException> writeFailureHandler;
 
   /** Held across fsyncs and whole-file hashing, so that this object's monitor is not. */
@@ -53,6 +54,10 @@ final class Blob {
   /** Lets one thread at a time fetch this payload. */
   final ReentrantLock fetchLock = new ReentrantLock();
 
+  /** Whether its file comes from the {@link SpareFiles} and returns to them. */
+  volatile boolean isRecyclable;
+
+  private boolean hasTrailer;
   private volatile long length;
   private volatile boolean complete;
   private volatile long lastAppendNanos = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
@@ -74,15 +79,24 @@ final class Blob {
   /** The complete file's modification time when it last matched its hash. */
   private volatile @Nullable FileTime verifiedTime;
 
-  Blob(BlobId id, Path prefixFile, Path completeFile, Consumer<IOException> writeFailureHandler) {
+  Blob(
+      BlobId id,
+      Path prefixFile,
+      Path completeFile,
+      SpareFiles spares,
+      Consumer<IOException> writeFailureHandler) {
     this.id = id;
+    this.spares = spares;
     this.prefixFile = prefixFile;
     this.completeFile = completeFile;
     this.writeFailureHandler = writeFailureHandler;
     complete = Files.exists(completeFile);
     // An old prefix of the full size loses its last byte, whose append then checks the hash.
     length =
-        complete ? id.size() : Math.min(prefixFile.toFile().length(), Math.max(0, id.size() - 1));
+        complete
+            ? id.size()
+            : Math.clamp(
+                SpareFiles.readLength(prefixFile, id.size()), 0, Math.max(0, id.size() - 1));
     verifier = new PrefixVerifier(prefixFile, length);
   }
 
@@ -162,14 +176,23 @@ final class Blob {
   /** Returns false if the file has lost a part of the prefix. */
   private boolean writePrefix(ByteBuffer data) throws IOException {
     if (appendChannel == null) {
+      hasTrailer = isRecyclable && length == 0 && spares.moveFileTo(prefixFile, id.size());
       appendChannel = FileChannel.open(prefixFile, CREATE, WRITE);
-      appendChannel.truncate(length);
+      if (!hasTrailer) {
+        appendChannel.truncate(length);
+      }
     }
     if (appendChannel.size() < length) {
       return false;
     }
-    for (long position = length; data.hasRemaining(); ) {
+    long position = length;
+    while (data.hasRemaining()) {
       position += appendChannel.write(data, position);
+    }
+    if (hasTrailer && position < id.size()) {
+      SpareFiles.writeLength(appendChannel, id.size(), position);
+    } else if (hasTrailer) {
+      appendChannel.truncate(position);
     }
     return true;
   }
@@ -337,7 +360,15 @@ final class Blob {
     Files.deleteIfExists(prefixFile);
   }
 
-  synchronized void deleteFiles() throws IOException {
+  /** As {@link #deleteFiles}, for a file that is not known to be damaged. */
+  synchronized void recycleFiles() throws IOException {
+    if (isRecyclable && complete) {
+      spares.addFile(completeFile);
+    }
+    deleteFiles();
+  }
+
+  private synchronized void deleteFiles() throws IOException {
     complete = false;
     verifiedTime = null;
     deletePrefix();

@@ -38,6 +38,7 @@ public final class BlobStore {
 
   private final Path payloadDirectory;
   private final Path uploadDirectory;
+  private final SpareFiles spares;
   private final Consumer<IOException> writeFailureHandler;
   private final Map<BlobId, Slot> slots = new ConcurrentHashMap<>();
 
@@ -113,6 +114,7 @@ public final class BlobStore {
       throws IOException {
     payloadDirectory = dataDirectory.resolve("payloads");
     uploadDirectory = dataDirectory.resolve("uploads");
+    spares = new SpareFiles(uploadDirectory);
     this.writeFailureHandler = writeFailureHandler;
     for (Path directory : List.of(payloadDirectory, uploadDirectory)) {
       DurableFiles.createDirectories(directory);
@@ -160,6 +162,7 @@ public final class BlobStore {
             id,
             uploadDirectory.resolve(name),
             payloadDirectory.resolve(name),
+            spares,
             writeFailureHandler));
   }
 
@@ -263,13 +266,19 @@ public final class BlobStore {
     return unusedIds;
   }
 
+  boolean hasRecyclablePayloads() {
+    return List.copyOf(deletionCandidates).stream()
+        .map(slots::get)
+        .anyMatch(slot -> slot != null && slot.blob.isRecyclable && slot.blob.isComplete());
+  }
+
   /** Deletes the payload, unless it was pinned or leased after {@code sinceNanos}. */
   void deleteIfIdle(BlobId id, long sinceNanos) throws IOException {
     Slot slot = slots.get(id);
     if (slot != null) {
       synchronized (slot) {
         if (slot.isIdleSince(sinceNanos)) {
-          slot.blob.deleteFiles();
+          slot.blob.recycleFiles();
           slot.removed = true;
           slots.remove(id);
         }

@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.nareva.replication.Payloads;
 import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
@@ -22,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class PayloadMaintenance {
   private static final Logger LOGGER = LoggerFactory.getLogger(PayloadMaintenance.class);
   private static final Duration CATCH_UP_INTERVAL = Duration.ofMillis(100);
+  private static final Duration RECYCLING_INTERVAL = Duration.ofMillis(500);
   private static final Duration STEP_INTERVAL = Duration.ofSeconds(2);
   private static final Duration FALLBACK_RETRY_DELAY = Duration.ofSeconds(5);
 
@@ -67,23 +67,28 @@ public final class PayloadMaintenance {
       Thread.sleep(
           tryStep("catch-up", this::catchUp) ? CATCH_UP_INTERVAL : STEP_INTERVAL.dividedBy(2));
     }
-    repeatStep("repair", node::isReady, this::repairPayloads);
+    repeatStep("repair", this::repairPayloads);
   }
 
   /** Starts before the replica is ready, so that a full disk can free space for the catch-up. */
   public void runDeletion() throws InterruptedException {
-    repeatStep("deletion", node::hasAppliedMark, this::deleteUnused);
+    while (true) {
+      // The next round's uploads may start within a second of this round's end.
+      Thread.sleep(store.hasRecyclablePayloads() ? RECYCLING_INTERVAL : STEP_INTERVAL);
+      if (node.hasAppliedMark()) {
+        var _ = tryStep("deletion", this::deleteUnused);
+      }
+    }
   }
 
   public void runScrub() throws InterruptedException {
-    repeatStep("scrub", node::isReady, this::scrubPayloads);
+    repeatStep("scrub", this::scrubPayloads);
   }
 
-  private void repeatStep(String name, BooleanSupplier condition, Step step)
-      throws InterruptedException {
+  private void repeatStep(String name, Step step) throws InterruptedException {
     while (true) {
       Thread.sleep(STEP_INTERVAL);
-      if (condition.getAsBoolean()) {
+      if (node.isReady()) {
         var _ = tryStep(name, step);
       }
     }

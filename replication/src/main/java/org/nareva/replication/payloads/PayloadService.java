@@ -18,7 +18,8 @@ import org.nareva.storage.BlobId;
 
 /**
  * Both ends of the three payload calls. Each request starts with a payload id and an offset. A push
- * continues with a gap timeout, the origin and the data. As a handler, this class answers pushes.
+ * continues with a gap timeout, whether the file is recyclable, the origin and the data. As a
+ * handler, this class answers pushes.
  */
 public final class PayloadService implements PeerNetwork.Handler {
   /** A power of two, so that the page cache stores a chunk in one large page. */
@@ -46,14 +47,26 @@ public final class PayloadService implements PeerNetwork.Handler {
     }
   }
 
-  private record Push(BlobId id, long offset, Duration gapTimeout, Origin origin, ByteBuffer data) {
+  private record Push(
+      BlobId id,
+      long offset,
+      Duration gapTimeout,
+      boolean isRecyclable,
+      Origin origin,
+      ByteBuffer data) {
     static Push decode(ByteBuffer request) {
       return new Push(
           readBlobId(request),
           request.getLong(),
           Duration.ofNanos(request.getLong()),
+          request.get() != 0,
           Origin.read(request),
           request);
+    }
+
+    long appendTo(Blob blob) throws IOException {
+      blob.isRecyclable = isRecyclable;
+      return blob.append(offset, data, origin);
     }
 
     long getEnd() {
@@ -86,8 +99,9 @@ public final class PayloadService implements PeerNetwork.Handler {
    */
   static CompletableFuture<PayloadStatus> pushChunk(
       PeerClient peer, Blob blob, long offset, int size, Duration gapTimeout) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE + Long.BYTES);
+    ByteBuffer header = ByteBuffer.allocate(HEADER_SIZE + Long.BYTES + 1);
     header.put(createHeader(blob.getId(), offset)).putLong(gapTimeout.toNanos());
+    header.put((byte) (blob.isRecyclable ? 1 : 0));
     return peer.startBulkCall(
             PeerMethod.PUSH_PAYLOAD, () -> createPushRequest(header.array(), blob, offset, size))
         .thenApply(PayloadStatus::decode);
@@ -118,8 +132,7 @@ public final class PayloadService implements PeerNetwork.Handler {
           || !pin.getBlob().isContinuedBy(push.offset, push.origin)) {
         return null;
       }
-      return new PayloadStatus(pin.getBlob().append(push.offset, push.data, push.origin), false)
-          .encode();
+      return new PayloadStatus(push.appendTo(pin.getBlob()), false).encode();
     }
   }
 
@@ -132,7 +145,7 @@ public final class PayloadService implements PeerNetwork.Handler {
         return new PayloadStatus(blob.getLength(), true).encode();
       }
       blob.awaitLength(push.offset, push.gapTimeout);
-      blob.append(push.offset, push.data, push.origin);
+      push.appendTo(blob);
       boolean complete = blob.seal();
       return new PayloadStatus(blob.getLength(), complete).encode();
     }

@@ -67,15 +67,18 @@ public final class ReplicatedPayloads implements Payloads {
 
   @Override
   public PayloadWriter openWriter(BlobId id) throws IOException {
-    return openUpload(id, /* isDirect= */ false);
+    return startWriter(id, /* isDirect= */ false);
   }
 
   @Override
-  public PayloadWriter openDirectWriter(BlobId id) throws IOException {
-    return openUpload(id, /* isDirect= */ true);
+  public PayloadWriter openUpload(BlobId id, boolean isDirect) throws IOException {
+    try (BlobStore.Pin pin = store.acquirePin(id)) {
+      pin.getBlob().isRecyclable = true;
+      return startWriter(id, isDirect);
+    }
   }
 
-  private Upload openUpload(BlobId id, boolean isDirect) throws IOException {
+  private Upload startWriter(BlobId id, boolean isDirect) throws IOException {
     checkOpen();
     try (BlobStore.Pin pin = store.acquirePin(id)) {
       pin.extendLease(BlobStore.TRANSFER_LEASE);

@@ -13,10 +13,10 @@ public final class PeerLatency {
   private static final long MIN_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** A replaced peer gets no calls, so its estimate must not rule it out for ever. */
-  private static final long MAX_PEAK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_MEAN_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   private final Deque<Long> pendingStartNanos = new ArrayDeque<>();
-  private long peakNanos;
+  private long meanNanos;
   private @Nullable Long failureNanos;
 
   /** Returns whether moving to the other peer is worth sending partial copies again. */
@@ -31,19 +31,21 @@ public final class PeerLatency {
   synchronized void recordEnd(long startNanos, long nowNanos, boolean succeeded) {
     pendingStartNanos.remove(startNanos);
     if (succeeded) {
-      // A mean would hide a slow disk, since only a payload's last chunk is fsynced.
-      peakNanos = Math.clamp(nowNanos - startNanos, peakNanos - peakNanos / 16, MAX_PEAK_NANOS);
+      meanNanos = Math.min(MAX_MEAN_NANOS, meanNanos + (nowNanos - startNanos - meanNanos) / 16);
     } else {
       failureNanos = nowNanos;
     }
   }
 
-  /** Returns the recent peak, or the age of the oldest call in progress if that is greater. */
+  /**
+   * Returns the moving average, or a third of the oldest pending call's age if that is greater. So
+   * a slow fsync counts, and a TCP retransmission does not.
+   */
   synchronized long estimateNanos(long nowNanos) {
     if (failureNanos != null && nowNanos - failureNanos < FAILURE_VALIDITY_NANOS) {
       return UNAVAILABLE_NANOS;
     }
     return Math.max(
-        peakNanos, pendingStartNanos.isEmpty() ? 0 : nowNanos - pendingStartNanos.getFirst());
+        meanNanos, pendingStartNanos.isEmpty() ? 0 : (nowNanos - pendingStartNanos.getFirst()) / 3);
   }
 }

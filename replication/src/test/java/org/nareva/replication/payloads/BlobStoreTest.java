@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.TestCluster;
@@ -108,6 +111,34 @@ class BlobStoreTest {
 
     assertThatThrownBy(() -> copy.append(500, ByteBuffer.wrap(content, 500, 500), origin))
         .isInstanceOf(CorruptPayloadException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, true", "1000, true", "1100, true", "900, false", "1100, false"})
+  void uploadOverwritesADeletedOneAndKeepsItsLengthAcrossARestart(int size, boolean restarts)
+      throws IOException {
+    var store = new BlobStore(directory, writeFailures::add);
+    BlobId oldId = store.put(output -> output.write(TestCluster.createContent(1, 1000)));
+    try (BlobStore.Pin pin = store.acquirePin(oldId)) {
+      pin.getBlob().isRecyclable = true;
+      Files.createLink(directory.resolve("old"), pin.getBlob().getFile());
+    }
+    store.endLease(oldId);
+    store.deleteIfIdle(oldId, System.nanoTime() + 1);
+    byte[] content = TestCluster.createContent(2, size);
+    Blob blob = store.acquirePin(BlobId.compute(content)).getBlob();
+    blob.isRecyclable = true;
+    blob.append(0, ByteBuffer.wrap(content, 0, 300));
+
+    if (restarts) {
+      blob = new BlobStore(directory, writeFailures::add).acquirePin(blob.getId()).getBlob();
+    }
+    assertThat(blob.getLength()).isEqualTo(300);
+    blob.append(300, ByteBuffer.wrap(content, 300, size - 300));
+
+    assertThat(blob.seal()).isTrue();
+    assertThat(blob.getFile()).hasBinaryContent(content);
+    assertThat(Files.isSameFile(blob.getFile(), directory.resolve("old"))).isTrue();
   }
 
   @Test

@@ -26,26 +26,28 @@ class PeerLatencyTest {
     target.recordStart(0);
     IntStream.range(0, 100).forEach(_ -> recordCall(target, 2, true));
 
-    assertThat(isReplacedAt(250)).isFalse();
-    assertThat(isReplacedAt(350)).isTrue();
+    assertThat(isReplacedAt(800)).isFalse();
+    assertThat(isReplacedAt(1000)).isTrue();
   }
 
   @Test
-  void keepsATargetIfEveryFollowerIsSlow() {
-    recordCall(other, 500, true);
-    recordCall(target, 900, true);
+  void replacesASlowTargetUnlessEveryFollowerIsSlow() {
+    IntStream.range(0, 100).forEach(_ -> recordCall(target, 500, true));
+    assertThat(isReplacedAt(0)).isTrue();
+
+    IntStream.range(0, 100).forEach(_ -> recordCall(other, 300, true));
 
     assertThat(isReplacedAt(0)).isFalse();
   }
 
   @Test
   void returnsToAFormerlySlowFollowerAfterAFailureOrALongStall() {
-    recordCall(other, 9000, true);
+    recordCall(other, 20_000, true);
     recordCall(target, 1, false);
     assertThat(isReplacedAt(0)).isTrue();
 
     target.recordStart(0);
     assertThat(isReplacedAt(2000)).isFalse();
-    assertThat(isReplacedAt(2400)).isTrue();
+    assertThat(isReplacedAt(5200)).isTrue();
   }
 }
