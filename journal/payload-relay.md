@@ -1,5 +1,7 @@
 # Leader fan-out, a chain, or alternating relays
 
+[data-path.md](data-path.md) replaced the relays.
+
 ## Problem
 
 In `main.json` the 133-site region's leader received 1.5 GB and sent 3 GB in each round, and that bounded the round.
