@@ -43,7 +43,7 @@ final class Delivery {
     }
     Reservation reservation =
         ReplicaCall.callUnary(
-            leader, AggregatorGrpc.getReserveMethod(), offer, Duration.ZERO, RESERVE_TIMEOUT);
+            leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
     Receipt receipt =
         reservation.hasReceipt()
             ? reservation.getReceipt()

@@ -133,7 +133,7 @@ public final class GroupClient implements Upstream {
    */
   public SpendRecord getSpend(String siteId, Duration timeout) throws InterruptedException {
     SpendRequest request = SpendRequest.newBuilder().setSiteId(siteId).build();
-    return callLeader(AggregatorGrpc.getGetSpendMethod(), request, Duration.ZERO, timeout);
+    return callLeader(AggregatorGrpc.getGetSpendMethod(), request, timeout);
   }
 
   /**
@@ -143,12 +143,12 @@ public final class GroupClient implements Upstream {
    */
   public HeaderBatchReply recordHeaders(HeaderBatch batch, Duration timeout)
       throws InterruptedException {
-    return callLeader(AggregatorGrpc.getRecordHeadersMethod(), batch, Duration.ZERO, timeout);
+    return callLeader(AggregatorGrpc.getRecordHeadersMethod(), batch, timeout);
   }
 
   /** Returns once the national leader has offered {@code batch} to the key holders. */
   public void forwardShares(ShareBatch batch) throws InterruptedException {
-    callLeader(AggregatorGrpc.getForwardSharesMethod(), batch, Duration.ZERO, Operation.NO_TIMEOUT);
+    callLeader(AggregatorGrpc.getForwardSharesMethod(), batch, Operation.NO_TIMEOUT);
   }
 
   @Override
@@ -249,7 +249,6 @@ public final class GroupClient implements Upstream {
                 target,
                 AggregatorGrpc.getGetVersionChainMethod(),
                 request,
-                Duration.ZERO,
                 operation.limitTimeout(UNARY_TIMEOUT)));
   }
 
@@ -259,7 +258,7 @@ public final class GroupClient implements Upstream {
    * @throws UnavailableException if it is not confirmed within {@code timeout}
    */
   public void control(ControlRequest request, Duration timeout) throws InterruptedException {
-    callLeader(AggregatorGrpc.getControlMethod(), request, Duration.ZERO, timeout);
+    callLeader(AggregatorGrpc.getControlMethod(), request, timeout);
   }
 
   /**
@@ -294,7 +293,8 @@ public final class GroupClient implements Upstream {
    */
   public <Q, R> R callLeader(MethodDescriptor<Q, R> method, Q request, Duration timeout)
       throws InterruptedException {
-    return callLeader(method, request, Duration.ZERO, timeout);
+    Operation operation = createOperation(String.valueOf(method.getBareMethodName()), timeout);
+    return operation.callLeader(target -> ReplicaCall.callUnary(target, method, request, operation.limitTimeout(UNARY_TIMEOUT)));
   }
 
   /** Returns whether the leader answers within {@code timeout}, on any route. */
@@ -349,7 +349,7 @@ public final class GroupClient implements Upstream {
       throws StatusException, InterruptedException {
     SignedVersion signed =
         ReplicaCall.callUnary(
-                target, method, request, Duration.ZERO, operation.limitTimeout(UNARY_TIMEOUT))
+                target, method, request, operation.limitTimeout(UNARY_TIMEOUT))
             .getVersion();
     if (signed.getRosterVersion() > rosters.getVersion()) {
       rosters.fetchRoster(target.replica(), operation.limitTimeout(UNARY_TIMEOUT));
@@ -365,15 +365,7 @@ public final class GroupClient implements Upstream {
     throw Status.DATA_LOSS.withDescription(failure).asException();
   }
 
-  private <Q, R> R callLeader(
-      MethodDescriptor<Q, R> method, Q request, Duration expectedDelay, Duration timeout)
-      throws InterruptedException {
-    Operation operation = createOperation(String.valueOf(method.getBareMethodName()), timeout);
-    return operation.callLeader(
-        target ->
-            ReplicaCall.callUnary(
-                target, method, request, expectedDelay, operation.limitTimeout(UNARY_TIMEOUT)));
-  }
+  
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;

@@ -1,6 +1,5 @@
 package org.nareva.client;
 
-import com.google.common.collect.Comparators;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -62,17 +61,17 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     call.request(BUFFERED_RESPONSE_COUNT);
   }
 
-  /** Makes a unary call whose answer is overdue after {@code expectedDelay}. */
+  
   static <Q, R> R callUnary(
       Target target,
       MethodDescriptor<Q, R> method,
       Q request,
-      Duration expectedDelay,
+      
       Duration timeout)
       throws StatusException, InterruptedException {
     try (var call = new ReplicaCall<>(target, method, timeout)) {
       call.sendOnlyRequest(request);
-      return call.receiveOnlyResponse(expectedDelay);
+      return call.receiveOnlyResponse();
     }
   }
 
@@ -83,7 +82,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
 
   /** Sends {@code request} once flow control allows. Returns false if the call has ended. */
   boolean sendRequest(Q request) throws StatusException, InterruptedException {
-    waitUntil(() -> completion != null || call.isReady(), Duration.ZERO);
+    waitUntil(() -> completion != null || call.isReady());
     if (completion != null) {
       return false;
     }
@@ -107,7 +106,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
 
   /** Returns the next response of a stream, or null at its successful end. */
   @Nullable R receiveResponse() throws StatusException, InterruptedException {
-    waitUntil(this::canReceive, Duration.ZERO);
+    waitUntil(this::canReceive);
     R response = responses.poll();
     if (response == null) {
       checkCompletion();
@@ -117,8 +116,8 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     return response;
   }
 
-  R receiveOnlyResponse(Duration expectedDelay) throws StatusException, InterruptedException {
-    waitUntil(() -> completion != null, expectedDelay);
+  R receiveOnlyResponse() throws StatusException, InterruptedException {
+    waitUntil(() -> completion != null);
     checkCompletion();
     R response = responses.poll();
     if (response == null) {
@@ -141,7 +140,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     }
   }
 
-  private void waitUntil(BooleanSupplier condition, Duration expectedDelay)
+  private void waitUntil(BooleanSupplier condition)
       throws StatusException, InterruptedException {
     LeaderTracker tracker = target.tracker();
     long startNanos = System.nanoTime();
@@ -151,7 +150,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
                 || (tracker.hasSuccessor(target.replica(), target.term())
                     && System.nanoTime() - startNanos >= target.successorGrace().toNanos());
     Duration timeout =
-        Comparators.max(expectedDelay.plus(LeaderTracker.PROBE_INTERVAL), MIN_PROBE_DELAY);
+        MIN_PROBE_DELAY;
     while (true) {
       tracker.waitUntil(() -> condition.getAsBoolean() || isSuperseded.getAsBoolean(), timeout);
       if (condition.getAsBoolean()) {

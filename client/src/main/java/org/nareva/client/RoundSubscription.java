@@ -27,6 +27,9 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private static final Logger LOGGER = LoggerFactory.getLogger(RoundSubscription.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  /** From this long before an opening is due until this long after, a site is not idle. */
+  private static final Duration WAKE_WINDOW = Duration.ofSeconds(5);
+
   private final NodeConfig config;
   private final boolean isSite;
   private final Upstream upstream;
@@ -38,7 +41,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private long openedAtNanos;
   private long answeredAtNanos;
   private ChildReport report = ChildReport.getDefaultInstance();
-  private boolean wasIdle;
+  private long viewChangedAtNanos;
+private Duration lastInterval = Duration.ZERO;
   private volatile boolean hasNewReport;
 
   public RoundSubscription(NodeConfig config, Upstream upstream, Runnable onViewChange) {
@@ -126,8 +130,13 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   @Override
   public synchronized ChildReport takeReport() {
     hasNewReport = false;
-    long intervalMillis =
-        isSite ? chooseSiteIntervalMillis() : Schedule.REGION_HEARTBEAT_INTERVAL.toMillis();
+    Duration interval = selectInterval();
+    long intervalMillis = interval.toMillis();
+    if (interval.equals(Schedule.IDLE_HEARTBEAT_INTERVAL) && !interval.equals(lastInterval)) {
+      // Sites finish together, and their leader must keep hearing some of them.
+      intervalMillis = ThreadLocalRandom.current().nextLong(intervalMillis);
+    }
+    lastInterval = interval;
     return report.toBuilder()
         .setSoftwareVersion(SoftwareVersion.CURRENT)
         .setIntervalMillis((int) Math.max(1, intervalMillis))
@@ -154,26 +163,28 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
           answeredAtNanos
               - TimeUnit.MILLISECONDS.toNanos(
                   Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
-      hasNewReport |= wasIdle;
+      
       view = next;
     } else {
       view = next.getSpec().isEmpty() ? next.toBuilder().setSpec(view.getSpec()).build() : next;
     }
-    notifyAll();
+    viewChangedAtNanos = answeredAtNanos;
+hasNewReport |= selectInterval().compareTo(lastInterval) < 0;
+notifyAll();
     onViewChange.run();
   }
 
-  /** The first idle interval is random, so that the leader keeps hearing some site. */
-  private long chooseSiteIntervalMillis() {
-    boolean wasDue = !wasIdle;
-    wasIdle =
-        view.getRound() <= report.getFinishedRound()
-            || view.getPhaseValue() > Phase.PHASE_COLLECTING_VALUE;
-    if (!wasIdle) {
-      return config.getRoster().getSettings().schedule().getHeartbeatInterval().toMillis();
+  private Duration selectInterval() {
+    if (!isSite || view.getRound() == 0) {
+      return Schedule.STANDBY_HEARTBEAT_INTERVAL;
     }
-    long idleMillis = Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis();
-    return wasDue ? ThreadLocalRandom.current().nextLong(idleMillis) : idleMillis;
+    Schedule schedule = config.getRoster().getSettings().schedule();
+    if (view.getPhaseValue() <= Phase.PHASE_COLLECTING_VALUE) {
+      return view.getRound() > report.getFinishedRound() ? schedule.getHeartbeatInterval() : Schedule.IDLE_HEARTBEAT_INTERVAL;
+    }
+    long now = System.nanoTime();
+    long overdueNanos = Math.min(now - openedAtNanos - schedule.period().toNanos(), now - viewChangedAtNanos);
+    return Math.abs(overdueNanos) < WAKE_WINDOW.toNanos() ? Schedule.STANDBY_HEARTBEAT_INTERVAL : Schedule.IDLE_HEARTBEAT_INTERVAL;
   }
 
   private void run() {

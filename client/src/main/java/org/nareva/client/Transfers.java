@@ -66,7 +66,7 @@ final class Transfers {
           }
         } while (open && file.getFilePointer() < size);
         call.finishRequests();
-        return call.receiveOnlyResponse(Duration.ZERO);
+        return call.receiveOnlyResponse();
       }
     }
   }
@@ -86,7 +86,7 @@ final class Transfers {
         chunk = PublishChunk.newBuilder().setData(UnsafeByteOperations.unsafeWrap(data)).build();
       }
       call.finishRequests();
-      return call.receiveOnlyResponse(Duration.ZERO);
+      return call.receiveOnlyResponse();
     }
   }
 

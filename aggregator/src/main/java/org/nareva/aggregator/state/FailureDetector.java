@@ -238,14 +238,12 @@ public final class FailureDetector {
     return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
   }
 
-  /** A subscribed child learns of the opening at once, and any other by its next heartbeat. */
+  /** A child that is cut off from this leader notices that only at its next heartbeat. */
   private void startRound(ChildState child) {
     child.delayNanos = 0;
     if (schedule.siteTimeout() != null
         || roundStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
-      long idleNanos =
-          child.isSubscribed ? 0 : Math.max(0, child.silentSinceNanos - roundStartNanos);
-      child.restartSilence(roundStartNanos + idleNanos);
+      child.restartSilence(roundStartNanos + Math.max(0, child.silentSinceNanos - roundStartNanos));
     }
   }
 
@@ -309,7 +307,7 @@ public final class FailureDetector {
 
   private Duration getInterval() {
     return tier == Tier.NATIONAL
-        ? Schedule.REGION_HEARTBEAT_INTERVAL
+        ? Schedule.STANDBY_HEARTBEAT_INTERVAL
         : schedule.getHeartbeatInterval();
   }
 }

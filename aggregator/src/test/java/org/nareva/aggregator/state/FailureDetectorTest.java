@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Silences;
@@ -139,21 +140,20 @@ class FailureDetectorTest {
     assertThat(findDecisionTime((_, _) -> false)).isEqualTo(60_000);
   }
 
-  @Test
-  void idleSiteIsNotSilentBeforeItsAnnouncedHeartbeatEvenUnderANewLeader() {
+  @ParameterizedTest @ValueSource(booleans = {false, true}) void idleSiteIsNotSilentBeforeItsAnnouncedHeartbeat(boolean hasNewLeader) {
     List<String> ids = List.of("idle", "other");
     var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
     detector.recordReport("idle", ChildReport.newBuilder().setIntervalMillis(4000).build(), 0);
     var successor = new FailureDetector(Tier.REGIONAL, schedule, 0);
     successor.inheritSilences(ids, detector.exportSilences(ids, 0));
+FailureDetector leader = hasNewLeader ? successor : detector;
     Round round = Round.newBuilder().setNumber(2).build();
 
     long millis = -250;
     do {
       millis += 250;
-      successor.recordActivity("other", millis * 1_000_000);
-    } while (successor
-        .classifyChildren(ids, round, schedule, new PolicyClock(millis * 1_000_000))
+      leader.recordActivity("other", millis * 1_000_000);
+    } while (leader.classifyChildren(ids, round, schedule, new PolicyClock(millis * 1_000_000))
         .silentIds()
         .isEmpty());
 

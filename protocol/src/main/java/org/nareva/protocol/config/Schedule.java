@@ -37,7 +37,8 @@ public record Schedule(
   /** The heartbeat interval of a site from which no release is due. */
   public static final Duration IDLE_HEARTBEAT_INTERVAL = Duration.ofSeconds(4);
 
-  public static final Duration REGION_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  /** The heartbeat interval of a region, and of a site that expects an opening. */
+public static final Duration STANDBY_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   /** One heartbeat interval, an outage of 2 s, and 1 s to reconnect. */
   private static final Duration MIN_DERIVED_SITE_TIMEOUT = Duration.ofMillis(3250);
