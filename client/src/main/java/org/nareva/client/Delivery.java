@@ -42,8 +42,7 @@ final class Delivery {
           .forEach(follower -> Thread.startVirtualThread(() -> sendCopy(leader, follower)));
     }
     Reservation reservation =
-        ReplicaCall.callUnary(
-            leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
+        ReplicaCall.callUnary(leader, AggregatorGrpc.getReserveMethod(), offer, RESERVE_TIMEOUT);
     Receipt receipt =
         reservation.hasReceipt()
             ? reservation.getReceipt()

@@ -294,7 +294,9 @@ public final class GroupClient implements Upstream {
   public <Q, R> R callLeader(MethodDescriptor<Q, R> method, Q request, Duration timeout)
       throws InterruptedException {
     Operation operation = createOperation(String.valueOf(method.getBareMethodName()), timeout);
-    return operation.callLeader(target -> ReplicaCall.callUnary(target, method, request, operation.limitTimeout(UNARY_TIMEOUT)));
+    return operation.callLeader(
+        target ->
+            ReplicaCall.callUnary(target, method, request, operation.limitTimeout(UNARY_TIMEOUT)));
   }
 
   /** Returns whether the leader answers within {@code timeout}, on any route. */
@@ -348,8 +350,7 @@ public final class GroupClient implements Upstream {
       Predicate<Version> isRequested)
       throws StatusException, InterruptedException {
     SignedVersion signed =
-        ReplicaCall.callUnary(
-                target, method, request, operation.limitTimeout(UNARY_TIMEOUT))
+        ReplicaCall.callUnary(target, method, request, operation.limitTimeout(UNARY_TIMEOUT))
             .getVersion();
     if (signed.getRosterVersion() > rosters.getVersion()) {
       rosters.fetchRoster(target.replica(), operation.limitTimeout(UNARY_TIMEOUT));
@@ -364,8 +365,6 @@ public final class GroupClient implements Upstream {
     }
     throw Status.DATA_LOSS.withDescription(failure).asException();
   }
-
-  
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;

@@ -61,13 +61,8 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     call.request(BUFFERED_RESPONSE_COUNT);
   }
 
-  
   static <Q, R> R callUnary(
-      Target target,
-      MethodDescriptor<Q, R> method,
-      Q request,
-      
-      Duration timeout)
+      Target target, MethodDescriptor<Q, R> method, Q request, Duration timeout)
       throws StatusException, InterruptedException {
     try (var call = new ReplicaCall<>(target, method, timeout)) {
       call.sendOnlyRequest(request);
@@ -140,8 +135,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
     }
   }
 
-  private void waitUntil(BooleanSupplier condition)
-      throws StatusException, InterruptedException {
+  private void waitUntil(BooleanSupplier condition) throws StatusException, InterruptedException {
     LeaderTracker tracker = target.tracker();
     long startNanos = System.nanoTime();
     BooleanSupplier isSuperseded =
@@ -149,8 +143,7 @@ final class ReplicaCall<Q, R> implements AutoCloseable {
             (!keepsRoute && tracker.hasBetterRoute(target.replica()))
                 || (tracker.hasSuccessor(target.replica(), target.term())
                     && System.nanoTime() - startNanos >= target.successorGrace().toNanos());
-    Duration timeout =
-        MIN_PROBE_DELAY;
+    Duration timeout = MIN_PROBE_DELAY;
     while (true) {
       tracker.waitUntil(() -> condition.getAsBoolean() || isSuperseded.getAsBoolean(), timeout);
       if (condition.getAsBoolean()) {

@@ -42,7 +42,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private long answeredAtNanos;
   private ChildReport report = ChildReport.getDefaultInstance();
   private long viewChangedAtNanos;
-private Duration lastInterval = Duration.ZERO;
+  private Duration lastInterval = Duration.ZERO;
   private volatile boolean hasNewReport;
 
   public RoundSubscription(NodeConfig config, Upstream upstream, Runnable onViewChange) {
@@ -163,14 +163,14 @@ private Duration lastInterval = Duration.ZERO;
           answeredAtNanos
               - TimeUnit.MILLISECONDS.toNanos(
                   Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
-      
+
       view = next;
     } else {
       view = next.getSpec().isEmpty() ? next.toBuilder().setSpec(view.getSpec()).build() : next;
     }
     viewChangedAtNanos = answeredAtNanos;
-hasNewReport |= selectInterval().compareTo(lastInterval) < 0;
-notifyAll();
+    hasNewReport |= selectInterval().compareTo(lastInterval) < 0;
+    notifyAll();
     onViewChange.run();
   }
 
@@ -180,11 +180,16 @@ notifyAll();
     }
     Schedule schedule = config.getRoster().getSettings().schedule();
     if (view.getPhaseValue() <= Phase.PHASE_COLLECTING_VALUE) {
-      return view.getRound() > report.getFinishedRound() ? schedule.getHeartbeatInterval() : Schedule.IDLE_HEARTBEAT_INTERVAL;
+      return view.getRound() > report.getFinishedRound()
+          ? schedule.getHeartbeatInterval()
+          : Schedule.IDLE_HEARTBEAT_INTERVAL;
     }
     long now = System.nanoTime();
-    long overdueNanos = Math.min(now - openedAtNanos - schedule.period().toNanos(), now - viewChangedAtNanos);
-    return Math.abs(overdueNanos) < WAKE_WINDOW.toNanos() ? Schedule.STANDBY_HEARTBEAT_INTERVAL : Schedule.IDLE_HEARTBEAT_INTERVAL;
+    long overdueNanos =
+        Math.min(now - openedAtNanos - schedule.period().toNanos(), now - viewChangedAtNanos);
+    return Math.abs(overdueNanos) < WAKE_WINDOW.toNanos()
+        ? Schedule.STANDBY_HEARTBEAT_INTERVAL
+        : Schedule.IDLE_HEARTBEAT_INTERVAL;
   }
 
   private void run() {

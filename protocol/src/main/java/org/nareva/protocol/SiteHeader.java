@@ -70,8 +70,18 @@ public final class SiteHeader {
   /** Verifies the headers of 8 or more distinct sites, all of the region, and keeps their order. */
   public static List<Header> verifyRegion(
       String regionId, List<Signed> documents, RoundSpec spec, Roster roster) {
+    return verifyRegion(regionId, documents, spec, roster, _ -> false);
+  }
+
+  /** Like the above, but skips the signatures that the caller has already verified. */
+  public static List<Header> verifyRegion(
+      String regionId,
+      List<Signed> documents,
+      RoundSpec spec,
+      Roster roster,
+      Predicate<Signed> isVerified) {
     List<Header> headers = parseRegion(regionId, documents, spec, roster);
-    verifySignatures(documents, headers, roster, document -> false);
+    verifySignatures(documents, headers, roster, isVerified);
     return headers;
   }
 

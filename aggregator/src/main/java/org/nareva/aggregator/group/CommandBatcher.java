@@ -1,6 +1,8 @@
 package org.nareva.aggregator.group;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +10,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.BatchResult;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.CommandOrBuilder;
 import org.nareva.storage.BlobId;
 
 /**
@@ -27,12 +30,16 @@ final class CommandBatcher {
   private record Proposal(Command command, List<BlobId> payloads) {}
 
   private final Proposer proposer;
-  private final GroupCommit<Proposal, ByteString> commits =
-      new GroupCommit<>(
-          this::commitBatch, proposal -> proposal.command().getSerializedSize(), FULL_BATCH_SIZE);
+  private final GroupCommit<Proposal, ByteString> commits;
 
-  CommandBatcher(Proposer proposer) {
+  CommandBatcher(Proposer proposer, Duration maxDelay) {
     this.proposer = proposer;
+    commits =
+        new GroupCommit<>(
+            this::commitBatch,
+            proposal -> proposal.command().getSerializedSize(),
+            FULL_BATCH_SIZE,
+            maxDelay);
   }
 
   /** Returns the result of {@code command} alone. A failed proposal fails its whole batch. */
@@ -43,13 +50,31 @@ final class CommandBatcher {
   private List<ByteString> commitBatch(List<Proposal> proposals) throws InterruptedException {
     Command.Builder envelope = Commands.forRound(0);
     List<BlobId> payloads = new ArrayList<>();
+    List<Integer> resultIndexes = new ArrayList<>();
     for (Proposal proposal : proposals) {
-      envelope.addBatch(proposal.command());
+      appendCommand(envelope, proposal.command());
+      resultIndexes.add(envelope.getBatchCount() - 1);
       payloads.addAll(proposal.payloads());
     }
     byte[] result =
         LocalReplica.awaitResult(proposer.propose(envelope.build().toByteArray(), payloads));
-    return Rounds.parseCommitted(BatchResult.parser(), ByteString.copyFrom(result))
-        .getResultsList();
+    BatchResult results = Rounds.parseCommitted(BatchResult.parser(), ByteString.copyFrom(result));
+    return Lists.transform(resultIndexes, results::getResults);
+  }
+
+  /** Merges consecutive headers of one round, since each command copies the map of all headers. */
+  private static void appendCommand(Command.Builder envelope, Command command) {
+    int lastIndex = envelope.getBatchCount() - 1;
+    CommandOrBuilder last = lastIndex < 0 ? envelope : envelope.getBatchOrBuilder(lastIndex);
+    if (command.hasRecordHeaders()
+        && last.hasRecordHeaders()
+        && last.getRound() == command.getRound()) {
+      envelope
+          .getBatchBuilder(lastIndex)
+          .getRecordHeadersBuilder()
+          .addAllHeaders(command.getRecordHeaders().getHeadersList());
+    } else {
+      envelope.addBatch(command);
+    }
   }
 }

@@ -74,7 +74,7 @@ public final class LocalReplica implements AutoCloseable {
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
-    batcher = new CommandBatcher(group::propose);
+    batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY);
     confirmation = new TermConfirmation(group::getTerm, applied);
   }
 

@@ -43,7 +43,15 @@ public final class ShareRelay {
   }
 
   public List<Header> verifyHeaders(String regionId, List<Signed> documents, RoundSpec spec) {
-    List<Header> headers = SiteHeader.verifyRegion(regionId, documents, spec, replica.getRoster());
+    // A recorded header's signature was verified before its commit.
+    Map<String, Signed> recorded = replica.getState().getHighestHeadersMap();
+    List<Header> headers =
+        SiteHeader.verifyRegion(
+            regionId,
+            documents,
+            spec,
+            replica.getRoster(),
+            document -> document.equals(recorded.get(SiteHeader.parse(document).getSiteId())));
     for (Header header : headers) {
       Optional<Refusal> exclusion = Rounds.findExclusion(replica.getRound(), header.getSiteId());
       if (exclusion.isPresent()) {

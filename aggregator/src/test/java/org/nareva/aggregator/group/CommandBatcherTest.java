@@ -3,6 +3,8 @@ package org.nareva.aggregator.group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +14,8 @@ import org.junit.jupiter.api.Timeout;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.protocol.v1.HeaderBatch;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.storage.BlobId;
 
@@ -26,14 +30,7 @@ class CommandBatcherTest {
 
   private final BlockingQueue<LogEntry> entries = new LinkedBlockingQueue<>();
   private final AppliedState state = new AppliedState(Tier.REGIONAL, _ -> {}, () -> true);
-  private final CommandBatcher batcher =
-      new CommandBatcher(
-          (command, payloads) -> {
-            var entry =
-                new LogEntry(ByteString.copyFrom(command), payloads, new CompletableFuture<>());
-            entries.add(entry);
-            return entry.result();
-          });
+  private CommandBatcher batcher = new CommandBatcher(this::appendEntry, Duration.ofDays(1));
 
   @Test
   void commandsBehindACommitShareOneEntryAndGetTheirOwnResults() throws Exception {
@@ -61,6 +58,48 @@ class CommandBatcherTest {
 
     assertThat(next.get()).isEmpty();
     assertThat(failed.exceptionNow()).hasMessageContaining("NOT_LEADER");
+  }
+
+  @Test
+  void commandBehindASlowCommitIsPipelined() throws Exception {
+    batcher = new CommandBatcher(this::appendEntry, GroupCommit.MAX_DELAY);
+    var slow = batcher.propose(VALID, List.of());
+    entries.take();
+    var next = batcher.propose(VALID, List.of());
+
+    applyEntry(entries.take());
+
+    assertThat(next.get()).isEmpty();
+    assertThat(slow).isNotDone();
+  }
+
+  @Test
+  void headersOfOneRoundBecomeOneCommand() throws Exception {
+    var _ = batcher.propose(VALID, List.of());
+    LogEntry inFlight = entries.take();
+    List<CompletableFuture<byte[]>> results = new ArrayList<>();
+    for (long round : List.of(1L, 2L, 2L)) {
+      var batch = HeaderBatch.newBuilder().setRound(round).addHeaders(Signed.getDefaultInstance());
+      results.add(
+          batcher.propose(Commands.forRound(round).setRecordHeaders(batch).build(), List.of()));
+    }
+
+    applyEntry(inFlight);
+    LogEntry merged = entries.take();
+    applyEntry(merged);
+
+    assertThat(Command.parseFrom(merged.command()).getBatchList())
+        .map(command -> command.getRecordHeaders().getHeadersCount())
+        .containsExactly(1, 2);
+    assertThat(results.get(2).get())
+        .isEqualTo(results.get(1).get())
+        .isNotEqualTo(results.get(0).get());
+  }
+
+  private CompletableFuture<byte[]> appendEntry(byte[] command, List<BlobId> payloads) {
+    var entry = new LogEntry(ByteString.copyFrom(command), payloads, new CompletableFuture<>());
+    entries.add(entry);
+    return entry.result();
   }
 
   private List<BlobId> applyEntry(LogEntry entry) {

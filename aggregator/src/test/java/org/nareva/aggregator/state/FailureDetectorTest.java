@@ -140,20 +140,23 @@ class FailureDetectorTest {
     assertThat(findDecisionTime((_, _) -> false)).isEqualTo(60_000);
   }
 
-  @ParameterizedTest @ValueSource(booleans = {false, true}) void idleSiteIsNotSilentBeforeItsAnnouncedHeartbeat(boolean hasNewLeader) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleSiteIsNotSilentBeforeItsAnnouncedHeartbeat(boolean hasNewLeader) {
     List<String> ids = List.of("idle", "other");
     var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
     detector.recordReport("idle", ChildReport.newBuilder().setIntervalMillis(4000).build(), 0);
     var successor = new FailureDetector(Tier.REGIONAL, schedule, 0);
     successor.inheritSilences(ids, detector.exportSilences(ids, 0));
-FailureDetector leader = hasNewLeader ? successor : detector;
+    FailureDetector leader = hasNewLeader ? successor : detector;
     Round round = Round.newBuilder().setNumber(2).build();
 
     long millis = -250;
     do {
       millis += 250;
       leader.recordActivity("other", millis * 1_000_000);
-    } while (leader.classifyChildren(ids, round, schedule, new PolicyClock(millis * 1_000_000))
+    } while (leader
+        .classifyChildren(ids, round, schedule, new PolicyClock(millis * 1_000_000))
         .silentIds()
         .isEmpty());
 

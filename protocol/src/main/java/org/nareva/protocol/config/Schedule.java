@@ -38,7 +38,7 @@ public record Schedule(
   public static final Duration IDLE_HEARTBEAT_INTERVAL = Duration.ofSeconds(4);
 
   /** The heartbeat interval of a region, and of a site that expects an opening. */
-public static final Duration STANDBY_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  public static final Duration STANDBY_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 
   /** One heartbeat interval, an outage of 2 s, and 1 s to reconnect. */
   private static final Duration MIN_DERIVED_SITE_TIMEOUT = Duration.ofMillis(3250);
