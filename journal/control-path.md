@@ -25,6 +25,22 @@ round had opened, and could bind a key to a roster that was replaced before the 
 A site with a round trip of 5.5 s used to hold each round until the deadline: its probes for the leader timed out after 5 s, but counted as signs of life. Probes now have 25 s and count for nothing.
 With 8 such sites, both rounds of one run included all of them, in 25 and 23 s.
 
+## Measured
+
+The main job with 16,384 values, cut to regions of 133 and 39 sites and 4 rounds, with its dropouts only in the last and no faults. One idle 32-core AMD EPYC machine with a disk, three alternating runs of
+`9ba213c` and `bc49054`; ranges in seconds. The steps are separate parts of the timeline, so each row shows one change's gain.
+
+| Step | Change | Before | After |
+| --- | --- | --- | --- |
+| Opening to the median release, rounds 2 to 4 | The stream and the early spec | 0.45 to 0.58 | 0.30 to 0.44 |
+| From then to the median receipt | Group commit | 1.24 to 1.49 | 1.14 to 1.35 |
+| Last receipt to the seal, with dropouts | Heartbeats and capped margins | 3.89 to 4.04 | 3.08 to 3.13 |
+| Round 1; rounds 2 and 3; round 4 | All | 3.58 to 3.93; 2.48 to 2.81; 6.11 to 6.36 | 3.38 to 3.50; 2.14 to 2.38; 5.08 to 5.20 |
+| Regional CPU of the run | All | 32.5 to 35.8 | 31.9 to 33.3 |
+
+The ranges of the group commit and of the CPU overlap, so those gains are not established. The handover of silences was not timed by itself. On 97 machines, the sites' heartbeats every 4 s were then
+two thirds of the regions' remaining idle CPU, so they are 14 s apart while the period predicts no opening.
+
 ## Wrong guesses
 
 - Copying the state for each command looked expensive. In a profile of a leader with 39 sites and 16,384 values, applying commands took 1.5% of its CPU, the leader loop 2.2% and the handling of

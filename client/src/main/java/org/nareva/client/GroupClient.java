@@ -307,8 +307,7 @@ public final class GroupClient implements Upstream {
           target -> {
             var request = StatusRequest.getDefaultInstance();
             Duration limit = operation.limitTimeout(timeout);
-            if (!ReplicaCall.callUnary(
-                    target, AggregatorGrpc.getGetStatusMethod(), request, Duration.ZERO, limit)
+            if (!ReplicaCall.callUnary(target, AggregatorGrpc.getGetStatusMethod(), request, limit)
                 .getLeader()) {
               throw Status.UNAVAILABLE.withDescription("the replica no longer leads").asException();
             }

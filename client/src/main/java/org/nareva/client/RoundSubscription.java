@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ComparisonChain;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -132,7 +133,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     hasNewReport = false;
     Duration interval = selectInterval();
     long intervalMillis = interval.toMillis();
-    if (interval.equals(Schedule.IDLE_HEARTBEAT_INTERVAL) && !interval.equals(lastInterval)) {
+    if (interval.compareTo(Comparators.max(lastInterval, Schedule.STANDBY_HEARTBEAT_INTERVAL))
+        > 0) {
       // Sites finish together, and their leader must keep hearing some of them.
       intervalMillis = ThreadLocalRandom.current().nextLong(intervalMillis);
     }
@@ -187,6 +189,10 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     long now = System.nanoTime();
     long overdueNanos =
         Math.min(now - openedAtNanos - schedule.period().toNanos(), now - viewChangedAtNanos);
+    if (view.getRound() == schedule.maxRounds()
+        || -overdueNanos > WAKE_WINDOW.plus(Schedule.MAX_HEARTBEAT_INTERVAL).toNanos()) {
+      return Schedule.MAX_HEARTBEAT_INTERVAL;
+    }
     return Math.abs(overdueNanos) < WAKE_WINDOW.toNanos()
         ? Schedule.STANDBY_HEARTBEAT_INTERVAL
         : Schedule.IDLE_HEARTBEAT_INTERVAL;

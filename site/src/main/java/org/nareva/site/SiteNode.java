@@ -41,7 +41,7 @@ public final class SiteNode implements AutoCloseable {
    */
   private static final Duration RECEIPT_GRACE = Duration.ofSeconds(1);
 
-  private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
 
   private final SiteContext site;
@@ -172,7 +172,7 @@ public final class SiteNode implements AutoCloseable {
             || trainer.getSummary().findProblem().isPresent());
   }
 
-  /** Returns whether the region's leader has answered a heartbeat in the last 15 s. */
+  /** Returns whether the region's leader has answered a heartbeat in the last 20 s. */
   public boolean isConnected() {
     return site.subscription().isConnected(CONNECTED_TIMEOUT);
   }

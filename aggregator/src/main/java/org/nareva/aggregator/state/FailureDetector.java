@@ -124,7 +124,7 @@ public final class FailureDetector {
     isNews |= recordActivity(childId, nowNanos);
     Duration interval =
         Comparators.min(
-            Duration.ofMillis(report.getIntervalMillis()), Schedule.IDLE_HEARTBEAT_INTERVAL);
+            Duration.ofMillis(report.getIntervalMillis()), Schedule.MAX_HEARTBEAT_INTERVAL);
     child.restartSilence(nowNanos + Math.max(0, interval.minus(getInterval()).toNanos()));
     child.report = report;
     child.isSubscribed = true;
@@ -172,7 +172,7 @@ public final class FailureDetector {
               : -1);
       silences.addSilenceMillis(
           Math.max(
-              -Schedule.IDLE_HEARTBEAT_INTERVAL.toMillis(),
+              -Schedule.MAX_HEARTBEAT_INTERVAL.toMillis(),
               TimeUnit.NANOSECONDS.toMillis(endNanos - child.silentSinceNanos)));
     }
     return silences.build();

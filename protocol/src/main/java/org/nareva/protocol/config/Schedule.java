@@ -37,6 +37,11 @@ public record Schedule(
   /** The heartbeat interval of a site from which no release is due. */
   public static final Duration IDLE_HEARTBEAT_INTERVAL = Duration.ofSeconds(4);
 
+  /**
+   * The heartbeat interval of a site that expects no opening. A longer one would add keepalives.
+   */
+  public static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofSeconds(14);
+
   /** The heartbeat interval of a region, and of a site that expects an opening. */
   public static final Duration STANDBY_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
 

@@ -1,0 +1,56 @@
+package org.nareva.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundView;
+
+/** A site's heartbeat interval under the default schedule, whose period is 1,200 s. */
+class RoundSubscriptionTest {
+  private static NodeConfig site;
+
+  @BeforeAll
+  static void createSite(@TempDir Path directory) {
+    Settings settings = Settings.create(16, Settings.DEFAULT_BUDGET, 8, Schedule.DEFAULT);
+    site =
+        Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), directory)
+            .loadNode("region-0-site-0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "PHASE_COLLECTING, 0, 0, 250",
+    "PHASE_COLLECTING, 1, 0, 4000",
+    "PHASE_ENDED, 1, 10, 14000",
+    "PHASE_ENDED, 1, 1182, 4000",
+    "PHASE_ENDED, 1, 1196, 1000",
+    "PHASE_ENDED, 1, 5000, 1000"
+  })
+  void intervalFollowsTheRound(
+      Phase phase, long finishedRound, int ageSeconds, int expectedMillis) {
+    try (var client = new RegionClient(site);
+        var subscription = new RoundSubscription(site, client, () -> {})) {
+      subscription.updateReport(report -> report.setFinishedRound(finishedRound));
+      subscription.handleView(
+          RoundView.newBuilder()
+              .setRound(1)
+              .setPhase(phase)
+              .setAgeMillis(1000L * ageSeconds)
+              .build());
+
+      assertThat(subscription.takeReport().getIntervalMillis()).isBetween(1, expectedMillis);
+      assertThat(subscription.takeReport().getIntervalMillis()).isEqualTo(expectedMillis);
+    }
+  }
+}
