@@ -120,6 +120,9 @@ public final class JvmCommand {
     // Netty's default is two arenas for each core, and short-lived threads end up using them all.
     options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + eventLoopCount);
     options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numHeapArenas=1");
+    // Lets Netty allocate a chunk without zeroing it, so that only its used pages are resident.
+    options.add("--add-opens=java.base/java.nio=ALL-UNNAMED");
+    options.add("-Dio.grpc.netty.shaded.io.netty.tryReflectionSetAccessible=true");
     // Leak detection records a stack trace for one buffer in 128.
     options.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
     options.addAll(
