@@ -10,6 +10,7 @@ import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.RosterRequest;
@@ -18,8 +19,11 @@ import org.nareva.replication.Futures;
 /** Performs each {@link LeaderStep} on this replica, whether or not it leads. */
 final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration COLLECTING_CHILD_WINDOW = Duration.ofSeconds(2);
-  private static final Duration IDLE_CHILD_WINDOW = Duration.ofSeconds(6);
+
+  // Each is longer than the interval of a child's heartbeats in that state.
+  private static final Duration AWAITED_CHILD_WINDOW = Duration.ofSeconds(2);
+  private static final Duration UNSEALED_CHILD_WINDOW = Duration.ofSeconds(6);
+  private static final Duration IDLE_CHILD_WINDOW = Duration.ofSeconds(20);
 
   private final LocalReplica replica;
   private final TierRole role;
@@ -51,10 +55,14 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
 
   /** A follower hears only the children that are looking for the leader. */
   private boolean hearsChild() {
-    boolean isCollecting =
-        replica.getRound().getPhase() == Phase.PHASE_COLLECTING
-            && replica.getRound().getChildrenList().stream().anyMatch(Rounds::isUndecided);
-    return children.hearsChildren(isCollecting ? COLLECTING_CHILD_WINDOW : IDLE_CHILD_WINDOW);
+    Round round = replica.getRound();
+    if (!Rounds.isInProgress(round) || Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED)) {
+      return children.hearsChildren(IDLE_CHILD_WINDOW);
+    }
+    boolean awaitsChild =
+        round.getPhase() == Phase.PHASE_COLLECTING
+            && round.getChildrenList().stream().anyMatch(Rounds::isUndecided);
+    return children.hearsChildren(awaitsChild ? AWAITED_CHILD_WINDOW : UNSEALED_CHILD_WINDOW);
   }
 
   private boolean reachesSigners() throws InterruptedException {
