@@ -1,6 +1,7 @@
 package org.nareva.aggregator.http;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
@@ -13,93 +14,114 @@ import org.nareva.protocol.v1.ManifestRegion;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ArrayNode;
-import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
 
 /** Describes a version as JSON. */
 final class VersionJson {
+  /**
+   * A mapper's first use takes a region about 170 ms, during which readers wait for the version.
+   */
+  private static final JsonFactory FACTORY = new JsonFactory();
+
   private VersionJson() {}
 
   /** {@code manifest} is null for a version that has none, or has lost it. */
   static byte[] describeVersion(ByteString record, @Nullable Manifest manifest) throws IOException {
     Version version = Version.parseFrom(record);
-    ObjectNode json =
-        JsonMapper.shared()
-            .createObjectNode()
-            .put("version", version.getNumber())
-            .put("round", version.getRound())
-            .put("hash", computeHexHash(record))
-            .put("previous_hash", Hashes.toHex(version.getPreviousHash()))
-            .put("site_count", version.getSiteCount());
-    addOrigin(json, version);
-    if (version.getApprovedVersion() > 0) {
-      json.put("approved_version", version.getApprovedVersion());
+    var output = new ByteArrayOutputStream();
+    try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+      json.writeStartObject()
+          .writeNumberProperty("version", version.getNumber())
+          .writeNumberProperty("round", version.getRound())
+          .writeStringProperty("hash", computeHexHash(record))
+          .writeStringProperty("previous_hash", Hashes.toHex(version.getPreviousHash()))
+          .writeNumberProperty("site_count", version.getSiteCount());
+      writeOrigin(json, version);
+      if (version.getApprovedVersion() > 0) {
+        json.writeNumberProperty("approved_version", version.getApprovedVersion());
+      }
+      if (!version.getRiskCalibration().isEmpty()) {
+        json.writeStringProperty("risk_calibration", version.getRiskCalibration());
+      }
+      writeArtifacts(json, version);
+      if (manifest != null) {
+        writeManifest(json, manifest);
+      } else if (!version.hasManifest()) {
+        json.writeArrayPropertyStart("contributions").writeEndArray();
+      }
+      json.writeEndObject();
     }
-    if (!version.getRiskCalibration().isEmpty()) {
-      json.put("risk_calibration", version.getRiskCalibration());
-    }
-    ObjectNode artifacts = json.putObject("artifacts");
+    return output.toByteArray();
+  }
+
+  private static void writeArtifacts(JsonGenerator json, Version version) {
+    json.writeObjectPropertyStart("artifacts");
     // Descriptions that were served without the packed aggregate must keep their bytes.
     for (Artifact artifact : EnumSet.complementOf(EnumSet.of(Artifact.PACKED_AGGREGATE))) {
       artifact
           .findBlob(version)
           .ifPresent(
               file ->
-                  artifacts
-                      .putObject(artifact.getPathName())
-                      .put("sha256", Hashes.toHex(file.getHash()))
-                      .put("size", file.getSize()));
+                  json.writeObjectPropertyStart(artifact.getPathName())
+                      .writeStringProperty("sha256", Hashes.toHex(file.getHash()))
+                      .writeNumberProperty("size", file.getSize())
+                      .writeEndObject());
     }
-    if (manifest != null) {
-      addManifest(json, manifest);
-    } else if (!version.hasManifest()) {
-      json.putArray("contributions");
-    }
-    return JsonMapper.shared().writeValueAsBytes(json);
+    json.writeEndObject();
   }
 
-  private static void addManifest(ObjectNode json, Manifest manifest) throws IOException {
-    ArrayNode contributions = json.putArray("contributions");
-    manifest.getRegionsList().forEach(region -> addContributions(contributions, region));
+  private static void writeManifest(JsonGenerator json, Manifest manifest) throws IOException {
+    json.writeArrayPropertyStart("contributions");
+    for (ManifestRegion region : manifest.getRegionsList()) {
+      region
+          .getHeadersList()
+          .forEach(header -> writeContribution(json, region.getRegionId(), header));
+    }
     Spec spec = Spec.parseFrom(manifest.getSpec());
-    json.putObject("privacy")
-        .put("dimension", spec.getDimension())
-        .put("floor", spec.getFloor())
-        .put("sigma", spec.getSigma())
-        .put("quantization_step", spec.getQuantizationStep())
-        .put("modulus", spec.getModulus())
-        .put("spec_sha256", computeHexHash(manifest.getSpec()));
+    json.writeEndArray()
+        .writeObjectPropertyStart("privacy")
+        .writeNumberProperty("dimension", spec.getDimension())
+        .writeNumberProperty("floor", spec.getFloor())
+        .writeNumberProperty("sigma", spec.getSigma())
+        .writeNumberProperty("quantization_step", spec.getQuantizationStep())
+        .writeNumberProperty("modulus", spec.getModulus())
+        .writeStringProperty("spec_sha256", computeHexHash(manifest.getSpec()))
+        .writeEndObject();
   }
 
-  private static void addOrigin(ObjectNode json, Version version) {
+  private static void writeOrigin(JsonGenerator json, Version version) {
+    json.writeName("origin");
     switch (version.getOrigin()) {
-      case ORIGIN_UNSPECIFIED -> json.put("origin", version.getNumber() == 0 ? "initial" : "round");
-      case SUPPLIED -> json.put("origin", "supplied").put("operator", version.getOperatorId());
+      case ORIGIN_UNSPECIFIED -> json.writeString(version.getNumber() == 0 ? "initial" : "round");
+      case SUPPLIED ->
+          json.writeString("supplied").writeStringProperty("operator", version.getOperatorId());
       case REPUBLISHED ->
-          json.put("origin", "republished")
-              .put("operator", version.getOperatorId())
-              .put("republished_version", version.getRepublishedVersion());
+          json.writeString("republished")
+              .writeStringProperty("operator", version.getOperatorId())
+              .writeNumberProperty("republished_version", version.getRepublishedVersion());
       case RESTORED -> {
-        json.put("origin", "restored").put("republished_version", version.getRepublishedVersion());
-        version.getLostVersionsList().forEach(json.putArray("lost_versions")::add);
+        json.writeString("restored")
+            .writeNumberProperty("republished_version", version.getRepublishedVersion())
+            .writeArrayPropertyStart("lost_versions");
+        version.getLostVersionsList().forEach(json::writeNumber);
+        json.writeEndArray();
       }
-      case UNRECOGNIZED -> json.put("origin", "unknown");
+      case UNRECOGNIZED -> json.writeString("unknown");
     }
   }
 
-  private static void addContributions(ArrayNode contributions, ManifestRegion region) {
-    for (Signed signed : region.getHeadersList()) {
-      Header header = SiteHeader.parse(signed);
-      contributions
-          .addObject()
-          .put("site", header.getSiteId())
-          .put("region", region.getRegionId())
-          .put("header_sha256", computeHexHash(signed.getBody()))
-          .put("payload_sha256", Hashes.toHex(header.getPayload().getHash()))
-          .put("cost", header.getCost())
-          .put("total_spent", header.getTotalSpent());
-    }
+  private static void writeContribution(JsonGenerator json, String regionId, Signed signed) {
+    Header header = SiteHeader.parse(signed);
+    json.writeStartObject()
+        .writeStringProperty("site", header.getSiteId())
+        .writeStringProperty("region", regionId)
+        .writeStringProperty("header_sha256", computeHexHash(signed.getBody()))
+        .writeStringProperty("payload_sha256", Hashes.toHex(header.getPayload().getHash()))
+        .writeNumberProperty("cost", header.getCost())
+        .writeNumberProperty("total_spent", header.getTotalSpent())
+        .writeEndObject();
   }
 
   private static String computeHexHash(ByteString bytes) {

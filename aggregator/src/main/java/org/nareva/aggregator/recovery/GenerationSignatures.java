@@ -52,7 +52,7 @@ public final class GenerationSignatures {
         ByteBuffer.allocate(2 * Long.BYTES + 1)
             .putLong(generation)
             .putLong(head.getVersion().getRosterVersion())
-            .put((byte) (head.getIsLatest() ? 1 : 0));
+            .put((byte) ((head.getIsLatest() ? 1 : 0) | (head.getUsesHalfQuorum() ? 2 : 0)));
     return ByteString.copyFrom(prefix.array()).concat(head.getVersion().getRecord());
   }
 }

@@ -75,7 +75,7 @@ public final class NationalRecovery {
     List<Answer> answers = collectAnswers(before);
     awaitRosterCommit();
     long generation = RecoveryPlanner.computeGeneration(before, answers, Instant.now());
-    witnesses.claimGeneration(generation);
+    witnesses.claimGeneration(generation, STRAGGLER_TIMEOUT);
     Optional<Answer> source = RecoveryPlanner.selectChain(before, replica.getRoster(), answers);
     if (source.isPresent()) {
       restoreRecords(source.get().page());

@@ -12,7 +12,6 @@ import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.WitnessTransitions;
 import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.aggregator.v1.WitnessState;
-import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Role;
@@ -80,13 +79,12 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
       throws IOException, InterruptedException {
     Roster roster = ChainHeads.verifyHead(replica, update.getHead(), national);
     GenerationSignatures.verifyGeneration(update.getHead(), update.getGeneration(), roster);
-    BlobId rosterFile =
+    List<BlobId> newFiles =
         update.getHead().getRoster().equals(witness.getHead().getRoster())
-            ? Blobs.toId(update.getHead().getRoster())
-            : replica.getPayloads().put(roster.toBytes()::writeTo);
+            ? List.of()
+            : List.of(replica.getPayloads().put(roster.toBytes()::writeTo));
     replica.commit(
-        Commands.createWitness(WitnessCommand.newBuilder().setStoreChain(update)),
-        List.of(rosterFile));
+        Commands.createWitness(WitnessCommand.newBuilder().setStoreChain(update)), newFiles);
   }
 
   private static void requirePlausibleGeneration(long generation) {

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.recovery;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.ResultCache;
 import org.nareva.aggregator.signing.SignatureCollector;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.RecordChains;
@@ -37,8 +39,11 @@ public final class Witnesses {
 
   private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
 
+  /** The first repetition of an update tells the region that its head is witnessed. */
+  private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(5);
+
   /** A region that has lost its data gets the chain again within this time. */
-  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MAX_REFRESH_INTERVAL = Duration.ofMinutes(1);
 
   /** What a region must be sent again after it has changed. */
   private record Revision(long generation, int recordCount, long roster, long controls) {}
@@ -47,6 +52,9 @@ public final class Witnesses {
   private final RegionClients regions;
   private final SignatureCollector signatures;
   private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
+
+  /** Every region gets the same update. */
+  private final ResultCache<ByteString, ChainUpdate> signedUpdates = new ResultCache<>(2);
 
   /** The first head that was sent for each acknowledgement. */
   private final Map<Acknowledgement, ChainHead> heads = new ConcurrentHashMap<>();
@@ -84,10 +92,14 @@ public final class Witnesses {
 
   /** Keeps one region's chain current, until the thread is interrupted. */
   public void updateWitness(String regionId) throws IOException, InterruptedException {
+    Duration interval = MIN_REFRESH_INTERVAL;
     while (true) {
       Revision sent = getRevision();
       sendChain(regionId, replica.getState());
-      replica.applied.stateChanged.waitUntil(() -> !getRevision().equals(sent), REFRESH_INTERVAL);
+      interval =
+          replica.applied.stateChanged.waitUntil(() -> !getRevision().equals(sent), interval)
+              ? MIN_REFRESH_INTERVAL
+              : Comparators.min(interval.multipliedBy(2), MAX_REFRESH_INTERVAL);
     }
   }
 
@@ -105,7 +117,7 @@ public final class Witnesses {
     if (!replica.confirmation.isConfirmed() || !WitnessPolicy.mayExtendChain(state)) {
       throw new RefusedException(Reason.BUSY, "too few regions have stored the earlier versions");
     }
-    claimGeneration(state.getRecovery().getGeneration());
+    claimGeneration(state.getRecovery().getGeneration(), QUORUM_TIMEOUT);
   }
 
   /**
@@ -113,7 +125,7 @@ public final class Witnesses {
    *
    * @throws RefusedException BUSY if too few regions answer in time
    */
-  void claimGeneration(long generation) throws InterruptedException {
+  void claimGeneration(long generation, Duration timeout) throws InterruptedException {
     GenerationClaim claim = GenerationClaim.newBuilder().setGeneration(generation).build();
     WitnessQuorum quorum = WitnessQuorum.create(replica.getState(), replica.getRoster());
     Set<String> waivedIds = replica.confirmation.getWaivedIds();
@@ -126,8 +138,7 @@ public final class Witnesses {
                     .getClient(id)
                     .callLeader(WitnessGrpc.getClaimGenerationMethod(), claim, CALL_TIMEOUT))) {
       if (!survey.waitUntil(
-          replies -> quorum.isWriteQuorum(Sets.union(replies.keySet(), waivedIds)),
-          QUORUM_TIMEOUT)) {
+          replies -> quorum.isWriteQuorum(Sets.union(replies.keySet(), waivedIds)), timeout)) {
         throw new RefusedException(
             Reason.BUSY,
             "too few regions can store a version; no answer from " + survey.getUnansweredIds());
@@ -141,9 +152,11 @@ public final class Witnesses {
     for (long number = state.getVersionsCount() - 1L; number < state.getVersionsCount(); ) {
       List<ByteString> page = RecordChains.getPage(state.getVersionsList(), number);
       ChainHead head = createHead(page.getLast());
+      ChainUpdate unsigned = WitnessPolicy.createUpdate(state, page, head);
       ChainUpdate update =
-          GenerationSignatures.signUpdate(
-              replica.config.getIdentity(), WitnessPolicy.createUpdate(state, page, head));
+          signedUpdates.getOrCompute(
+              unsigned.toByteString(),
+              () -> GenerationSignatures.signUpdate(replica.config.getIdentity(), unsigned));
       ChainUpdateReply reply =
           regions
               .getClient(regionId)

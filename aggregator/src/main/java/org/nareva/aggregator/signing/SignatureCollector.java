@@ -15,6 +15,7 @@ import java.util.concurrent.RejectedExecutionException;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.Versions;
@@ -39,7 +40,10 @@ public final class SignatureCollector implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration PREFETCH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PREFETCH_RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** A roster can be installed without a commit. */
+  private static final Duration ROSTER_CHECK_INTERVAL = Duration.ofSeconds(10);
 
   private final LocalReplica replica;
   private final VersionSigner signer;
@@ -61,6 +65,10 @@ public final class SignatureCollector implements AutoCloseable {
    */
   public SignedVersion collectSignatures(ByteString record) throws InterruptedException {
     SignatureSet set = setsByRecord.computeIfAbsent(record, SignatureSet::new);
+    SignedVersion head = replica.getState().getRecovery().getWitnessed().getHead().getVersion();
+    if (head.getRecord().equals(record)) {
+      set.addCommittedSignatures(head.getSignaturesList(), replica.getRoster());
+    }
     long deadlineNanos = System.nanoTime() + COLLECTION_TIMEOUT.toNanos();
     while (true) {
       Signal.Subscription change = set.changed.subscribe();
@@ -129,30 +137,44 @@ public final class SignatureCollector implements AutoCloseable {
         .build();
   }
 
+  /** Covers each witnessed record once for each roster. Until then, only the leader collects. */
   private void runPrefetchLoop() {
+    int collectedCount = 0;
+    long rosterVersion = 0;
     try {
       while (true) {
-        Signal.Subscription change = replica.applied.viewChanged.subscribe();
-        if (replica.group.isReady()) {
-          prefetchSignatures(replica.getState().getVersionsList().reversed());
+        Signal.Subscription change = replica.applied.stateChanged.subscribe();
+        if (rosterVersion != replica.getRoster().getVersion()) {
+          rosterVersion = replica.getRoster().getVersion();
+          collectedCount = 0;
         }
-        change.await(PREFETCH_INTERVAL);
+        GroupState state = replica.getState();
+        int count = (int) state.getRecovery().getWitnessed().getCount();
+        if (!replica.group.isReady() || count <= collectedCount) {
+          change.await(ROSTER_CHECK_INTERVAL);
+        } else if (tryPrefetch(state.getVersionsList().subList(collectedCount, count))) {
+          collectedCount = count;
+        } else {
+          Thread.sleep(PREFETCH_RETRY_DELAY);
+        }
       }
     } catch (InterruptedException _) {
       // The node is closing.
     }
   }
 
-  private void prefetchSignatures(List<ByteString> records) throws InterruptedException {
+  private boolean tryPrefetch(List<ByteString> records) throws InterruptedException {
     try {
-      for (ByteString record : records) {
+      for (ByteString record : records.reversed()) {
         collectSignatures(record);
       }
+      return true;
     } catch (RefusedException e) {
       // A follower without a majority is expected to fail, and its group reports that outage.
       if (replica.group.isLeader()) {
         replica.listener.accept(new AggregatorEvent.StepFailed("SignVersion", e));
       }
+      return false;
     }
   }
 
@@ -180,6 +202,16 @@ public final class SignatureCollector implements AutoCloseable {
             Reason.INVALID_SIGNATURE, "its key is not that of roster " + roster.getVersion());
       }
       signaturesByReplica.put(signature.getReplicaId(), signature);
+    }
+
+    synchronized void addCommittedSignatures(List<ReplicaSignature> signatures, Roster roster) {
+      applyRoster(roster);
+      for (ReplicaSignature signature : signatures) {
+        if (!hasSignatureOf(signature.getReplicaId())
+            && VersionSignatures.isValid(signature, record, roster)) {
+          signaturesByReplica.put(signature.getReplicaId(), signature);
+        }
+      }
     }
 
     synchronized SignedVersion toSignedVersion(Roster roster) {

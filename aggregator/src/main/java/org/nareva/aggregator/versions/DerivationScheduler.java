@@ -87,7 +87,9 @@ public final class DerivationScheduler implements AutoCloseable {
             .filter(summary -> replica.getPayloads().contains(Blobs.toId(summary.getPayload())))
             .toList();
     deriver.total.addSummaries(replica.getSpec(round.getSpec()), stored);
-    if (round.getPhase() != Phase.PHASE_SEALED) {
+    if (round.getPhase() == Phase.PHASE_SEALED) {
+      deriver.parseManifest(Rounds.createManifest(round), replica.getRoster());
+    } else {
       int latestNumber = state.getVersionsCount() - 1;
       deriver.loadState(state, latestNumber);
       warmUp.startOnce(() -> deriver.derivedFiles.readState(state, latestNumber));

@@ -35,7 +35,6 @@ import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.Unmasking;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
@@ -64,6 +63,7 @@ public final class VersionDeriver {
   private final LocalReplica replica;
   private final ResultCache<Key, Derivation> derivations =
       new ResultCache<>(MAX_CACHED_VERSION_COUNT);
+  private final ResultCache<List<ByteString>, RoundManifest> manifests = new ResultCache<>(1);
   private @Nullable LoadedState loadedState;
 
   public VersionDeriver(LocalReplica replica) throws IOException {
@@ -183,6 +183,14 @@ public final class VersionDeriver {
     return loadedState.tensors();
   }
 
+  /** The key holders verify the headers' signatures, and RecordValidator checks their approvals. */
+  @CanIgnoreReturnValue
+  RoundManifest parseManifest(ByteString manifest, Roster roster) throws IOException {
+    return manifests.getOrCompute(
+        List.of(Hashes.compute(manifest), roster.getHash()),
+        () -> RoundManifest.verify(manifest, roster, _ -> true));
+  }
+
   /** The server step overwrites the state. */
   private synchronized FloatTensors takeState(GroupState state, int number) throws IOException {
     FloatTensors tensors = loadState(state, number);
@@ -194,10 +202,8 @@ public final class VersionDeriver {
       GroupState state, Version position, PendingVersion pending, int @Nullable [] knownAggregate)
       throws IOException, InterruptedException {
     Roster roster = RoundInputs.readRoster(replica, position);
-    // The key holders verified the headers' signatures, and RecordValidator checks their approvals.
-    Future<RoundManifest> manifest =
-        THREADS.submit(() -> RoundManifest.verify(pending.getManifest(), roster, _ -> true));
-    RoundSpec spec = RoundSpec.verify(Manifest.parseFrom(pending.getManifest()).getSpec(), roster);
+    RoundManifest manifest = parseManifest(pending.getManifest(), roster);
+    RoundSpec spec = manifest.getSpec();
     Future<?> signatureCheck =
         THREADS.submit(() -> verifySummaries(pending.getSummariesList(), spec, roster));
     ByteString keySumFile = pending.getKeySum().getFile();
@@ -210,8 +216,7 @@ public final class VersionDeriver {
               masked,
               Safetensors.readInts(keySumFile.newInput(), keySumFile.size(), "key_sum"),
               spec);
-      isValid =
-          THREADS.submit(() -> Unmasking.passesChecks(masked, aggregate, awaitResult(manifest)));
+      isValid = THREADS.submit(() -> Unmasking.passesChecks(masked, aggregate, manifest));
     } else {
       aggregate = knownAggregate;
       isValid = CompletableFuture.completedFuture(true);
@@ -225,7 +230,7 @@ public final class VersionDeriver {
     inputs.addFile(Version.Builder::setManifest, pending.getManifest()::writeTo);
     inputs.addFile(Version.Builder::setApprovals, pending.getKeySum().getApprovals()::writeTo);
     List<Future<BlobId>> inputWrites = inputs.startWrites(replica.getPayloads());
-    var round = new RoundInputs(roster, awaitResult(manifest), aggregate);
+    var round = new RoundInputs(roster, manifest, aggregate);
     inputs.addFile(Version.Builder::setAggregate, round::writeAggregate);
 
     Version.Builder version =

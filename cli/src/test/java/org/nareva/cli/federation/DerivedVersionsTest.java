@@ -130,7 +130,12 @@ class DerivedVersionsTest {
 
     leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(1)));
     FinishRecovery finish =
-        RecoveryPlanner.planFinish(leader.getState(), federation.roster, 100, List.of(), List.of());
+        RecoveryPlanner.planFinish(
+            leader.getState(),
+            federation.roster,
+            leader.getState().getRecovery().getGeneration() + 1,
+            List.of(),
+            List.of());
     leader.commitCommand(Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)));
 
     assertNoReplicaSigns(Version.parseFrom(finish.getRestoredVersion()), "files of lost version 1");

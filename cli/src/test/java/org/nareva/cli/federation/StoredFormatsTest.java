@@ -25,7 +25,6 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The upgrade from each released format: what that release stored keeps its meaning. */
 @ParameterizedClass
@@ -179,9 +178,8 @@ class StoredFormatsTest {
           .isEqualTo(file.getValue().asString());
     }
     for (int number = 0; number <= LATEST_VERSION; number++) {
-      assertContains(
-          new JsonMapper().readTree(fetchFile(replica, Integer.toString(number)).toByteArray()),
-          fixture.readExpectedJson("version-" + number));
+      assertThat(fixture.getExpectedFile("version-" + number + ".json"))
+          .hasBinaryContent(fetchFile(replica, Integer.toString(number)).toByteArray());
     }
   }
 
