@@ -56,6 +56,21 @@ class LauncherTest {
   }
 
   @Test
+  void simulateDrawsNoise() throws IOException {
+    String text =
+        """
+        name = "test"
+        record_count = 200
+        model.dimension = 256
+        privacy = { epsilon = 8, planned_rounds = 2 }
+        regions = [{ id = "north", sites = 8 }]
+        """;
+    Path file = Files.writeString(directory.resolve("federation.toml"), text);
+
+    assertThat(runLauncher("simulate", file.toString())).contains("round 2");
+  }
+
+  @Test
   void printsItsVersion() throws IOException {
     assertThat(runLauncher("--version")).containsPattern("nareva \\d+\\.\\d+\\.\\d+");
   }

@@ -2,6 +2,7 @@ package org.nareva.client;
 
 import com.google.common.base.Throwables;
 import io.grpc.Status;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandshakeTimeoutException;
 import java.net.ConnectException;
 import java.time.Instant;
 import java.util.Locale;
@@ -59,13 +60,16 @@ public record ProbeFailure(State state, String cause) {
       return new ProbeFailure(
           isOutdated ? State.OUTDATED : State.UNKNOWN, refusal.get().getRefusal().getDetail());
     }
-    if (Throwables.getCausalChain(failure).stream().anyMatch(SSLException.class::isInstance)) {
+    boolean isTimeout =
+        root instanceof SslHandshakeTimeoutException
+            || Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
+    if (!isTimeout
+        && Throwables.getCausalChain(failure).stream().anyMatch(SSLException.class::isInstance)) {
       return new ProbeFailure(
           State.UNKNOWN,
           "the TLS handshake failed, as it does while the server uses a roster with other certificates: "
               + message);
     }
-    boolean isTimeout = Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
     return new ProbeFailure(State.UNREACHABLE, isTimeout ? "timeout" : message);
   }
 }

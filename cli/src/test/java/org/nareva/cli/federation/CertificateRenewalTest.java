@@ -100,8 +100,9 @@ class CertificateRenewalTest {
     installRoster(ids);
 
     JsonNode status = awaitStatus(each -> listServerIds(each, "expired").size() == 6);
-    assertThat(status.findParents("state"))
+    assertThat(status.findParents("safe_to_restart"))
         .filteredOn(server -> ids.contains(server.get("id").asString()))
+        .hasSize(6)
         .noneMatch(server -> server.get("safe_to_restart").asBoolean());
     String message = "the certificate of keyholder-0 expired at " + PAST_EXPIRY;
     assertThat(runCommand("status", operator).out()).contains(message, "north-site-1 expired");

@@ -14,11 +14,10 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.nareva.replication.PayloadArchive;
@@ -34,7 +33,6 @@ public final class BlobStore {
   static final Duration TRANSFER_LEASE = Duration.ofSeconds(15);
 
   private static final Duration PUT_LEASE = Duration.ofMinutes(5);
-  private static final Pattern FILE_NAME = Pattern.compile("([0-9a-f]{64})-([0-9]{1,18})");
 
   private final Path payloadDirectory;
   private final Path uploadDirectory;
@@ -128,9 +126,9 @@ public final class BlobStore {
   }
 
   private void loadFile(Path file) throws IOException {
-    Matcher name = FILE_NAME.matcher(file.getFileName().toString());
-    if (name.matches()) {
-      try (Pin pin = acquirePin(new BlobId(name.group(1), Long.parseLong(name.group(2))))) {
+    Optional<BlobId> id = BlobId.parseFileName(file.getFileName().toString());
+    if (id.isPresent()) {
+      try (Pin pin = acquirePin(id.get())) {
         pin.extendLease(TRANSFER_LEASE);
       }
     } else if (file.toString().endsWith(DurableFiles.TEMPORARY_SUFFIX)) {
@@ -156,7 +154,7 @@ public final class BlobStore {
   }
 
   private Slot createSlot(BlobId id) {
-    String name = id.hash() + "-" + id.size();
+    String name = id.toFileName();
     return new Slot(
         new Blob(
             id,
