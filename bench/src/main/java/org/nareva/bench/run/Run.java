@@ -206,21 +206,29 @@ final class Run implements ClusterListener {
       List<ReplicaStatus> statuses = cluster.fetchStatuses(Roster.NATIONAL_GROUP);
       lastStatusNanos = System.nanoTime();
       tracker.handleStatuses(statuses);
-      statuses.stream()
-          .filter(status -> status.getLeader() && status.getPaused())
-          .filter(status -> status.getView().getRound() < workload.rounds())
-          .forEach(status -> waiter.recordFailure("training paused: " + status.getPauseCause()));
-      // A finished federation opens one more round for each resume, and the workload needs all.
-      if (statuses.stream()
-          .filter(status -> status.getLeader() && !status.getPaused())
-          .anyMatch(
-              status ->
-                  !status.getFinishCause().isEmpty()
-                      && status.getView().getRound() < workload.rounds())) {
-        resumeTraining();
+      for (ReplicaStatus status : statuses) {
+        if (status.getLeader() && status.getView().getRound() < workload.rounds()) {
+          handleStop(status);
+        }
       }
     }
     return log.getEndedRound() >= round;
+  }
+
+  private void handleStop(ReplicaStatus leader) throws InterruptedException {
+    // A backup from before the runner's resume is paused, and a recovery never resumes.
+    boolean precedesStart =
+        leader.getPauseCause().startsWith("start_paused")
+            && injector.listFaults().stream()
+                .anyMatch(
+                    record ->
+                        record.wasApplied() && record.getFault().action() == Fault.Action.RESTORE);
+    if (leader.getPaused() && !precedesStart) {
+      waiter.recordFailure("training paused: " + leader.getPauseCause());
+    } else if (precedesStart || !leader.getFinishCause().isEmpty()) {
+      // A finished federation opens one more round for each resume, and the workload needs all.
+      resumeTraining();
+    }
   }
 
   /** A new national leader may restart the deadline, and every fault may hold a round up. */
