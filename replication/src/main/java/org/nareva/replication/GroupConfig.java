@@ -14,8 +14,6 @@ import javax.net.ssl.X509ExtendedTrustManager;
  * @param peerIds every replica of the group, {@code selfId} included
  * @param dialAddress the address at which this replica reaches a peer; never stored or shared
  * @param trustManager must admit this group's replicas only; open connections consult it too
- * @param maxMajorityLag the bytes by which an upload may run ahead of a majority's copies, and that
- *     a failover can therefore lose
  * @param overrideFence starts with answers from a majority instead of all peers; committed entries
  *     are lost if this replica's disk is old and their other copies are unreachable
  */
@@ -28,7 +26,6 @@ public record GroupConfig(
     Path dataDirectory,
     X509ExtendedKeyManager keyManager,
     X509ExtendedTrustManager trustManager,
-    long maxMajorityLag,
     boolean overrideFence) {
 
   public GroupConfig {

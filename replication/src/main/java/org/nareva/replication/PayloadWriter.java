@@ -6,13 +6,17 @@ import java.nio.file.Path;
 
 /** A resumable upload. Once a newer writer of the same payload opens, its writes fail. */
 public interface PayloadWriter extends AutoCloseable {
+  /**
+   * With the flow-control window, this keeps what a site sends again after a failover under 2 MiB.
+   */
+  long MAX_MAJORITY_LAG = 512 << 10;
+
   /** Returns the index of the next byte to write: the size, if the payload is already complete. */
   long getOffset();
 
   /**
    * Consumes {@code data} and streams it to the followers. Returns false if a majority lags by more
-   * than {@link GroupConfig#maxMajorityLag}, so that {@link #awaitFollowers} must precede the next
-   * call.
+   * than {@link #MAX_MAJORITY_LAG}, so that {@link #awaitFollowers} must precede the next call.
    *
    * @throws CorruptPayloadException if {@code data} extends past the payload's size
    */

@@ -33,8 +33,8 @@ public interface Payloads {
   long fetchLongestPrefix(BlobId id) throws IOException;
 
   /**
-   * Stores content locally. It is kept until a command that names it is applied, until {@link
-   * #discard}, or for 5 minutes; after that, only while it is in use.
+   * Stores content locally. It is kept until a command that names it is applied, or for 5 minutes;
+   * after that, only while it is in use.
    */
   BlobId put(DurableFiles.Writer writer) throws IOException;
 
@@ -56,7 +56,4 @@ public interface Payloads {
 
   /** Returns whether a complete local copy exists, without verifying it. */
   boolean contains(BlobId id);
-
-  /** Deletes a rejected upload, unless it is in use or a pending log entry names it. */
-  void discard(BlobId id);
 }

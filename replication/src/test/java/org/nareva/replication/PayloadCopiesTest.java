@@ -61,8 +61,9 @@ class PayloadCopiesTest {
       Payloads counted;
       try (PayloadWriter _ = uploadContent(leader)) {
         counted = findHolders(cluster.getOthers(leader)).getFirst().getPayloads();
-        BlobId unused = counted.put(output -> output.write(1));
-        counted.discard(unused);
+        BlobId unused = cluster.commitPayload(new byte[1]);
+        counted.getFile(unused);
+        cluster.commit(TestState.formatCommand("drop", unused));
         waitUntil(() -> !counted.contains(unused));
 
         assertThat(counted.contains(ID)).isTrue();

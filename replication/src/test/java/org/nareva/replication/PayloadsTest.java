@@ -278,15 +278,11 @@ class PayloadsTest {
         writeUntil(writer, partial, 200_000);
       }
       BlobId unproposed = leader.getPayloads().put(output -> output.write(1));
-      BlobId rejected = leader.getPayloads().put(output -> output.write(2));
       BlobId kept = cluster.commitPayload(new byte[3]);
       cluster.commitPayload(CONTENT);
-      leader.getPayloads().discard(rejected);
-      leader.getPayloads().discard(kept);
       cluster.commit(TestState.formatCommand("drop", ID));
       waitUntil(
           () -> cluster.nodes.stream().noneMatch(node -> Files.exists(node.getPayloadFile(ID))));
-      waitUntil(() -> !leader.getPayloads().contains(rejected));
       assertThat(List.of(unproposed, kept)).allMatch(leader.getPayloads()::contains);
       assertThat(leader.getUploadFile(reserved)).hasSize(200_000);
 

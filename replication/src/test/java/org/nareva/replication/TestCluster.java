@@ -96,7 +96,6 @@ public final class TestCluster implements AutoCloseable {
                   getDirectory(),
                   credentials.keyManager(),
                   credentials.trustManager(),
-                  512 << 10,
                   overrideFence),
               state);
       state.attachment = id;

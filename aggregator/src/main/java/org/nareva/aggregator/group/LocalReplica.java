@@ -46,12 +46,6 @@ import org.nareva.transport.Tls;
 
 /** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
 public final class LocalReplica implements AutoCloseable {
-  /** With the flow-control window, this keeps what a site sends again under 2 MiB. */
-  private static final long REGIONAL_MAJORITY_LAG = 512 << 10;
-
-  /** National replicas are far apart, and a region's link sends this much again quickly. */
-  private static final long NATIONAL_MAJORITY_LAG = 8 << 20;
-
   public final NodeConfig config;
   public final Tier tier;
   public final AppliedState applied;
@@ -228,7 +222,6 @@ public final class LocalReplica implements AutoCloseable {
         Tls.createTrustManager(
             config::getRoster,
             peer -> peer.role() == self.role() && peer.group().equals(self.group())),
-        self.role() == Role.NATIONAL ? NATIONAL_MAJORITY_LAG : REGIONAL_MAJORITY_LAG,
         overrideFence);
   }
 }

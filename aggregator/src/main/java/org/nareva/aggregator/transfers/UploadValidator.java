@@ -138,13 +138,10 @@ final class UploadValidator {
       throws IOException {
     try {
       return PayloadFormat.verify(payload, spec, headers);
-    } catch (RefusedException e) {
-      // The child is at fault only if the bytes that failed are the bytes that it sent.
-      if (!BlobId.compute(payload).equals(getPayloadId(offer))) {
-        replica.getPayloads().discard(getPayloadId(offer));
-        throw new IOException("the stored copy of an uploaded payload is corrupt", e);
-      }
-      throw e;
+    } catch (RefusedException _) {
+      // The child is at fault only if the bytes that fail are the bytes that it sent.
+      return PayloadFormat.verify(
+          replica.getPayloads().getVerified(getPayloadId(offer)), spec, headers);
     }
   }
 

@@ -127,7 +127,6 @@ final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
         Files.createDirectories(config.getDataDirectory().resolve(groupId)),
         Tls.createKeyManager(config),
         Tls.createTrustManager(config::getRoster, peer -> ids.contains(peer.id())),
-        /* maxMajorityLag= */ 512 << 10,
         /* overrideFence= */ false);
   }
 

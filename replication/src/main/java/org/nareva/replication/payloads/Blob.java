@@ -207,7 +207,8 @@ final class Blob {
 
   private synchronized void checkHash() throws IOException {
     if (!verifier.finish(id)) {
-      rejectPrefix();
+      peerPrefixSuspect = true;
+      deletePrefix();
       throw new CorruptPayloadException("the content does not match " + id);
     }
   }
@@ -342,14 +343,6 @@ final class Blob {
   /** Returns whether a byte has arrived within the last {@code interval}. */
   boolean isGrowing(Duration interval) {
     return length < id.size() && System.nanoTime() - lastAppendNanos < interval.toNanos();
-  }
-
-  /** Deletes a prefix that is short of the full size, and stops resuming from the peers' copies. */
-  synchronized void rejectPrefix() throws IOException {
-    peerPrefixSuspect = true;
-    if (length < id.size()) {
-      deletePrefix();
-    }
   }
 
   private synchronized void deletePrefix() throws IOException {

@@ -49,7 +49,6 @@ public final class BlobStore {
     int pinCount;
     long lastUnpinNanos = System.nanoTime();
     long leaseEndNanos = lastUnpinNanos;
-    boolean discarded;
     boolean removed;
 
     Slot(Blob blob) {
@@ -77,7 +76,6 @@ public final class BlobStore {
     void extendLease(Duration lease) {
       long end = System.nanoTime() + lease.toNanos();
       synchronized (slot) {
-        slot.discarded = false;
         if (end - slot.leaseEndNanos > 0) {
           slot.leaseEndNanos = end;
         }
@@ -217,23 +215,12 @@ public final class BlobStore {
   }
 
   /** From now on, the state machine alone decides whether {@code id} is kept. */
-  public void endLease(BlobId id) {
+  void endLease(BlobId id) {
     Slot slot = slots.get(id);
     if (slot != null) {
       synchronized (slot) {
         slot.leaseEndNanos = System.nanoTime();
       }
-    }
-  }
-
-  /** Deletes a prefix now, and lets a complete payload go even if it is reserved. */
-  void discard(BlobId id) throws IOException {
-    try (Pin pin = acquirePin(id)) {
-      synchronized (pin.slot) {
-        pin.slot.discarded = true;
-      }
-      endLease(id);
-      pin.getBlob().rejectPrefix();
     }
   }
 
@@ -254,9 +241,7 @@ public final class BlobStore {
       }
       deletionCandidates.add(id);
       synchronized (slot) {
-        if (!inUse.contains(id)
-            && (slot.discarded || !reserved.contains(id))
-            && slot.isIdleSince(sinceNanos)) {
+        if (!inUse.contains(id) && !reserved.contains(id) && slot.isIdleSince(sinceNanos)) {
           unusedIds.add(id);
         }
       }

@@ -157,8 +157,8 @@ final class PayloadFetcher {
 
   /**
    * Fetches the longest prefix among peers that complete a majority. All but the last {@code
-   * maxMajorityLag} bytes of an upload are on some replica of every majority, so the next peer that
-   * answers can replace a slow one.
+   * MAX_MAJORITY_LAG} bytes of an upload are on some replica of every majority, so the next peer
+   * that answers can replace a slow one.
    */
   static void fetchLongestPrefix(Blob blob, List<PeerClient> peers, int majority)
       throws IOException {

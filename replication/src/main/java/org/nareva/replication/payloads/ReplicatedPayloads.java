@@ -40,7 +40,6 @@ public final class ReplicatedPayloads implements Payloads {
   private final BlobStore store;
   private final List<PeerClient> peers;
   private final int majority;
-  private final long maxMajorityLag;
   private final CopyTargets targets;
   private final LongSupplier leaderTerm;
   private final Runnable slowStepListener;
@@ -60,7 +59,6 @@ public final class ReplicatedPayloads implements Payloads {
     this.store = store;
     this.peers = peers;
     this.majority = config.getMajority();
-    this.maxMajorityLag = config.maxMajorityLag();
     this.leaderTerm = leaderTerm;
     targets = new CopyTargets(peers, majority);
   }
@@ -167,15 +165,6 @@ public final class ReplicatedPayloads implements Payloads {
     return store.contains(id);
   }
 
-  @Override
-  public void discard(BlobId id) {
-    try {
-      store.discard(id);
-    } catch (IOException e) {
-      LOGGER.warn("cannot delete the rejected upload {}", id, e);
-    }
-  }
-
   /**
    * Runs {@code commit}, which appends in {@code term} or never, once the pinned payloads are
    * durable here and on enough peers for a majority. Meanwhile they stay in {@link #listPushes}.
@@ -278,12 +267,12 @@ public final class ReplicatedPayloads implements Payloads {
       }
       offset = end;
       data.position(data.limit());
-      return isDirect || mismatch != null || push.isStored(offset - maxMajorityLag);
+      return isDirect || mismatch != null || push.isStored(offset - MAX_MAJORITY_LAG);
     }
 
     @Override
     public void awaitFollowers() throws IOException {
-      runWatched(() -> push.awaitStored(offset - maxMajorityLag));
+      runWatched(() -> push.awaitStored(offset - MAX_MAJORITY_LAG));
     }
 
     @Override

@@ -147,7 +147,8 @@ class BlobStoreTest {
     blob.append(0, ByteBuffer.allocate(1));
     Origin first = blob.read(0, ByteBuffer.allocate(1));
 
-    blob.rejectPrefix();
+    assertThatThrownBy(() -> blob.append(1, ByteBuffer.wrap(new byte[] {1})))
+        .isInstanceOf(CorruptPayloadException.class);
     blob.append(0, ByteBuffer.allocate(1));
 
     assertThat(blob.read(0, ByteBuffer.allocate(1)).id()).isNotEqualTo(first.id());

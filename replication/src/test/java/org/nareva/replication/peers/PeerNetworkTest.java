@@ -223,7 +223,6 @@ class PeerNetworkTest {
                 Path.of("unused"),
                 own.keyManager(),
                 trusted.trustManager(),
-                512 << 10,
                 false)));
     return networks.getLast();
   }
