@@ -1,9 +1,12 @@
 package org.nareva.replication;
 
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -27,6 +30,14 @@ public record GroupConfig(
     X509ExtendedKeyManager keyManager,
     X509ExtendedTrustManager trustManager,
     boolean overrideFence) {
+
+  /**
+   * Among equal replicas, the greatest id in this order becomes the leader. The ids' own order
+   * would put the first leaders of all groups on the same machines.
+   */
+  public static final Comparator<String> SUCCESSOR_ORDER =
+      Comparator.comparing(
+          id -> UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).toString());
 
   public GroupConfig {
     peerIds = List.copyOf(peerIds);

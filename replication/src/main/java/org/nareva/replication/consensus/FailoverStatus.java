@@ -1,12 +1,11 @@
 package org.nareva.replication.consensus;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
+import org.nareva.replication.GroupConfig;
 
 /**
  * What a replica tells a peer that has missed a heartbeat, and the rule that selects the successor
@@ -55,7 +54,7 @@ record FailoverStatus(
         .max(
             Map.Entry.<String, FailoverStatus>comparingByValue(
                     LOG_ORDER.thenComparingInt(status -> -status.missingPayloadCount))
-                .thenComparing(entry -> hashId(entry.getKey())))
+                .thenComparing(Map.Entry.comparingByKey(GroupConfig.SUCCESSOR_ORDER)))
         .filter(best -> best.getKey().equals(selfId) && voters.contains(best))
         .filter(
             best ->
@@ -64,11 +63,6 @@ record FailoverStatus(
                         .count()
                     >= majority)
         .isPresent();
-  }
-
-  /** The ids' own order would put the first leaders of all groups on the same machines. */
-  private static String hashId(String id) {
-    return UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   byte[] encode() {

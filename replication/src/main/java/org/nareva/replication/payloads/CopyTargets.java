@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.nareva.replication.GroupConfig;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerLatency;
 import org.slf4j.Logger;
@@ -23,8 +24,8 @@ final class CopyTargets {
 
   CopyTargets(List<PeerClient> peers, int majority) {
     this.peers = new ArrayList<>(peers);
-    // Among equal followers, the one with the highest id succeeds a failed leader.
-    this.peers.sort(Comparator.comparing(PeerClient::getId).reversed());
+    this.peers.sort(
+        Comparator.comparing(PeerClient::getId, GroupConfig.SUCCESSOR_ORDER).reversed());
     targetCount = majority - 1;
   }
 
