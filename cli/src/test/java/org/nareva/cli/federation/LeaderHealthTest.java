@@ -73,12 +73,14 @@ class LeaderHealthTest {
     runRounds(
         400_000,
         new Fault(Role.REGION, id -> capLinks(id, 250_000)),
+        new Fault(Role.REGION, id -> capLinks(id, 20_000)),
         new Fault(Role.REGION, this::breakPayloadWrites));
 
     assertThat(transfers)
         .containsSubsequence(
             new Transfer(faultyIds.get(0), LeaderStep.COPY),
-            new Transfer(faultyIds.get(1), LeaderStep.DISK));
+            new Transfer(faultyIds.get(1), LeaderStep.COPY),
+            new Transfer(faultyIds.get(2), LeaderStep.DISK));
   }
 
   @Test
