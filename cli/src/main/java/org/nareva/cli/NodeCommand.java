@@ -85,6 +85,7 @@ abstract class NodeCommand implements Callable<Integer> {
               warnings
                   .pollWarnings(Instant.now())
                   .forEach(each -> log.atLevel(each.level()).log(each.message()));
+      config.addRosterListener(() -> timer.execute(logWarnings));
       var _ =
           timer.scheduleWithFixedDelay(
               logWarnings, 0, CERTIFICATE_CHECK_INTERVAL_SECONDS, TimeUnit.SECONDS);

@@ -95,12 +95,6 @@ public final class NodeProber implements AutoCloseable {
     return channels.computeIfAbsent(member, _ -> Channels.open(config, member));
   }
 
-  /** Waits for all {@code calls}, and returns the successful replies by node id. */
-  public static <T> Map<String, T> collectReplies(Map<String, Future<T>> calls)
-      throws InterruptedException {
-    return collectReplies(calls, (_, _) -> {});
-  }
-
   private static <T> Map<String, T> collectReplies(
       Map<String, Future<T>> calls, BiConsumer<String, Throwable> errorHandler)
       throws InterruptedException {

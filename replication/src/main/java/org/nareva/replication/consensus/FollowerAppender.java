@@ -283,7 +283,6 @@ final class FollowerAppender extends LogAppenderBase {
     isPaused = false;
     if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
       if (isAppend) {
-        isPaused = reply.getMatchIndex() <= matchIndex;
         recordMatch(reply.getMatchIndex());
       }
       return;
@@ -317,7 +316,7 @@ final class FollowerAppender extends LogAppenderBase {
   /** Returns the snapshot's index once the follower has everything up to it. */
   private long sendSnapshot() throws IOException {
     SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
-    if (snapshot == null || !peer.isResponsive()) {
+    if (snapshot == null) {
       throw new IOException("no snapshot can be sent to " + peer.getId());
     }
     // Ratis closes the snapshot file only at the end of the iteration, so it always runs through.
