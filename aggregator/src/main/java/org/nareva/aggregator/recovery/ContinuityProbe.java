@@ -24,7 +24,7 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   /** Keeps the connections open, so that a failover needs no handshake. */
-  private static final Duration IDLE_PROBE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration IDLE_PROBE_INTERVAL = Duration.ofMinutes(1);
 
   private final LocalReplica replica;
   private final List<ManagedChannel> peers;

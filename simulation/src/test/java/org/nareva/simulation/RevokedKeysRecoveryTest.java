@@ -1,0 +1,44 @@
+package org.nareva.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.aggregator.state.GroupTransitions.INITIAL_STATE;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.RecoveryPlanner.Answer;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChainPage;
+
+class RevokedKeysRecoveryTest {
+  @Test
+  void emptyGroupOmitsAChainOfAnOlderRosterOnceHalfOfTheRegionsHaveTheNewer(@TempDir Path directory) {
+    Roster roster =
+        new Federation(
+                directory.resolve("federation"), Collections.nCopies(3, Roster.MIN_REGION_SITES))
+            .roster;
+    List<String> ids = roster.getRegionIds();
+    Answer forged = createAnswer(ids.get(0), roster.getVersion() - 1, 100, "first", "forged");
+    Answer current = createAnswer(ids.get(1), roster.getVersion(), 1, "first", "second");
+    Answer lagging = createAnswer(ids.get(2), roster.getVersion() - 1, 1, "first");
+    Answer alsoCurrent = createAnswer(ids.get(2), roster.getVersion(), 1, "first", "second");
+
+    assertThat(RecoveryPlanner.selectChain(INITIAL_STATE, roster, List.of(forged, current, alsoCurrent))).contains(current);
+    // The documented limit: this chain may hold the last copy of a served record.
+    assertThat(RecoveryPlanner.selectChain(INITIAL_STATE, roster, List.of(forged, current, lagging))).contains(forged);
+  }
+
+  private static Answer createAnswer(
+      String regionId, long rosterVersion, long generation, String... records) {
+    ChainPage.Builder page = ChainPage.newBuilder();
+    Stream.of(records).map(ByteString::copyFromUtf8).forEach(page::addRecords);
+    page.getStatusBuilder().setGeneration(generation).setRecordCount(records.length);
+    page.getHeadBuilder().setIsLatest(true).getVersionBuilder().setRosterVersion(rosterVersion);
+    return new Answer(regionId, page.build());
+  }
+}
