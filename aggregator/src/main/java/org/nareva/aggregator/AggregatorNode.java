@@ -135,7 +135,7 @@ public final class AggregatorNode implements AutoCloseable {
     stepChecker = health::checkStep;
     Dashboard dashboard =
         replica.tier == Tier.NATIONAL
-            ? new Dashboard(replica.config, new ReplicaDashboardSource(replica))
+            ? new Dashboard(replica.config, new ReplicaDashboardSource(files, replica))
             : null;
     closers.push(ReadApi.start(replica.config, role.getVersionSource(), files, dashboard)::close);
     closers.push(new LeaderLoop(replica, role, sum, children, subscriptions)::close);

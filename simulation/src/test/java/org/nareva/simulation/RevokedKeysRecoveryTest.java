@@ -17,7 +17,8 @@ import org.nareva.protocol.v1.ChainPage;
 
 class RevokedKeysRecoveryTest {
   @Test
-  void emptyGroupOmitsAChainOfAnOlderRosterOnceHalfOfTheRegionsHaveTheNewer(@TempDir Path directory) {
+  void emptyGroupOmitsAChainOfAnOlderRosterOnceHalfOfTheRegionsHaveTheNewer(
+      @TempDir Path directory) {
     Roster roster =
         new Federation(
                 directory.resolve("federation"), Collections.nCopies(3, Roster.MIN_REGION_SITES))
@@ -28,9 +29,14 @@ class RevokedKeysRecoveryTest {
     Answer lagging = createAnswer(ids.get(2), roster.getVersion() - 1, 1, "first");
     Answer alsoCurrent = createAnswer(ids.get(2), roster.getVersion(), 1, "first", "second");
 
-    assertThat(RecoveryPlanner.selectChain(INITIAL_STATE, roster, List.of(forged, current, alsoCurrent))).contains(current);
+    assertThat(
+            RecoveryPlanner.selectChain(
+                INITIAL_STATE, roster, List.of(forged, current, alsoCurrent)))
+        .contains(current);
     // The documented limit: this chain may hold the last copy of a served record.
-    assertThat(RecoveryPlanner.selectChain(INITIAL_STATE, roster, List.of(forged, current, lagging))).contains(forged);
+    assertThat(
+            RecoveryPlanner.selectChain(INITIAL_STATE, roster, List.of(forged, current, lagging)))
+        .contains(forged);
   }
 
   private static Answer createAnswer(

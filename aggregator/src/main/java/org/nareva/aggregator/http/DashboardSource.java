@@ -1,8 +1,8 @@
 package org.nareva.aggregator.http;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
+import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.v1.BlobRef;
 
@@ -14,5 +14,5 @@ public interface DashboardSource {
   GroupState getState();
 
   /** Returns the verified file of a saved version. */
-  Path getFile(BlobRef artifact) throws IOException;
+  FileLease leaseFile(BlobRef artifact) throws IOException;
 }

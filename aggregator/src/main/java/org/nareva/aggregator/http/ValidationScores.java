@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.model.Evaluation;
@@ -113,9 +114,11 @@ final class ValidationScores implements AutoCloseable {
 
   private double computeAuc(ValidationConfig validation, GroupState state, int number)
       throws IOException {
-    FloatTensors model =
-        ModelFile.readFinite(
-            source.getFile(Rounds.parseVersion(state.getVersions(number)).getWeights()));
+    FloatTensors model;
+    try (FileLease weights =
+        source.leaseFile(Rounds.parseVersion(state.getVersions(number)).getWeights())) {
+      model = ModelFile.readFinite(weights.path());
+    }
     if (!ModelFile.isBuiltIn(model)) {
       throw new ConfigException("only the built-in model can be scored; remove [validation]");
     }

@@ -230,6 +230,15 @@ class NationalRestoreTest {
     assertThatThrownBy(
             () -> callRegion(caller, "region-0", WitnessGrpc.getStoreChainMethod(), replay))
         .hasMessageContaining("generation " + FUTURE_GENERATION);
+    ChainUpdate.Builder otherQuorum =
+        replay.toBuilder().setGeneration(page.getStatus().getGeneration());
+    otherQuorum.getHeadBuilder().setUsesHalfQuorum(false);
+    otherQuorum.getControlsBuilder().setRevision(100);
+    assertThatThrownBy(
+            () ->
+                callRegion(
+                    caller, "region-0", WitnessGrpc.getStoreChainMethod(), otherQuorum.build()))
+        .hasMessageContaining("no national replica signed");
   }
 
   @Test
