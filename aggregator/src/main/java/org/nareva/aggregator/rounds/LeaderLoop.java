@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -20,8 +19,6 @@ import org.nareva.aggregator.unmasking.WarmUp;
  * Evaluates the tier's policy after every event and at its next deadline, while this replica leads.
  */
 public final class LeaderLoop implements AutoCloseable {
-  /** Bounds the delay of the one input that raises no signal: a newly adopted roster. */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
@@ -60,7 +57,7 @@ public final class LeaderLoop implements AutoCloseable {
         if (replica.group.isLeader()) {
           runLeaderTerm();
         } else {
-          change.await(MAX_WAIT);
+          change.await(Duration.ofNanos(Long.MAX_VALUE));
         }
       }
     } catch (InterruptedException e) {
@@ -93,9 +90,10 @@ public final class LeaderLoop implements AutoCloseable {
           Thread.sleep(RETRY_DELAY);
           continue;
         }
-        Duration timeout = Comparators.min(clock.getTimeToDeadline(), MAX_WAIT);
+        Duration timeout = clock.getTimeToDeadline();
         change.await(timeout.minusNanos(System.nanoTime() - clock.getNowNanos()));
-        if (System.nanoTime() - clock.getNowNanos() > timeout.plus(STALL_THRESHOLD).toNanos()) {
+        if (System.nanoTime() - clock.getNowNanos() - timeout.toNanos()
+            > STALL_THRESHOLD.toNanos()) {
           activeSinceNanos = System.nanoTime();
         }
       }

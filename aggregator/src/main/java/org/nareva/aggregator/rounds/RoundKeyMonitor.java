@@ -16,7 +16,9 @@ import org.nareva.protocol.v1.Signed;
 /** Keeps the national leader's knowledge of the round's keys current. Thread-safe. */
 final class RoundKeyMonitor {
   /** A holder that restarts loses its key. */
-  private static final Duration REFRESH_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration MAX_REFRESH_INTERVAL = Duration.ofSeconds(3);
 
   /** An older report predates a stall or a recovery of this leader. */
   private static final Duration REPORT_VALIDITY = Duration.ofSeconds(10);
@@ -59,6 +61,7 @@ final class RoundKeyMonitor {
 
   /** Fetches the keys for the spec of {@code round}, until the thread is interrupted. */
   void collectKeys(long round) throws InterruptedException {
+    long firstNanos = System.nanoTime();
     // In round 1, holders may still be starting.
     boolean usesShortLinger = round > 1 && replica.getSchedule().checkInWindow() == null;
     for (long attempt = 1; ; attempt++) {
@@ -74,15 +77,16 @@ final class RoundKeyMonitor {
         publishReport(
             new TimedReport(round, rosterVersion, new PaidRounds.KeyReport(keys, 0), startNanos));
       }
-      Thread.sleep(usesShortLinger ? RETRY_DELAY : REFRESH_INTERVAL);
+      Thread.sleep(usesShortLinger ? RETRY_DELAY : computeRefreshInterval(firstNanos));
     }
   }
 
   /** Asks which keys of {@code spec} still exist, until the thread is interrupted. */
   void confirmKeys(RoundSpec spec) throws InterruptedException {
+    long firstNanos = System.nanoTime();
     while (true) {
       if (getReport(spec.getRound()) != null) {
-        Thread.sleep(REFRESH_INTERVAL);
+        Thread.sleep(computeRefreshInterval(firstNanos));
       }
       long startNanos = System.nanoTime();
       Map<Signed, Boolean> isHeldByKey = keyHolders.checkRoundKeys(spec);
@@ -92,6 +96,15 @@ final class RoundKeyMonitor {
           new TimedReport(
               spec.getRound(), spec.getMessage().getRosterVersion(), report, startNanos));
     }
+  }
+
+  /** Returns a twentieth of the time since {@code firstNanos}, within the limits. */
+  private static Duration computeRefreshInterval(long firstNanos) {
+    return Duration.ofNanos(
+        Math.clamp(
+            (System.nanoTime() - firstNanos) / 20,
+            MIN_REFRESH_INTERVAL.toNanos(),
+            MAX_REFRESH_INTERVAL.toNanos()));
   }
 
   private void publishReport(TimedReport report) {
