@@ -47,7 +47,7 @@ two thirds of the regions' remaining idle CPU, so they are 14 s apart while the 
   heartbeats 1%. The JIT compiler took 24%. The state stayed an immutable message.
 - Batching strictly behind the commit in flight suits a region, but not a national commit of 50 ms or more. On 97 machines, 1,400 headers within 150 ms needed at least 5 entries in sequence,
   and each region 2 calls in sequence: the median reservation took 0.35 to 0.43 s, and 0.63 s in round 1. A batch now waits at most 20 ms. The national leader also merges a batch's headers into one command,
-  since there the copies of 1,400 headers do count, and no longer verifies a recorded header's signature twice more.
+  since there the copies of 1,400 headers do count, and no longer verifies a recorded header's signature twice more. In the next run the median was 0.20 s, and 0.33 s in round 1; the three were not timed apart.
 - An idle site's timeout first ran from the opening, since the opening is pushed. But a site that is cut off from only its leader notices that at its next heartbeat, up to 4 s later.
   The timeout now runs from that heartbeat, and a site sends one each second around the time at which its period predicts an opening.
 - Counting a region in the early spec first gave it the 30 s of a region whose sites may have paid. One that was paused at the opening held its round for 30 s instead of 11.
