@@ -46,6 +46,7 @@ final class SiteCommand extends NodeCommand {
           .warn(
               "sites that compete for a core send at times that depend on their records; give each its own process and cores");
     }
+    System.gc(); // The rounds' arrays then reuse the memory of the trials' arrays.
     var process =
         new SiteProcess(configs.size(), configs.getFirst().getRoster().getSettings().dimension());
     for (int index = 0; index < configs.size(); index++) {
