@@ -51,7 +51,7 @@ records = {{ label = "label", categorical = ["unit"], numeric = ["stay"], code_l
 regions = [{{ id = "north", replicas = [{{ port = {region_port} }}], sites = [{sites}] }}]
 [schedule]
 period = 0
-deadline = "16s"
+deadline = "32s"
 site_timeout = "1.5s"
 max_rounds = {round_count}
 start_paused = true
