@@ -41,3 +41,7 @@ an update whose spend no tier has recorded, and sending it before the duration e
 
 Campaign seed 77 corrupts the next file that a restarted site stores. That was the warm-up's scratch payload, whose failed self-check ended the process. The warm-up had
 caught only the failures that were foreseen; it now catches all. The seed then passed 24 times of 24, and 5 of those runs logged the skipped warm-up. No unit test covers it.
+
+## Later
+
+[drawing-ahead.md](drawing-ahead.md) measures the warm-up again. Its static count of 8 sites is gone: the sites of a process now divide 16 small releases, and each builds at least one.
