@@ -40,6 +40,8 @@ class TamperingTest extends AuditFixture {
         createCase(
             Rule.MODEL, "server step", r -> r.editRecord = v -> v.setRiskCalibration("expected")),
         createCase(Rule.RECORD, "with 27 sites", r -> r.editRecord = v -> v.setSiteCount(27)),
+        createCase(
+            Rule.RECORD, "approved_version", r -> r.editRecord = v -> v.setApprovedVersion(1)),
         createCase(Rule.RECORD, "states round 9", r -> r.editRecord = v -> v.setRound(9)),
         createCase(Rule.RECORD, "no approvals", r -> r.editRecord = v -> v.clearApprovals()),
         createCase(Rule.RECORD, "but no manifest", r -> r.editRecord = v -> v.clearManifest()),
