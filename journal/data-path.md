@@ -44,7 +44,7 @@ for every payload, with no lease. The model finds a violation if it waits for th
 **Summaries go to every national replica.** Most regions seal within a second of each other. The national leader then received 36 summaries of 7 MB and
 sent each twice, which is 4 s at 1 Gbit/s by calculation. A chain would halve that, but needs acknowledgements along it. A region's own link is idle then.
 
-**Pausing fast uploads.** A queue needs to know the slow sites before it makes anyone wait.
+**No queue for fast uploads.** Two were built, and neither is in the product. A queue needs to know the slow sites before it makes anyone wait.
 
 | Signal | Why not |
 | --- | --- |
@@ -55,9 +55,20 @@ The first scheduler let every upload start, and paused those that proved fast. O
 120 MB/s, so each got 1 MB/s and none proved anything. The 133-site region accepted its first payload after 5 to 8 s, and needed 2.4 to 2.8 s for all the verifications. A failover at
 the 30th acceptance then copied 70 complete payloads, and the round took 14.3 s.
 
-Now an upload shows its rate in a slot, by a lower bound that discounts one window. In the fluid model of `UploadSchedulerTest`, a quarter of 83 uploads through 100 MB/s end after under 3 s
+In the second, `experiments`' `UploadScheduler`, an upload shows its rate in a slot, by a lower bound that discounts one window. In the fluid model of `UploadSchedulerTest`, a quarter of 83 uploads through 100 MB/s end after under 3 s
 instead of 4.6, and the last after about 5.5. With 70 uploads through 55 MB/s the slots are too slow to separate the links, and it degrades to equal shares. It costs time where the leader is not the bottleneck: up to 1.5 s if every
 link is slow, and up to 7.5 s in a large region whose links all have about 20 Mbit/s.
+
+On the 97 machines, one run each, with the other changes of this entry between the two:
+
+| 133-site region, s from the opening | Equal shares | Second scheduler |
+| --- | --- | --- |
+| Last receipt, rounds 3 to 5 | 7.0, 7.7, 7.1 | 7.9, 8.1, 8.1 |
+| Summary offered, rounds 3 to 5 | 7.9, 8.0, 7.9 | 9.6, 10.3, 9.2 |
+| Summary offered, round 1 and the failover round | 10.8, 12.9 | 9.2, 10.2 |
+
+It staggered the receipts as intended. But its slots capped the intake, and a site whose turn came last dropped out in mid-upload at about 7 s, after which the region waited for its timeout. The
+92-site region lost 1.5 to 2.5 s in every round in that way. Rotating the slots by least progress is equal shares again, so the scheduler was removed.
 
 **Memory.** The peak of a 133-site leader after a failover, one local run each:
 
@@ -68,7 +79,7 @@ link is slow, and up to 7.5 s in a large region whose links all have about 20 Mb
 | Windows of 256 KiB in a region of that size, not 512 | 313 |
 | A young generation of 16 MiB, and 12 pushes in flight, not 16; without native memory tracking | 308 |
 
-Of those, 150 MiB are classes, code and the JVM. Pausing by a message instead of by flow control would free the paused uploads' windows, about 25 MiB.
+Of those, 150 MiB are classes, code and the JVM.
 
 ## Wrong guesses
 
@@ -76,4 +87,4 @@ Of those, 150 MiB are classes, code and the JVM. Pausing by a message instead of
   because refused probes never replaced that cause.
 - "One call of 300 ms shows a slow follower." On the 97 machines that moved the copies at 26 leaders in a run with 5 faults, and each move sent every prefix again.
   The rule now takes a mean of 300 ms, or one call of 900.
-- "Two carrier threads suffice." A new leader verifies and adds with cold code, and reservations waited up to 1.3 s. There are now four, of which those use three.
+- "Two carrier threads suffice." A new leader verifies and adds with cold code, and reservations waited up to 1.3 s. There are now four.

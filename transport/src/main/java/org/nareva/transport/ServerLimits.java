@@ -17,9 +17,8 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   static final int FLOW_CONTROL_WINDOW = 1 << 20;
 
   /**
-   * A region buffers a window for each upload that is paused, or waits for a disk or a follower.
-   * Its sites share this size, within the two limits. The smaller one allows 40 Mbit/s at a round
-   * trip of 30 ms.
+   * A region buffers a window for each upload that waits for a disk or a follower. Its sites share
+   * this size, within the two limits. The smaller one allows 40 Mbit/s at a round trip of 30 ms.
    */
   private static final int TOTAL_REGIONAL_WINDOW = 32 << 20;
 
@@ -33,7 +32,7 @@ public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCal
   static final int MAX_CALLS_PER_SITE = 32;
 
   /** Returns the unread bytes that the node's server buffers for one call. */
-  public static int getFlowControlWindow(NodeConfig config) {
+  static int getFlowControlWindow(NodeConfig config) {
     Member self = config.getSelf();
     if (self.role() != Role.REGION) {
       return NATIONAL_FLOW_CONTROL_WINDOW;

@@ -35,8 +35,8 @@ final class UploadValidator {
   /** A summary's verification mostly waits for the key holders. */
   private static final int NATIONAL_PERMIT_COUNT = 32;
 
-  /** With the running sum, this leaves one of four carrier threads to calls and chunks. */
-  private static final int REGIONAL_PERMIT_COUNT = 2;
+  /** Leaves one of four carrier threads to the running sum, calls and chunks. */
+  private static final int REGIONAL_PERMIT_COUNT = 3;
 
   /** Bounds the buffers and share bundles in memory, whatever the number of children. */
   private final Semaphore verificationPermits;

@@ -41,7 +41,6 @@ final class Uploads {
   private static final int MAX_STREAMS = 160;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration PAUSE_CHECK_INTERVAL = Duration.ofMillis(50);
 
   /** A region sends its copies while the leader is still committing the reservation. */
   private static final Duration COPY_RESERVATION_TIMEOUT = Duration.ofSeconds(2);
@@ -60,7 +59,6 @@ final class Uploads {
   private final LocalReplica replica;
   private final UploadValidator validator;
   private final Consumer<String> activityListener;
-  private final UploadScheduler<UploadStream> scheduler;
   private final Map<String, UploadStream> streams = new HashMap<>();
   private boolean isMonitoring;
 
@@ -72,7 +70,6 @@ final class Uploads {
     this.replica = replica;
     this.validator = validator;
     this.activityListener = activityListener;
-    scheduler = new UploadScheduler<>(ServerLimits.getFlowControlWindow(replica.config));
   }
 
   /** A copy is only stored, so that the leader need not push it. Its receipt is empty. */
@@ -86,12 +83,7 @@ final class Uploads {
     if (previous != null) {
       previous.sendRefusal(new RefusedException(Reason.BUSY, "superseded by a newer upload"));
     }
-    if (replica.tier == Tier.REGIONAL) {
-      scheduler.addUpload(stream, System.nanoTime());
-      resumeUploads();
-    } else {
-      stream.response.request(1);
-    }
+    stream.response.request(1);
     return stream;
   }
 
@@ -108,7 +100,6 @@ final class Uploads {
 
   private synchronized void removeStream(UploadStream stream) {
     streams.remove(stream.childId, stream);
-    scheduler.removeUpload(stream);
   }
 
   private synchronized List<UploadStream> listStreamsOrStopMonitor() {
@@ -125,16 +116,11 @@ final class Uploads {
           return;
         }
         openStreams.forEach(stream -> stream.runStep(stream::requireUseful));
-        resumeUploads();
-        change.await(scheduler.hasWaitingUploads() ? PAUSE_CHECK_INTERVAL : IDLE_CHECK_INTERVAL);
+        change.await(IDLE_CHECK_INTERVAL);
       }
     } catch (InterruptedException e) {
       throw new IllegalStateException("nothing interrupts the upload monitor", e);
     }
-  }
-
-  private void resumeUploads() {
-    scheduler.resumeUploads(System.nanoTime()).forEach(stream -> stream.response.request(1));
   }
 
   /**
@@ -195,10 +181,8 @@ final class Uploads {
         replica.listener.accept(
             new AggregatorEvent.UploadProgressed(chunk.getRound(), childId, nextOffset, size));
       }
-      int chunkSize = chunk.getData().size();
-      long remainingSize = size - nextOffset;
-      if (isReplicated || remainingSize == 0) {
-        requestChunk(chunkSize, remainingSize);
+      if (isReplicated || nextOffset == size) {
+        response.request(1);
         return;
       }
       // On another thread, so that the waiting uploads hold no chunk in the heap.
@@ -206,16 +190,9 @@ final class Uploads {
       Step wait =
           () -> {
             writer.awaitFollowers();
-            requestChunk(chunkSize, remainingSize);
+            response.request(1);
           };
       Thread.startVirtualThread(() -> runStep(wait));
-    }
-
-    private void requestChunk(int previousSize, long remainingSize) {
-      if (scheduler.recordChunk(this, previousSize, remainingSize, System.nanoTime())) {
-        response.request(1);
-      }
-      resumeUploads();
     }
 
     private OpenUpload openUpload(long number) throws IOException, InterruptedException {

@@ -1,4 +1,4 @@
-package org.nareva.aggregator.transfers;
+package org.nareva.experiments.datapath;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +12,8 @@ import java.util.Objects;
  * Lets only a few dozen fast uploads run at once. With equal shares of the leader's link, a large
  * region's uploads would all end together: their verifications would follow the last byte, and a
  * failover would have to copy every one.
+ *
+ * <p>The product does not use it: a site that fails late in a late turn delays the seal.
  *
  * <p>With equal shares, every link would also look slow. So each upload first takes a slot to show
  * its rate. A slow one then runs without a slot, and a fast one waits for its turn. Thread-safe;

@@ -1,4 +1,4 @@
-package org.nareva.aggregator.transfers;
+package org.nareva.experiments.datapath;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
