@@ -28,7 +28,7 @@ not shorten the worst round. The former relay was cheaper than `THREE_COPIES`: r
 | --- | --- | --- |
 | A plain TLS socket instead of gRPC for uploads | All work of the leader's event loops on payload bytes is about 11 ms, of which TLS and TCP are over half | Not built. It would repeat the proxy, forwarding, authorization and version checks for about 5 ms. |
 | TLS batches and receive buffers of 128 KiB | Event loops, one profile each: 17.7 to 19.2 ms at the leader, 16.5 to 17.5 ms at the sites | No gain; removed |
-| Overwriting the last round's files | In a C loop, 0.8 ms a file instead of 2.6; `O_DIRECT` takes 1.3 and `fallocate` 2.3. On the 97 machines, writing a new file took 15 ms. In a local profile a follower's writes fell from 7 ms to under 2 | Built, after those 15 ms were seen. The prefix's length needs a trailer, and only files that are never served are reused. The first round gains nothing. |
+| Overwriting the last round's files | In a C loop, 0.8 ms a file instead of 2.6; `O_DIRECT` takes 1.3 and `fallocate` 2.3. On the 97 machines, writing a new file took 15 ms. In the next run there, a leader's writes took about 20 ms in its first round and 1 to 2 in the later ones | Built, after those 15 ms were seen. The prefix's length needs a trailer, and only files that are never served are reused. The first round gains nothing. |
 | Adding a payload in the pass that verifies it | The second read and unpacking take 2.2 ms | Not built. It would serialize the verifications. |
 
 ## Decisions
@@ -79,7 +79,7 @@ It staggered the receipts as intended. But its slots capped the intake, and a si
 | Windows of 256 KiB in a region of that size, not 512 | 313 |
 | A young generation of 16 MiB, and 12 pushes in flight, not 16; without native memory tracking | 308 |
 
-Of those, 150 MiB are classes, code and the JVM.
+Of those, 150 MiB are classes, code and the JVM. On the 97 machines the peak was 429 MiB at the second row and 327 after the last.
 
 ## Wrong guesses
 
