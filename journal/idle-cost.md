@@ -45,7 +45,7 @@ It stays, through its public API. No other library was measured: a change would 
 | A gate that reopened after 250 ms kept two threads from writing `raft-meta` | It is closed from a granted pre-vote or a forced start until the candidacy ends. |
 | An emptied `raft-meta` is rewritten | Unchanged. Ratis refuses to open the directory, and an old copy of the file could name a term below the log's last. |
 
-Ratis's apply thread polls every 100 ms, and its pause monitor wakes 3 times a second. Neither can be configured. They cost 0.2% of a core in each replica, or about 270 s of a 20-minute period of the main job.
+Ratis's apply thread polls every 100 ms, and its pause monitor at best every 500 ms (300 by default, as in these samples). They cost 0.2% of a core in each replica, or about 270 s of a 20-minute period of the main job.
 
 Two faults were found on the way. If `apply` throws while the server closes, Ratis's apply thread spins and the close never ends; a failed future avoids that. And once elections started within milliseconds,
 a follower could stand against a peer that had just raised its term, or use a poll from before the new leader's first entry. A poll now ends with any change of the log position.

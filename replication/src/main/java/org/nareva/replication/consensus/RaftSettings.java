@@ -45,6 +45,8 @@ public final class RaftSettings {
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toTimeDuration(2000));
     // By default, a process that was paused for a minute closes its Raft server.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+    // Also the interval of Ratis's pause monitor, up to this limit.
+    RaftServerConfigKeys.setSleepDeviationThreshold(properties, toTimeDuration(500));
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toTimeDuration(15_000));
 
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE));
