@@ -1,5 +1,8 @@
 package org.nareva.keyholder;
 
+import org.nareva.protocol.v1.Manifest;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.ByteString;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -76,9 +79,10 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         ROUND_CALLERS,
         response,
         () -> {
-          Signed approval = state.approve(request.getManifest());
+          ByteString manifest = readManifest(request);
+Signed approval = state.approve(manifest);
           listener.accept(
-              new KeyHolderEvent.ManifestApproved(Hashes.compute(request.getManifest())));
+              new KeyHolderEvent.ManifestApproved(Hashes.compute(manifest)));
           return approval;
         });
   }
@@ -117,6 +121,16 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
           }
           return state.getStatus();
         });
+  }
+
+  private ByteString readManifest(ApproveRequest request) {
+    try {
+      return request.getFullHash().isEmpty()
+          ? request.getManifest()
+          : state.expandManifest(Manifest.parseFrom(request.getManifest()), request.getFullHash());
+    } catch (InvalidProtocolBufferException e) {
+      throw new RefusedException(Reason.MALFORMED, "the manifest is invalid: " + e.getMessage());
+    }
   }
 
   /** A key under another roster would enter the spec, and then refuse its shares. */

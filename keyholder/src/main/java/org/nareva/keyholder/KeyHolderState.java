@@ -1,5 +1,6 @@
 package org.nareva.keyholder;
 
+import org.nareva.protocol.v1.Manifest;
 import com.google.protobuf.ByteString;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -76,6 +77,11 @@ public final class KeyHolderState {
   /** Verifies and opens shares. The first accepted delivery fixes the spec that the key serves. */
   public synchronized ShareDeliveryReply deliverShares(ShareDelivery delivery) {
     return getCurrent().deliverShares(delivery);
+  }
+
+  /** Returns the serialized manifest that {@code abbreviated} stands for. */
+  synchronized ByteString expandManifest(Manifest abbreviated, ByteString fullHash) {
+    return getCurrent().expandManifest(abbreviated, fullHash);
   }
 
   /** Returns the Approval document. Every listed site's share must have been delivered. */

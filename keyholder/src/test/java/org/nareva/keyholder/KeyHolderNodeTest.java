@@ -1,5 +1,7 @@
 package org.nareva.keyholder;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.nareva.protocol.RoundManifest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -70,10 +72,13 @@ class KeyHolderNodeTest {
         TestFederation.createManifest(spec.getBytes(), TestFederation.getDocuments(sites));
     ByteString hash = Hashes.compute(manifest);
 
+    ApproveRequest approve = ApproveRequest.newBuilder().setManifest(RoundManifest.abbreviate(manifest)).setFullHash(hash).build();
     stub.deliverShares(TestRound.createDelivery(spec, 0, sites));
+    assertThatThrownBy(() -> stub.approve(approve.toBuilder().setFullHash(MODEL_HASH).build())).hasMessageContaining("full_hash");
+    assertThat(events.removeLast()).isInstanceOf(KeyHolderEvent.Refused.class);
     UnmaskRequest.Builder request = UnmaskRequest.newBuilder().setManifestHash(hash);
     var approvals = request.getApprovalsBuilder();
-    approvals.addApprovals(stub.approve(ApproveRequest.newBuilder().setManifest(manifest).build()));
+    approvals.addApprovals(stub.approve(approve));
     for (int index = 1; index < 5; index++) {
       approvals.addApprovals(ManifestApprovals.sign(federation.getHolder(index), hash));
     }

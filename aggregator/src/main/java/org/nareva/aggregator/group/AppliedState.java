@@ -1,5 +1,6 @@
 package org.nareva.aggregator.group;
 
+import org.nareva.aggregator.state.Commands;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
@@ -99,6 +100,9 @@ public final class AppliedState implements ReplicatedState {
       TransitionEvents.derive(command, before, after).forEach(listener);
     }
     publishState(after);
+    if (command.hasAccept() && GroupTransitions.isSealImplied(tier, after)) {
+      var _ = applyCommand(Commands.createSeal(command.getRound()));
+    }
     return new byte[0];
   }
 

@@ -87,6 +87,15 @@ public final class GroupTransitions {
     };
   }
 
+  /** Returns whether the national list is complete, so that its seal needs no entry of its own. */
+  public static boolean isSealImplied(Tier tier, GroupState state) {
+    Round round = state.getRound();
+    return tier == Tier.NATIONAL
+        && state.getFormatVersion() >= 3
+        && round.getChildrenList().stream().noneMatch(Rounds::isUndecided)
+        && Rounds.countAcceptedSites(round) >= Rounds.parseSpec(round).getFloor();
+  }
+
   /** Stops a replica that would otherwise misread data written by a newer release. */
   public static void requireFormatVersion(int formatVersion) {
     if (formatVersion < 1 || formatVersion > Commands.FORMAT_VERSION) {

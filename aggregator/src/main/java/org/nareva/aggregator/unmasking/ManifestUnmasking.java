@@ -1,5 +1,6 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.protocol.RoundManifest;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,6 +72,7 @@ public final class ManifestUnmasking implements AutoCloseable {
   private final RoundSpec spec;
   private final ByteString manifest;
   private final ByteString manifestHash;
+private final ApproveRequest abbreviatedRequest;
   private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
   private final CompletableFuture<Approvals> quorum = new CompletableFuture<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -84,6 +86,7 @@ public final class ManifestUnmasking implements AutoCloseable {
     spec = replica.getSpec(round.getSpec());
     manifest = Rounds.createManifest(round);
     manifestHash = Hashes.compute(manifest);
+abbreviatedRequest = ApproveRequest.newBuilder().setManifest(RoundManifest.abbreviate(manifest)).setFullHash(manifestHash).build();
     for (int index = 0; index < spec.getHolderKeys().size(); index++) {
       int keyIndex = index;
       shareReports.put(spec.getHolderKeys().get(index).holder().id(), Set.of());
@@ -178,12 +181,9 @@ public final class ManifestUnmasking implements AutoCloseable {
   }
 
   private Signed requestApproval(Member holder, int keyIndex) throws IOException {
-    ApproveRequest request = ApproveRequest.newBuilder().setManifest(manifest).build();
-    Step<Signed> approve =
-        () -> keyHolders.call(holder, KeyHolders.CALL_TIMEOUT, stub -> stub.approve(request));
     Signed approval;
     try {
-      approval = approve.run();
+      approval = keyHolders.call(holder, KeyHolders.CALL_TIMEOUT, stub -> stub.approve(abbreviatedRequest));
     } catch (RefusedException e) {
       if (e.getReason() != Reason.MISSING_SHARES && e.getReason() != Reason.INVALID_SHARES) {
         throw e;
@@ -198,7 +198,8 @@ public final class ManifestUnmasking implements AutoCloseable {
                 replica.readShares(region, spec)));
       }
       replies.add(new Unopenable(holder.id(), unopenableSites));
-      approval = approve.run();
+      ApproveRequest request = ApproveRequest.newBuilder().setManifest(manifest).build();
+approval = keyHolders.call(holder, KeyHolders.CALL_TIMEOUT, stub -> stub.approve(request));
     }
     String signerId =
         ManifestApprovals.verifyOne(approval, manifestHash, replica.getRoster()).getHolderId();

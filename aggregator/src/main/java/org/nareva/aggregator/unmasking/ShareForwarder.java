@@ -1,5 +1,7 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.protocol.v1.Phase;
+import org.nareva.aggregator.group.Signal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -17,8 +19,8 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ShareBatch;
 
 /**
- * Sends the key holders a region's sealed shares while its slowest sites still upload, so that only
- * those sites' shares remain to be opened after the seal. journal/round-time.md has the gain.
+ * Sends the key holders a region's sealed shares while its slowest sites still upload, so that the
+ * acceptance of its summary need not wait for them. See journal/unmasking-latency.md.
  */
 public final class ShareForwarder {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -34,20 +36,24 @@ public final class ShareForwarder {
     this.roundNumber = roundNumber;
   }
 
-  /** Runs until the region seals, or the national tier refuses a batch. */
+  /** Runs until the region's round ends, or the national tier refuses a batch. */
   public void run() throws IOException, InterruptedException {
     Set<String> forwardedIds = new HashSet<>();
     try {
       while (true) {
+        Signal.Subscription stateChange = replica.applied.stateChanged.subscribe();
+        Signal.Subscription phaseChange = replica.applied.viewChanged.subscribe();
         Round round = replica.getRound();
-        Rounds.requireCollecting(round, roundNumber);
+        Rounds.requirePhase(round, roundNumber, Phase.PHASE_COLLECTING, Phase.PHASE_SEALED);
         List<Child> sites = selectSites(Rounds.getAcceptedChildren(round), forwardedIds);
-        if (!sites.isEmpty()) {
-          national.forwardShares(createBatch(sites, replica.getSpec(round.getSpec())));
-          sites.forEach(site -> forwardedIds.add(site.getId()));
+        if (sites.isEmpty()) {
+          stateChange.await(replica.getSchedule().deadline());
+          continue;
         }
+        national.forwardShares(createBatch(sites, replica.getSpec(round.getSpec())));
+        sites.forEach(site -> forwardedIds.add(site.getId()));
         if (sites.size() < MAX_BATCH_SIZE) {
-          Thread.sleep(INTERVAL);
+          phaseChange.await(INTERVAL);
         }
       }
     } catch (RefusedException _) {

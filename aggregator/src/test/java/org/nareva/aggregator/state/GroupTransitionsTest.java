@@ -23,6 +23,21 @@ class GroupTransitionsTest {
   private final TestGroup national = new TestGroup(Tier.NATIONAL);
 
   @Test
+  void onlyACompleteNationalListImpliesItsSeal() {
+    var national = new TestGroup(Tier.NATIONAL);
+    national.openWithSpec(1, 2, 8);
+    national.deliver(0, 8);
+    assertThat(GroupTransitions.isSealImplied(Tier.NATIONAL, national.state)).isFalse();
+
+    national.deliver(1, 8);
+
+    assertThat(GroupTransitions.isSealImplied(Tier.NATIONAL, national.state)).isTrue();
+    assertThat(GroupTransitions.isSealImplied(Tier.REGIONAL, national.state)).isFalse();
+    var replayed = national.state.toBuilder().setFormatVersion(2).build();
+    assertThat(GroupTransitions.isSealImplied(Tier.NATIONAL, replayed)).isFalse();
+  }
+
+  @Test
   void repeatedDeliveryChangesNothing() {
     region.openWithSpec(1, 9, 8);
     region.deliver(0, 1);

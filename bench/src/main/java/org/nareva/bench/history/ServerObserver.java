@@ -87,8 +87,7 @@ public final class ServerObserver implements ServerInterceptor {
     return caller.role() == Role.REGION ? caller.group() : caller.id();
   }
 
-  private void recordApprovalRequest(ByteString manifestBytes) throws IOException {
-    Manifest manifest = Manifest.parseFrom(manifestBytes);
+  private void recordApprovalRequest(ApproveRequest request) throws IOException { Manifest manifest = Manifest.parseFrom(request.getManifest());
     SpecInfo spec = Documents.parseSpec(manifest.getSpec());
     Map<String, Integer> sitesByRegion = new TreeMap<>();
     Documents.parseHeadersByRegion(manifest)
@@ -96,7 +95,7 @@ public final class ServerObserver implements ServerInterceptor {
             (region, headers) ->
                 sitesByRegion.put(
                     region, (int) headers.stream().map(HeaderInfo::site).distinct().count()));
-    String hash = Documents.computeHash(manifestBytes);
+    String hash = request.getFullHash().isEmpty() ? Documents.computeHash(request.getManifest()) : Documents.toHex(request.getFullHash());
     recorder.append(new ApprovalRequested(node, spec.round(), hash, spec.floor(), sitesByRegion));
   }
 
@@ -136,7 +135,7 @@ public final class ServerObserver implements ServerInterceptor {
         var headers = Documents.parseHeaders(offer.getHeadersList());
         recorder.append(new SummaryOffered(node, childId.get(), offer.getRound(), headers));
       } else if (request instanceof ApproveRequest approve) {
-        recordApprovalRequest(approve.getManifest());
+        recordApprovalRequest(approve);
       } else if (request instanceof UnmaskRequest unmask) {
         unmaskRequest = unmask;
       }
