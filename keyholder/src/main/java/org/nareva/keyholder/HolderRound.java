@@ -1,7 +1,5 @@
 package org.nareva.keyholder;
 
-import org.nareva.protocol.v1.ManifestRegion;
-import org.nareva.protocol.v1.Manifest;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,6 +21,8 @@ import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Manifest;
+import org.nareva.protocol.v1.ManifestRegion;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
@@ -127,19 +127,22 @@ final class HolderRound {
 
   ByteString expandManifest(Manifest abbreviated, ByteString fullHash) {
     // Each is used once, which bounds the result.
- Map<String, DeliveredHeader> unusedHeaders = new HashMap<>(deliveredHeaders);
-Manifest.Builder manifest = Manifest.newBuilder().setSpec(abbreviated.getSpec());
+    Map<String, DeliveredHeader> unusedHeaders = new HashMap<>(deliveredHeaders);
+    Manifest.Builder manifest = Manifest.newBuilder().setSpec(abbreviated.getSpec());
     for (ManifestRegion region : abbreviated.getRegionsList()) {
-      ManifestRegion.Builder expanded = manifest.addRegionsBuilder().setRegionId(region.getRegionId());
+      ManifestRegion.Builder expanded =
+          manifest.addRegionsBuilder().setRegionId(region.getRegionId());
       for (Header header : SiteHeader.parseAll(region.getHeadersList())) {
-        DeliveredHeader delivered = unusedHeaders.remove(header.getSiteId()); if (delivered != null) {
+        DeliveredHeader delivered = unusedHeaders.remove(header.getSiteId());
+        if (delivered != null) {
           expanded.addHeaders(delivered.document());
         }
       }
     }
     ByteString bytes = manifest.build().toByteString();
     if (!Hashes.compute(bytes).equals(fullHash)) {
-      throw new RefusedException(Reason.MISSING_SHARES, "the delivered headers do not give the manifest's full_hash");
+      throw new RefusedException(
+          Reason.MISSING_SHARES, "the delivered headers do not give the manifest's full_hash");
     }
     return bytes;
   }

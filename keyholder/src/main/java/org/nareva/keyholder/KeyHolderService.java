@@ -1,8 +1,7 @@
 package org.nareva.keyholder;
 
-import org.nareva.protocol.v1.Manifest;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.util.EnumSet;
@@ -17,6 +16,7 @@ import org.nareva.protocol.v1.ApproveRequest;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RoundKeyRequest;
@@ -80,9 +80,8 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         response,
         () -> {
           ByteString manifest = readManifest(request);
-Signed approval = state.approve(manifest);
-          listener.accept(
-              new KeyHolderEvent.ManifestApproved(Hashes.compute(manifest)));
+          Signed approval = state.approve(manifest);
+          listener.accept(new KeyHolderEvent.ManifestApproved(Hashes.compute(manifest)));
           return approval;
         });
   }

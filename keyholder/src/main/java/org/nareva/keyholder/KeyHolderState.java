@@ -1,6 +1,5 @@
 package org.nareva.keyholder;
 
-import org.nareva.protocol.v1.Manifest;
 import com.google.protobuf.ByteString;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -13,6 +12,7 @@ import org.nareva.protocol.config.NodeConfig.Membership;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Approvals;
 import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;

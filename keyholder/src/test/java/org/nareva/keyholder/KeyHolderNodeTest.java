@@ -1,9 +1,8 @@
 package org.nareva.keyholder;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.nareva.protocol.RoundManifest;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.nareva.protocol.testing.TestFederation.MODEL_HASH;
 
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.testing.TestFederation;
@@ -72,9 +72,14 @@ class KeyHolderNodeTest {
         TestFederation.createManifest(spec.getBytes(), TestFederation.getDocuments(sites));
     ByteString hash = Hashes.compute(manifest);
 
-    ApproveRequest approve = ApproveRequest.newBuilder().setManifest(RoundManifest.abbreviate(manifest)).setFullHash(hash).build();
+    ApproveRequest approve =
+        ApproveRequest.newBuilder()
+            .setManifest(RoundManifest.abbreviate(manifest))
+            .setFullHash(hash)
+            .build();
     stub.deliverShares(TestRound.createDelivery(spec, 0, sites));
-    assertThatThrownBy(() -> stub.approve(approve.toBuilder().setFullHash(MODEL_HASH).build())).hasMessageContaining("full_hash");
+    assertThatThrownBy(() -> stub.approve(approve.toBuilder().setFullHash(MODEL_HASH).build()))
+        .hasMessageContaining("full_hash");
     assertThat(events.removeLast()).isInstanceOf(KeyHolderEvent.Refused.class);
     UnmaskRequest.Builder request = UnmaskRequest.newBuilder().setManifestHash(hash);
     var approvals = request.getApprovalsBuilder();

@@ -81,11 +81,15 @@ public final class RoundManifest {
 
   /** Reduces each header to its site id, for a key holder that has the headers. */
   public static ByteString abbreviate(ByteString manifest) {
-    Manifest.Builder abbreviated = Documents.parse(Manifest.parser(), manifest, manifest.size(), "manifest").toBuilder();
+    Manifest.Builder abbreviated =
+        Documents.parse(Manifest.parser(), manifest, manifest.size(), "manifest").toBuilder();
     for (ManifestRegion.Builder region : abbreviated.getRegionsBuilderList()) {
       for (int index = 0; index < region.getHeadersCount(); index++) {
         String siteId = SiteHeader.parse(region.getHeaders(index)).getSiteId();
-        region.setHeaders(index, Signed.newBuilder().setBody(Header.newBuilder().setSiteId(siteId).build().toByteString()));
+        region.setHeaders(
+            index,
+            Signed.newBuilder()
+                .setBody(Header.newBuilder().setSiteId(siteId).build().toByteString()));
       }
     }
     return abbreviated.build().toByteString();

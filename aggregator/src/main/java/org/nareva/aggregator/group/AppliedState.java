@@ -1,6 +1,5 @@
 package org.nareva.aggregator.group;
 
-import org.nareva.aggregator.state.Commands;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.RoundHistory;

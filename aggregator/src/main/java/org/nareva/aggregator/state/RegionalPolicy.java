@@ -53,7 +53,7 @@ public final class RegionalPolicy {
       case PHASE_SEALED -> {
         actions.add(new Action.Accumulate(number));
         actions.add(new Action.ForwardShares(number));
-actions.add(new Action.DeliverSummary(number));
+        actions.add(new Action.DeliverSummary(number));
       }
       default -> {}
     }

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.protocol.RoundManifest;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +26,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.HolderKey;
 import org.nareva.protocol.ManifestApprovals;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.RoundManifest;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.Unmasking;
@@ -72,7 +72,7 @@ public final class ManifestUnmasking implements AutoCloseable {
   private final RoundSpec spec;
   private final ByteString manifest;
   private final ByteString manifestHash;
-private final ApproveRequest abbreviatedRequest;
+  private final ApproveRequest abbreviatedRequest;
   private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
   private final CompletableFuture<Approvals> quorum = new CompletableFuture<>();
   private final List<Thread> threads = new ArrayList<>();
@@ -86,7 +86,11 @@ private final ApproveRequest abbreviatedRequest;
     spec = replica.getSpec(round.getSpec());
     manifest = Rounds.createManifest(round);
     manifestHash = Hashes.compute(manifest);
-abbreviatedRequest = ApproveRequest.newBuilder().setManifest(RoundManifest.abbreviate(manifest)).setFullHash(manifestHash).build();
+    abbreviatedRequest =
+        ApproveRequest.newBuilder()
+            .setManifest(RoundManifest.abbreviate(manifest))
+            .setFullHash(manifestHash)
+            .build();
     for (int index = 0; index < spec.getHolderKeys().size(); index++) {
       int keyIndex = index;
       shareReports.put(spec.getHolderKeys().get(index).holder().id(), Set.of());
@@ -183,7 +187,9 @@ abbreviatedRequest = ApproveRequest.newBuilder().setManifest(RoundManifest.abbre
   private Signed requestApproval(Member holder, int keyIndex) throws IOException {
     Signed approval;
     try {
-      approval = keyHolders.call(holder, KeyHolders.CALL_TIMEOUT, stub -> stub.approve(abbreviatedRequest));
+      approval =
+          keyHolders.call(
+              holder, KeyHolders.CALL_TIMEOUT, stub -> stub.approve(abbreviatedRequest));
     } catch (RefusedException e) {
       if (e.getReason() != Reason.MISSING_SHARES && e.getReason() != Reason.INVALID_SHARES) {
         throw e;
@@ -199,7 +205,7 @@ abbreviatedRequest = ApproveRequest.newBuilder().setManifest(RoundManifest.abbre
       }
       replies.add(new Unopenable(holder.id(), unopenableSites));
       ApproveRequest request = ApproveRequest.newBuilder().setManifest(manifest).build();
-approval = keyHolders.call(holder, KeyHolders.CALL_TIMEOUT, stub -> stub.approve(request));
+      approval = keyHolders.call(holder, KeyHolders.CALL_TIMEOUT, stub -> stub.approve(request));
     }
     String signerId =
         ManifestApprovals.verifyOne(approval, manifestHash, replica.getRoster()).getHolderId();

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.protocol.v1.Phase;
-import org.nareva.aggregator.group.Signal;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -9,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
@@ -16,6 +15,7 @@ import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.ShareBatch;
 
 /**

@@ -172,7 +172,8 @@ class RegionalPolicyTest {
     region.apply(Commands.createSeal(1).toBuilder());
     RoundView.Builder view = createView(Phase.PHASE_SEALED);
     assertThat(decideActions(view))
-        .containsExactlyInAnyOrder(new Action.Accumulate(1), new Action.ForwardShares(1), new Action.DeliverSummary(1));
+        .containsExactlyInAnyOrder(
+            new Action.Accumulate(1), new Action.ForwardShares(1), new Action.DeliverSummary(1));
 
     region.apply(Commands.forRound(1).setConfirmDelivery(Commands.MARKER));
 

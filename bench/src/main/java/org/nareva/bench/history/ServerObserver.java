@@ -87,7 +87,8 @@ public final class ServerObserver implements ServerInterceptor {
     return caller.role() == Role.REGION ? caller.group() : caller.id();
   }
 
-  private void recordApprovalRequest(ApproveRequest request) throws IOException { Manifest manifest = Manifest.parseFrom(request.getManifest());
+  private void recordApprovalRequest(ApproveRequest request) throws IOException {
+    Manifest manifest = Manifest.parseFrom(request.getManifest());
     SpecInfo spec = Documents.parseSpec(manifest.getSpec());
     Map<String, Integer> sitesByRegion = new TreeMap<>();
     Documents.parseHeadersByRegion(manifest)
@@ -95,7 +96,10 @@ public final class ServerObserver implements ServerInterceptor {
             (region, headers) ->
                 sitesByRegion.put(
                     region, (int) headers.stream().map(HeaderInfo::site).distinct().count()));
-    String hash = request.getFullHash().isEmpty() ? Documents.computeHash(request.getManifest()) : Documents.toHex(request.getFullHash());
+    String hash =
+        request.getFullHash().isEmpty()
+            ? Documents.computeHash(request.getManifest())
+            : Documents.toHex(request.getFullHash());
     recorder.append(new ApprovalRequested(node, spec.round(), hash, spec.floor(), sitesByRegion));
   }
 
