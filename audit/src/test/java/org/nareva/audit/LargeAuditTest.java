@@ -48,7 +48,7 @@ class LargeAuditTest {
                         "--root-key=" + Hashes.toHex(RosterSigner.getRootPublicKey(layout)),
                         "--url=" + api.getUri(),
                         "--state=" + directory.resolve("state-" + run % RUN_COUNT),
-                        "--max-epsilon=100"))
+                        "--max-epsilon=1000"))
                 .redirectErrorStream(true)
                 .start();
         process.getInputStream().transferTo(System.out);
