@@ -42,9 +42,16 @@ final class HostedRun implements AutoCloseable {
           .map(type -> "-XX:CompileCommand=MaxNodeLimit," + type.getName() + "::*,80000")
           .toList();
 
+  /**
+   * A hospital's reader is a process of its own, in which the JDK's AES-GCM gets its intrinsics.
+   */
+  private static final String READER_COMPILER_OPTION =
+      "-XX:CompileCommand=MaxNodeLimit,com/sun/crypto/provider/*.*,80000";
+
   private final HostRequest.Install plan;
   private final WorkDirectory directory;
   private final int dimension;
+  private final boolean sitesRead;
   private final List<Target> slowDiskTargets;
   private final EventQueue events;
   private final Network network;
@@ -59,6 +66,7 @@ final class HostedRun implements AutoCloseable {
     this.directory = directory;
     Workload workload = WorkloadParser.parse(plan.workload().getBytes(UTF_8));
     dimension = workload.dimension();
+    sitesRead = workload.sitesRead();
     slowDiskTargets =
         workload.faults().stream()
             .filter(fault -> fault.action().delaysFsync())
@@ -221,6 +229,9 @@ final class HostedRun implements AutoCloseable {
                 process.role(), dimension, process.nodeIds().size(), NodeMain.class, arguments));
     if (process.role() == Role.SITE) {
       command.addAll(command.indexOf("-cp"), SITE_COMPILER_OPTIONS);
+      if (sitesRead) {
+        command.add(command.indexOf("-cp"), READER_COMPILER_OPTION);
+      }
     }
     if (slowDiskTargets.stream()
         .anyMatch(target -> target.mayInclude(process.role(), process.groupId(), process.name()))) {
