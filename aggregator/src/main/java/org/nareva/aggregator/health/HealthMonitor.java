@@ -275,7 +275,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
             : Duration.ZERO;
     Duration limit =
         Comparators.max(step.threshold, Comparators.min(tolerated, LeaderSteps.TIMEOUT));
-    return !isBusy && duration.compareTo(limit) > 0;
+    return (!isBusy || step == LeaderStep.COMPUTE) && duration.compareTo(limit) > 0;
   }
 
   private static HealthReport readReport(Future<byte[]> call) {

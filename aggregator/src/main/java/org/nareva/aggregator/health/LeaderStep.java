@@ -9,6 +9,8 @@ public enum LeaderStep {
   SIGNERS("reach the API ports of a majority of its group"),
   DISK("write to its disk", Duration.ofMillis(250)),
   COPY("copy a payload to a majority", Duration.ofMillis(100)),
+  /** Its duration is the {@link StealTime} for one second of work. */
+  COMPUTE("get its cores from its host", Duration.ofMillis(500)),
   CHILDREN("hear a child"),
   RECOVERY("reach every region during a recovery");
 

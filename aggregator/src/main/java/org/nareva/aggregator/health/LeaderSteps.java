@@ -48,7 +48,8 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
       case SIGNERS -> reachesSigners();
       case DISK -> replica.group.getHealthProbes().writeToDisk();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
-      case CHILDREN -> hearsChild();
+      case COMPUTE -> true;
+case CHILDREN -> hearsChild();
       case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
     };
   }

@@ -28,6 +28,7 @@ final class StepTrials implements AutoCloseable {
 
   private final Performer performer;
   private final LongSupplier sentByteCount;
+  private final StealTime stealTime = new StealTime();
 
   // Platform threads: virtual ones would wait behind the handlers, which only a leader runs.
   private final ExecutorService threads =
@@ -60,6 +61,9 @@ final class StepTrials implements AutoCloseable {
 
     /** A copy is charged only its share of the link, which a leader's payloads also use. */
     private Duration measureElapsed() {
+      if (step == LeaderStep.COMPUTE) {
+        return stealTime.measureStolenTime();
+      }
       long nanos = step.isTimed() ? System.nanoTime() - startNanos : 0;
       double copyCount =
           (double) (sentByteCount.getAsLong() - startByteCount) / HealthProbes.COPY_SIZE;
@@ -99,6 +103,7 @@ final class StepTrials implements AutoCloseable {
   StepTrials(Performer performer, LongSupplier sentByteCount) {
     this.performer = performer;
     this.sentByteCount = sentByteCount;
+    var _ = stealTime.measureStolenTime(); // Starts the first window.
   }
 
   /** Returns a running trial, or one that has ended within {@code maxAge}, or else a new one. */
