@@ -49,7 +49,7 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
       case DISK -> replica.group.getHealthProbes().writeToDisk();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
       case COMPUTE -> true;
-case CHILDREN -> hearsChild();
+      case CHILDREN -> hearsChild();
       case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
     };
   }

@@ -222,7 +222,9 @@ final class Run implements ClusterListener {
             && injector.listFaults().stream()
                 .anyMatch(
                     record ->
-                        record.wasApplied() && record.getFault().action() == Fault.Action.RESTORE);
+                        record.wasApplied()
+                            && record.getFault().action() == Fault.Action.RESTORE
+                            && record.getFault().target().getRegion().isEmpty());
     if (leader.getPaused() && !precedesStart) {
       waiter.recordFailure("training paused: " + leader.getPauseCause());
     } else if (precedesStart || !leader.getFinishCause().isEmpty()) {
