@@ -23,3 +23,14 @@ therefore stopped all training and `latest`. The only way out needed the root ke
 - A waived or restored region can hide a claimed generation, which could then be used twice. A generation is therefore also above the Unix time.
   The simulation stops that clock unless an answering region has lost data.
 - Tests that read `latest` directly after a round's commit had depended on its wait for the witnesses.
+
+## Details that a review by another model changed
+
+- After the upgrade, a recovery keeps the larger quorum until a head says that it was stored under the new rule. That flag was unsigned, so one region could have set it. The sender's signature now covers it.
+- The claim of a generation had a timeout of 3 s, after which the whole wait of 30 s was repeated.
+- `resume` was accepted during a recovery, which then restored the regions' pause.
+
+## Idle work
+
+The leader repeated its update to each region every 5 s, with a new signature each time, and every replica checked every record's signatures each second. The update is now signed once, and its interval doubles up to a minute.
+Followers take the newest signatures from the witnessed head, so only the leader collects them: 4 calls for a version among 5 replicas, instead of 20. These changes were not timed one by one.
