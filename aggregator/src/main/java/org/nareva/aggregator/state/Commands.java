@@ -90,7 +90,7 @@ public final class Commands {
   }
 
   /** Opens a national round for every region of {@code roster}. */
-  public static Command createNationalOpen(
+  static Command createNationalOpen(
       long round, Roster roster, BlobRef model, List<String> barredSites) {
     Open.Builder open = createOpen(roster.getVersion(), model, barredSites);
     for (String regionId : roster.getRegionIds()) {
@@ -100,7 +100,7 @@ public final class Commands {
   }
 
   /** Opens the round of {@code nationalView} for the sites of {@code regionId}. */
-  public static Command createRegionalOpen(RoundView nationalView, Roster roster, String regionId) {
+  static Command createRegionalOpen(RoundView nationalView, Roster roster, String regionId) {
     Open.Builder open =
         createOpen(
             nationalView.getRosterVersion(),

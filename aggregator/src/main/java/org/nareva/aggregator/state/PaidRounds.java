@@ -11,7 +11,7 @@ import org.nareva.protocol.v1.Signed;
 /** The rules that keep sites from paying for rounds that cannot produce a served version. */
 public final class PaidRounds {
   /** From this many paid rounds in a row without a served version, the openings slow down. */
-  public static final int UNSERVED_ROUND_LIMIT = 3;
+  static final int UNSERVED_ROUND_LIMIT = 3;
 
   /**
    * What the key holders have just answered for the round in progress, or else for the next.

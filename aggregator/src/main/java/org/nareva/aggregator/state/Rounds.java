@@ -124,7 +124,7 @@ public final class Rounds {
         .findAny();
   }
 
-  public static int getChildIndex(Round round, String childId) {
+  static int getChildIndex(Round round, String childId) {
     for (int index = 0; index < round.getChildrenCount(); index++) {
       if (round.getChildren(index).getId().equals(childId)) {
         return index;
@@ -169,7 +169,7 @@ public final class Rounds {
     return sumChildren(round, child -> child.hasRefusal() ? 0 : child.getCheckedInSiteCount());
   }
 
-  public static int sumChildren(Round round, ToIntFunction<Child> function) {
+  static int sumChildren(Round round, ToIntFunction<Child> function) {
     return round.getChildrenList().stream().mapToInt(function).sum();
   }
 

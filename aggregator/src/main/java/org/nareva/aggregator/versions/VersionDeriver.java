@@ -79,7 +79,7 @@ public final class VersionDeriver {
   }
 
   /** Returns the record of the sealed round of {@code state}. */
-  public Version deriveVersion(GroupState state, KeySum keySum) throws IOException {
+  Version deriveVersion(GroupState state, KeySum keySum) throws IOException {
     return deriveVersion(state, keySum, null);
   }
 

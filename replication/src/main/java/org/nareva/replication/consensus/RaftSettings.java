@@ -32,7 +32,7 @@ public final class RaftSettings {
 
   private RaftSettings() {}
 
-  public static RaftProperties createProperties(Path directory) {
+  static RaftProperties createProperties(Path directory) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new RatisTransport.Type());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
@@ -72,7 +72,7 @@ public final class RaftSettings {
   }
 
   /** Returns the group with ids alone: each replica has its own addresses for its peers. */
-  public static RaftGroup createGroup(GroupConfig config) {
+  static RaftGroup createGroup(GroupConfig config) {
     UUID uuid = UUID.nameUUIDFromBytes(config.groupId().getBytes(StandardCharsets.UTF_8));
     return RaftGroup.valueOf(
         RaftGroupId.valueOf(uuid),

@@ -74,7 +74,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     this.electionGate = electionGate;
   }
 
-  public Parameters createParameters() {
+  Parameters createParameters() {
     Parameters parameters = new Parameters();
     parameters.put(PARAMETER_KEY, this, RatisTransport.class);
     return parameters;

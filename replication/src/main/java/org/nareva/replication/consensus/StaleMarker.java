@@ -17,7 +17,7 @@ public final class StaleMarker {
   private final Path dataDirectory;
   private final Path file;
 
-  public StaleMarker(Path dataDirectory) {
+  StaleMarker(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     file = dataDirectory.resolve(FILE_NAME);
   }
@@ -28,14 +28,14 @@ public final class StaleMarker {
     }
   }
 
-  public void deleteMarker() throws IOException {
+  void deleteMarker() throws IOException {
     if (Files.deleteIfExists(file)) {
       DurableFiles.syncDirectory(dataDirectory);
     }
   }
 
   /** Throws unless the fence may be overridden. */
-  public void requireAbsent() throws IOException {
+  void requireAbsent() throws IOException {
     if (Files.exists(file)) {
       throw new IOException(
           ("--override-fence could lose committed data: %s %s, and has not caught up since. Start"

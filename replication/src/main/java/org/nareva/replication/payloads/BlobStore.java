@@ -162,12 +162,12 @@ public final class BlobStore {
             writeFailureHandler));
   }
 
-  public boolean contains(BlobId id) {
+  boolean contains(BlobId id) {
     Slot slot = slots.get(id);
     return slot != null && slot.blob.isComplete() && Files.exists(slot.blob.getFile());
   }
 
-  public BlobId put(DurableFiles.Writer writer) throws IOException {
+  BlobId put(DurableFiles.Writer writer) throws IOException {
     HashingWriter content = new HashingWriter(writer);
     try {
       Path temporary = DurableFiles.writeTemporary(uploadDirectory, content);
