@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -147,12 +146,12 @@ public final class Auditor {
   private VerifiedVersion verifyVersion(
       Future<DownloadedVersion> download, @Nullable Future<DownloadedVersion> predecessor)
       throws IOException, InterruptedException {
-    DownloadedVersion version = awaitResult(download);
+    DownloadedVersion version = TaskFailures.awaitResult(download);
     var verifier = new VersionVerifier(history, options.roster(), version);
     try {
       return predecessor == null
           ? verifier.verifyInitial()
-          : verifier.verifyNext(awaitResult(predecessor), rosters);
+          : verifier.verifyNext(TaskFailures.awaitResult(predecessor), rosters);
     } finally {
       version.recomputedState().complete(Optional.empty());
     }
@@ -160,7 +159,7 @@ public final class Auditor {
 
   private void applyResult(Future<VerifiedVersion> pending)
       throws IOException, InterruptedException {
-    VerifiedVersion verified = awaitResult(pending);
+    VerifiedVersion verified = TaskFailures.awaitResult(pending);
     OptionalLong capOverride = options.capOverride();
     state.appendVersion(
         verified,
@@ -205,13 +204,5 @@ public final class Auditor {
     }
     return (int)
         Math.min(affordableCount, Math.min(runtime.availableProcessors() + 1, MAX_WINDOW_SIZE));
-  }
-
-  static <T> T awaitResult(Future<T> future) throws IOException, InterruptedException {
-    try {
-      return future.get();
-    } catch (ExecutionException e) {
-      throw TaskFailures.unwrapCause(e);
-    }
   }
 }

@@ -35,6 +35,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.TaskFailures;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -173,7 +174,9 @@ final class VersionVerifier {
   private void verifyStep(ServerStep step, Roster roster, DownloadedVersion previous)
       throws IOException, InterruptedException {
     Optional<FloatTensors> state =
-        previous.isPacked() ? Auditor.awaitResult(previous.recomputedState()) : Optional.empty();
+        previous.isPacked()
+            ? TaskFailures.awaitResult(previous.recomputedState())
+            : Optional.empty();
     Checkpoint checkpoint =
         runCheck(
             Rule.MODEL,

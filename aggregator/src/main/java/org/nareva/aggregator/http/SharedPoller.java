@@ -3,7 +3,6 @@ package org.nareva.aggregator.http;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.storage.TaskFailures;
@@ -35,11 +34,7 @@ final class SharedPoller<T> implements AutoCloseable {
   }
 
   T getValue() throws IOException, InterruptedException {
-    try {
-      return recordRead().get();
-    } catch (ExecutionException e) {
-      throw TaskFailures.unwrapCause(e);
-    }
+    return TaskFailures.awaitResult(recordRead());
   }
 
   @Override

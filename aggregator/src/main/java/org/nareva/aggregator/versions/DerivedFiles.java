@@ -26,6 +26,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
 
 /**
  * The derived files of saved versions. They are cached, and otherwise replayed from the nearest
@@ -119,7 +120,7 @@ final class DerivedFiles {
 
   private static RoundInputs awaitInputs(Future<RoundInputs> read) throws IOException {
     try {
-      return VersionFiles.awaitResult(read);
+      return TaskFailures.awaitResult(read);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the replay was interrupted");

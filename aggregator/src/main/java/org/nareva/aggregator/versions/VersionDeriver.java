@@ -1,7 +1,6 @@
 package org.nareva.aggregator.versions;
 
 import static org.nareva.aggregator.versions.VersionFiles.THREADS;
-import static org.nareva.aggregator.versions.VersionFiles.awaitResult;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
@@ -38,6 +37,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
 
 /**
  * Computes a round's version from the regions' summaries, the key sum and the previous optimizer
@@ -122,10 +122,10 @@ public final class VersionDeriver {
     requireIntegrity(
         derivation.version().equals(version),
         "the record differs from the one that this replica derived");
-    awaitResult(derivation.signatureCheck());
+    var _ = TaskFailures.awaitResult(derivation.signatureCheck());
     try {
       for (Future<BlobId> write : derivation.inputWrites()) {
-        if (!replica.getPayloads().contains(awaitResult(write))) {
+        if (!replica.getPayloads().contains(TaskFailures.awaitResult(write))) {
           throw new IOException("an input file of version " + version.getNumber() + " was deleted");
         }
       }
@@ -241,7 +241,7 @@ public final class VersionDeriver {
     } finally {
       // A wrong aggregate can also make the step fail.
       requireIntegrity(
-          awaitResult(isValid),
+          TaskFailures.awaitResult(isValid),
           "the total of the summaries fails the fingerprint or the norm check");
     }
     model

@@ -1,7 +1,6 @@
 package org.nareva.aggregator.versions;
 
 import com.google.common.io.CountingOutputStream;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.DigestOutputStream;
@@ -10,7 +9,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -64,7 +62,7 @@ final class VersionFiles {
       throws IOException, InterruptedException {
     Map<BlobRef, DurableFiles.Writer> contents = new LinkedHashMap<>();
     for (Entry entry : entries) {
-      BlobRef file = awaitResult(entry.file());
+      BlobRef file = TaskFailures.awaitResult(entry.file());
       entry.setter().accept(version, file);
       contents.put(file, entry.content());
     }
@@ -76,15 +74,6 @@ final class VersionFiles {
     return entries.stream()
         .map(entry -> THREADS.submit(() -> payloads.put(entry.content())))
         .toList();
-  }
-
-  @CanIgnoreReturnValue
-  static <T> T awaitResult(Future<T> task) throws IOException, InterruptedException {
-    try {
-      return task.get();
-    } catch (ExecutionException e) {
-      throw TaskFailures.unwrapCause(e);
-    }
   }
 
   static BlobRef computeReference(DurableFiles.Writer content) throws IOException {

@@ -33,6 +33,7 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
 
 /** Writes a version's files, and commits the version once a majority holds or can derive them. */
 public final class VersionWriter {
@@ -89,7 +90,7 @@ public final class VersionWriter {
       replica.commit(Commands.forRound(round.getNumber()).setRefuse(e.getRefusal()).build());
       return;
     }
-    Version version = VersionFiles.awaitResult(derivation);
+    Version version = TaskFailures.awaitResult(derivation);
     Command.Builder save =
         Commands.forRound(round.getNumber()).setSave(version.toByteString()).setKeySum(keySum);
     if (spec.hasFailureCoordinate()) {
@@ -147,7 +148,7 @@ public final class VersionWriter {
     var files = new VersionFiles();
     files.addModel(checkpoint, version);
     for (Future<BlobId> write : files.startWrites(replica.getPayloads())) {
-      VersionFiles.awaitResult(write);
+      var _ = TaskFailures.awaitResult(write);
     }
     var _ = files.awaitHashes(version);
     return version;
