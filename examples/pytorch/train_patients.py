@@ -1,9 +1,6 @@
 """The trainer for the patient unit: one gradient for each patient."""
 
-import csv
-from collections import defaultdict
 from collections.abc import Iterator
-from pathlib import Path
 
 import torch
 from network import Row, encode_rows, load_network
@@ -17,19 +14,6 @@ FEATURE_VARIANCES = torch.tensor([1, 0.6, 0.8, 0.5, 1, 0.1, 0.2, 1, 0.7])
 HIDDEN_RATE_FACTOR = 8
 
 
-def read_patients(path: Path) -> list[list[Row]]:
-    """Group the rows by patient. Each line is parsed alone, so no quote affects another line."""
-    rows_by_patient = defaultdict(list)
-    with path.open(encoding="utf-8-sig", errors="replace") as file:
-        header = next(csv.reader([file.readline()]))
-        for line in file:
-            fields = next(csv.reader([line])) if len(line) < csv.field_size_limit() else []
-            if len(fields) == len(header):
-                row = dict(zip(header, fields, strict=True))
-                rows_by_patient[row["patient_nbr"]].append(row)
-    return list(rows_by_patient.values())
-
-
 def compute_updates(task: nareva.TrainingTask) -> Iterator[dict[str, torch.Tensor]]:
     if task.records is None:
         raise ValueError("the site has no records.csv setting")
@@ -41,7 +25,7 @@ def compute_updates(task: nareva.TrainingTask) -> Iterator[dict[str, torch.Tenso
             network(features), labels, reduction="sum"
         )
 
-    patients = read_patients(task.records)
+    patients = nareva.read_patients(task.records, "patient_nbr")
     for update in nareva.compute_patient_updates(network, patients, compute_loss):
         # The step for standardized features, which converges within the few rounds.
         centered = update["hidden.weight"] - torch.outer(update["hidden.bias"], FEATURE_MEANS)

@@ -1,6 +1,7 @@
 import json
 from collections.abc import Mapping
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -174,3 +175,66 @@ def test_one_patient_changes_the_sum_by_at_most_the_clip_norm(
     change = np.linalg.norm(np.subtract(sum_updates([added, *others]), sum_updates(others)))
     expected = min(abs(value) * 7**0.5, 1.98) if abs(value) < 1e100 else 0
     assert change == pytest.approx(expected, abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    "added_lines",
+    [
+        ["7,9", "007,9", " 7 ,9", "7.0,9"],
+        ["ab7,9", "AB7,9"],
+        ["7,9", ",9", "NULL,9", "#REF!,9", "1.23E+11,9"],
+        ["7,9", '7,"9', "7", "7," + "9" * 200_000],
+    ],
+    ids=["number", "case", "invalid_id", "malformed"],
+)
+def test_lines_of_one_patient_add_one_clipped_update(
+    output: Path, monkeypatch: pytest.MonkeyPatch, added_lines: list[str]
+) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
+    records = output.with_name("records.csv")
+    records.write_text("\n".join(["mrn,value", "1,0.25", *added_lines, "0,0.5", "1,0.25"]))
+    nareva.run_patient_trainer(
+        lambda _: (
+            {"scale": sum(float(row["value"]) for row in rows)}
+            for rows in nareva.read_patients(records, "mrn")
+        )
+    )
+    assert float(load_file(output)["scale"]) == pytest.approx(1 + 0.99)
+
+
+def test_read_patients_names_a_missing_id_column(tmp_path: Path) -> None:
+    records = tmp_path / "records.csv"
+    records.write_text("mrn;value\n1;2\n")
+    with pytest.raises(ValueError, match="split at ',', has no column 'mrn'"):
+        nareva.read_patients(records, "mrn")
+    assert nareva.read_patients(records, "mrn", delimiter=";") == [[{"mrn": "1", "value": "2"}]]
+
+
+def test_rejects_more_patients_than_the_error_bound_covers(
+    output: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
+    monkeypatch.setattr("nareva.patients._MAX_PATIENT_COUNT", 3)
+    nareva.run_patient_trainer(lambda _: [{"scale": 0.5}] * 3)
+    with pytest.raises(ValueError, match="more than 3 patients"):
+        nareva.run_patient_trainer(lambda _: [{"scale": 0.5}] * 4)
+
+
+def test_state_modified_by_a_forward_pass_does_not_affect_the_next_patient() -> None:
+    state = {"weight": np.array(2.0)}
+    parameter = Mock()
+    network = Mock(
+        state_dict=lambda: dict(state),
+        load_state_dict=lambda saved: np.copyto(state["weight"], saved["weight"]),
+        named_parameters=lambda: [("weight", parameter)],
+    )
+
+    def compute_loss(patient: float) -> Mock:
+        state["weight"] *= patient
+        parameter.grad = float(state["weight"])
+        return Mock()
+
+    updates = nareva.compute_patient_updates(network, [10.0, 3.0], compute_loss)
+    assert list(updates) == [{"weight": -20}, {"weight": -6}]

@@ -3,7 +3,7 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from nareva.patients import compute_patient_updates, run_patient_trainer
+from nareva.patients import compute_patient_updates, read_patients, run_patient_trainer
 from nareva.trainer import TrainingTask, Weights, run_trainer, save_weights
 
 __all__ = [
@@ -15,6 +15,7 @@ __all__ = [
     "VersionNotFoundError",
     "Weights",
     "compute_patient_updates",
+    "read_patients",
     "run_patient_trainer",
     "run_trainer",
     "save_weights",

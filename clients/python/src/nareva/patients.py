@@ -1,7 +1,12 @@
 """Trainers for the patient unit: one clipped update for each patient, summed."""
 
+import copy
+import csv
+import os
+import re
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from pathlib import Path
 from typing import Any, TypeVar
 
 import numpy as np
@@ -11,7 +16,7 @@ from safetensors.numpy import save_file
 from nareva._tensors import convert_tensor
 from nareva.trainer import TrainingTask, get_variable, load_task
 
-__all__ = ["compute_patient_updates", "run_patient_trainer"]
+__all__ = ["compute_patient_updates", "read_patients", "run_patient_trainer"]
 
 Patient = TypeVar("Patient")
 
@@ -19,6 +24,12 @@ Patient = TypeVar("Patient")
 # Clipping slightly below the clip norm pays for that error in both neighboring sums.
 _MAX_SUM_NORM = 2**16
 _CLIP_FRACTION = 0.99
+# Adding this many terms in float64 errs by at most 2**-14 clip norms.
+_MAX_PATIENT_COUNT = 2**20
+
+# A missing value, a spreadsheet's error, or a number that a spreadsheet has rounded.
+_INVALID_ID = re.compile(r"[.?]?|#?n/?a|<na>|nan|null|\\n|#+|#.+[!?]|\d([.,]\d+)?e\+\d+")
+_WHOLE_NUMBER = re.compile(r"(\d+)(\.0*)?")
 
 
 def run_patient_trainer(
@@ -35,7 +46,9 @@ def run_patient_trainer(
     clip_norm = float(get_variable("NAREVA_CLIP_NORM"))
     task, ties = load_task()
     sums = {name: np.zeros(array.shape) for name, array in task.weights.items() if name not in ties}
-    for update in train(task):
+    for patient_count, update in enumerate(train(task), start=1):
+        if patient_count > _MAX_PATIENT_COUNT:
+            raise ValueError(f"train yielded updates for more than {_MAX_PATIENT_COUNT} patients")
         terms = _merge_tied_tensors(update, sums, ties)
         factor = _compute_clip_factor(terms.values(), _CLIP_FRACTION * clip_norm)
         if factor > 0:
@@ -51,16 +64,46 @@ def run_patient_trainer(
     )
 
 
+def read_patients(
+    path: str | os.PathLike[str], id_column: str, *, delimiter: str = ","
+) -> list[list[dict[str, str]]]:
+    """Return each patient's rows from a UTF-8 CSV file whose first line is the header.
+
+    Each line is parsed separately, so that a quote cannot affect another patient's rows. Ids are
+    compared without case, surrounding spaces and a number's leading zeros. A line with the wrong
+    number of cells, or whose id is missing or rounded as in 1.23E+11, is omitted.
+    """
+    rows_by_id: dict[str, list[dict[str, str]]] = {}
+    with Path(path).open(encoding="utf-8-sig", errors="replace") as file:
+        header = next(csv.reader([file.readline()], delimiter=delimiter))
+        if id_column not in header:
+            raise ValueError(
+                f"line 1 of {path}, split at {delimiter!r}, has no column {id_column!r}"
+            )
+        for line in file:
+            try:
+                cells = next(csv.reader([line], delimiter=delimiter, strict=True))
+                row = dict(zip(header, cells, strict=True))
+            except (csv.Error, ValueError):
+                continue
+            if patient_id := _normalize_id(row[id_column]):
+                rows_by_id.setdefault(patient_id, []).append(row)
+    return list(rows_by_id.values())
+
+
 def compute_patient_updates(
     network: Any, patients: Iterable[Patient], compute_loss: Callable[[Patient], Any]
 ) -> Iterator[dict[str, Any]]:
     """Yield the negative gradient of compute_loss(patient) in a PyTorch module's parameters.
 
-    The module is put in evaluation mode, since batch statistics would carry one patient's rows
-    into the next one's update. A patient whose loss raises an exception is logged and skipped.
+    Each patient gets the module in evaluation mode and with its initial state_dict, so that no
+    update depends on another. A patient whose loss raises an exception is logged and skipped.
     """
     network.eval()
+    initial_state = copy.deepcopy(network.state_dict())
     for patient in patients:
+        # A forward pass can modify the state in evaluation mode too, as Embedding's max_norm does.
+        network.load_state_dict(initial_state)
         network.zero_grad(set_to_none=True)
         try:
             compute_loss(patient).backward()
@@ -72,6 +115,14 @@ def compute_patient_updates(
             for name, parameter in network.named_parameters()
             if parameter.grad is not None
         }
+
+
+def _normalize_id(cell: str) -> str | None:
+    """Return the canonical spelling of a patient id, or None if cell holds no valid id."""
+    text = cell.strip().lower()
+    if number := _WHOLE_NUMBER.fullmatch(text):
+        return number[1].lstrip("0") or "0"
+    return None if _INVALID_ID.fullmatch(text) else text
 
 
 def _merge_tied_tensors(

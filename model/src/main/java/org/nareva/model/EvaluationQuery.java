@@ -23,7 +23,7 @@ final class EvaluationQuery {
   private static final int SQUARED_ERROR_SUM = PREDICTION_SUM + 1;
   private static final int GROUP_LENGTH = SQUARED_ERROR_SUM + 1;
 
-  /** A patient with more records than this in one bin is scaled down. */
+  /** Clipping limits a patient who matches each subgroup column to this count in one bin. */
   private static final double MAX_RECORD_COUNT = 4;
 
   /** In noise deviations. Below it, a ratio is too far from Gaussian for its interval. */
