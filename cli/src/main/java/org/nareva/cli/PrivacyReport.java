@@ -110,7 +110,7 @@ final class PrivacyReport {
                 formatNumber(budget.delta()),
                 describeUnit(ledger),
                 minFloor,
-                describeTiming(),
+                describeTiming(ledger),
                 ledger.isPresent()
                     ? "Spent: " + Output.formatSpend(status) + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
@@ -123,9 +123,13 @@ final class PrivacyReport {
   }
 
   /** One release under the patient unit ends the hospital's guarantee for the ledger's lifetime. */
+  private boolean hasHospitalGuarantee(Optional<LedgerSnapshot> ledger) {
+    return policy.unit() == PrivacyUnit.HOSPITAL
+        && ledger.filter(LedgerSnapshot::hasPatientRelease).isEmpty();
+  }
+
   private String describeUnit(Optional<LedgerSnapshot> ledger) {
-    if (policy.unit() == PrivacyUnit.HOSPITAL
-        && ledger.filter(LedgerSnapshot::hasPatientRelease).isEmpty()) {
+    if (hasHospitalGuarantee(ledger)) {
       return "It covers any change to this hospital's records, from one patient to all of them.";
     }
     return """
@@ -138,9 +142,14 @@ final class PrivacyReport {
             : "");
   }
 
-  private String describeTiming() {
+  private String describeTiming(Optional<LedgerSnapshot> ledger) {
     String schedule =
-        "each release leaves after a fixed training duration, even if training fails.\n  ";
+        hasHospitalGuarantee(ledger)
+            ? "each release leaves after a fixed training duration, even if training fails.\n  "
+            : """
+            the region sees when training overruns or fails, which is outside the guarantee.
+              Otherwise each release leaves after a fixed training duration.
+             \s""";
     Duration duration = policy.trainingDuration();
     return duration != null
         ? schedule

@@ -114,11 +114,12 @@ class PatientUnitTest {
                   federation.directory.loadNode("region-0-site-8").getDataDirectory()))
           .isEmpty();
       assertThat(runCommand("privacy", "report", declining).out())
-          .contains("covers any change to this hospital's records", "declines every round");
+          .contains("covers any change to this hospital's records", "declines every round")
+          .contains("even if training fails");
       removeConsent(consenting);
       assertThat(runCommand("privacy", "report", consenting).out())
-          .contains("covers **each patient**")
-          .doesNotContain("covers any change");
+          .contains("covers **each patient**", "the region sees when training overruns or fails")
+          .doesNotContain("covers any change", "even if training fails");
     }
   }
 
