@@ -30,6 +30,13 @@ transfer needs no write at the old leader.
 
 ## Results
 
+One region of 24 sites, 1M values, and a leader whose fsyncs hang for 10 s. Both commits alternated 3 times on an otherwise idle 32-core AMD EPYC. Round times in seconds:
+
+| Commit | No fault | Regional leader hangs | National leader hangs |
+| --- | --- | --- | --- |
+| `454980b`, the two monitors | 2.1 to 2.7 | 12.0 to 12.4 | 11.9 to 12.2 |
+| `963fdb2`, the rule | 1.6 | 3.4 to 3.5 | 3.0 to 3.9 |
+
 `workloads/failing-leaders.json`, one run on 4 shared cores of an AMD EPYC, so the times are only indicative. A round without a fault took 2.4 to 2.7 s.
 
 | Fault of the leader | Round, s |

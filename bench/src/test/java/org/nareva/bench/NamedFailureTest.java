@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -123,6 +125,26 @@ class NamedFailureTest {
   }
 
   /** Requires exit status 0: no violation of any promise, and no broken expectation. */
+  @Test
+  void leaderWithAHungDiskASlowDiskOrACappedLinkIsReplaced() throws IOException {
+    Workload workload = runWorkload("failing-leaders.json");
+
+    for (int round = 1; round <= workload.rounds(); round++) {
+      assertThat(listIncludedSites(round)).hasSize(24).doesNotHaveDuplicates();
+      assertOneReleaseEach(workload, round);
+    }
+    // Each fault ends by itself, so the saved rounds alone would not show a transfer.
+    List<String> logLines = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".log")).toList()) {
+        logLines.addAll(Files.readAllLines(file));
+      }
+    }
+    logLines.removeIf(line -> !line.contains("stepping down"));
+    assertThat(logLines).filteredOn(line -> line.endsWith("disk")).hasSizeGreaterThanOrEqualTo(4);
+    assertThat(logLines).filteredOn(line -> line.contains("copy")).hasSizeGreaterThanOrEqualTo(2);
+  }
+
   private Workload runWorkload(String fileName) throws IOException {
     Path file = Path.of("..", "workloads", fileName);
     Path historyFile = directory.resolve("history.jsonl");
@@ -131,7 +153,11 @@ class NamedFailureTest {
         BenchMain.createCommandLine()
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(output))
-            .execute("bench", file.toString(), "--history=" + historyFile);
+            .execute(
+                "bench",
+                file.toString(),
+                "--history=" + historyFile,
+                "--work-dir=" + directory.resolve("run"));
     assertThat(status).as(output.toString()).isZero();
     history =
         History.read(historyFile).stream()
