@@ -105,8 +105,8 @@ class KeyMetadataTest {
       assertThat(runCommand("doctor", directory.path()).out())
           .contains(FROM_INIT + "keyholder-1;", "unknown for keyholder-2,");
       assertThat(runCommand("status", directory.path()).out())
-          .contains("the certificate of keyholder-0 expires at")
-          .doesNotContain(SITE_ID);
+          .contains("the certificate of keyholder-0 expires at", "due for 1 node: keyholder-0.")
+          .doesNotContain("the certificate of " + SITE_ID);
 
       assertThat(runCommand("doctor", directory.getNodeFile(SITE_ID)).out())
           .contains("mutual TLS works");
