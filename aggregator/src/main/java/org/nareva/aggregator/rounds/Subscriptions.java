@@ -113,7 +113,8 @@ public final class Subscriptions {
       } else if (!ended) {
         children.recordReport(replica.group.getTerm(), childId, report);
         if (response.isReady()) {
-          response.onNext(RoundView.getDefaultInstance());
+          // The leader may have adopted its roster between two of the child's streams.
+          response.onNext(RoundView.newBuilder().setRosterVersion(rosterVersion).build());
         }
       }
     }
