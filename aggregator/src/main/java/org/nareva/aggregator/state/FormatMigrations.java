@@ -22,6 +22,8 @@ final class FormatMigrations {
   }
 
   private static GroupState upgradeFromFormat2(GroupState state) {
-    return SpendTransitions.upgradeFromFormat2(state);
+    return SpendTransitions.upgradeFromFormat2(state).toBuilder()
+        .setMigratedVersionCount(state.getVersionsCount())
+        .build();
   }
 }

@@ -25,7 +25,10 @@ public final class StoredFiles {
   /** Returns the files that the national group stores for version {@code number}. */
   public static List<BlobRef> listVersionFiles(GroupState state, int number) {
     List<BlobRef> files = listReplayFiles(state.getVersions(number));
-    if (!RecoveryTransitions.hasFiles(state, number - 1L)) {
+    // Format 2 could lose a version's inputs without recording it, and a replay would need them.
+    boolean precedesFormat3 =
+        state.getFormatVersion() < 3 || number < state.getMigratedVersionCount();
+    if (precedesFormat3 || !RecoveryTransitions.hasFiles(state, number - 1L)) {
       files.addAll(
           Derivations.getDerivedModelFiles(Rounds.parseVersion(state.getVersions(number))));
     }

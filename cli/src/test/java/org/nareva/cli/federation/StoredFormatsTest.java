@@ -46,7 +46,7 @@ class StoredFormatsTest {
     }
   }
 
-  /** The replicas delete these soon after the upgrade, and must then derive the same bytes. */
+  /** The replicas must derive the same bytes as the release that saved them. */
   private void deleteDerivedFiles() throws IOException {
     Set<String> derivedNames = new HashSet<>();
     Set<String> storedNames = new HashSet<>();
