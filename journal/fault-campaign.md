@@ -1,7 +1,7 @@
 # The fault campaign
 
 The aim was at least 200 random workloads with over 1,000 faults and no violation. Local figures are from a 32-core AMD EPYC
-virtual machine that other builds were loading (load average 70 to 130). [docs/promises.md](../docs/promises.md) describes
+virtual machine that other builds were loading (load average 70 to 130). [docs/design/promises.md](../docs/design/promises.md) describes
 the command.
 
 ## Generating workloads that a correct system passes

@@ -2,7 +2,7 @@
 
 ## Problem
 
-One site that sent a random payload paused training after two rounds, and nobody could tell which. `docs/protocol.md` has the rules and the results.
+One site that sent a random payload paused training after two rounds, and nobody could tell which. `docs/reference/protocol.md` has the rules and the results.
 
 ## Options
 

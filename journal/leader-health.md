@@ -13,7 +13,7 @@ named no successor.
 | Step down after a fixed timeout | An outside outage or an overloaded machine would cause elections without end. Not built. |
 | Peers report their recent times for real work | A follower does no upstream calls, and one of them stores no payloads. A stuck leader gives them no work to time. Not built. |
 | Every replica probes all the time | It was a part of the idle cost. |
-| The leader tries its steps when work is overdue, and then has its peers try | Chosen. [reachability.md](../docs/reachability.md#leader-health) has the rule. |
+| The leader tries its steps when work is overdue, and then has its peers try | Chosen. [reachability.md](../docs/design/reachability.md#leader-health) has the rule. |
 
 The deciding thread only reads the elapsed time of a trial, so a trial that never returns is the clearest evidence instead of none. The question travels over the Raft port. Ratis's own
 transfer needs no write at the old leader.

@@ -1,7 +1,7 @@
 # Modulus switching
 
 A straggler needed 5.6 s for its 7.0 MB upload, and the low bits of each masked value carry only noise. A site now rounds them away:
-[quantization.md](../docs/quantization.md#modulus-switching) has the proof. The main job's vector takes 5,502,464 bytes instead of 7,003,136,
+[quantization.md](../docs/design/quantization.md#modulus-switching) has the proof. The main job's vector takes 5,502,464 bytes instead of 7,003,136,
 with `q` = 12,289 and 11 bits at every floor from 700 to 934.
 
 ## Decisions

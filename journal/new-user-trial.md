@@ -69,7 +69,7 @@ diabetes sites' records, repeated to 400,000 rows of 50 columns (75 MB). The lon
 
 Single runs before the fixes, with 16 or 17 sites: `init` 11.2, `enrol request` 4.2, `roster sign` 4.4, `roster publish` 7.0, `status` 6.7,
 `model get` 8.1, and `audit` of 4 versions 14.0. After them, with 1,400 sites: `init` 9.9, `roster sign` 2.8 and `enrol install` 2.8.
-[audit.md](../docs/audit.md#cost) has the audit at scale.
+[audit.md](../docs/reference/audit.md#cost) has the audit at scale.
 
 - **The worst gap was `finetune`**, which parsed the file again in each of up to 50 passes. It now keeps the encoded records, for about 20 MiB more
   peak memory, and writes a byte-identical model. Sites still stream their records, because they make one pass by default and have a small heap.

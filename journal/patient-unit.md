@@ -1,7 +1,7 @@
 # The patient as the privacy unit
 
 Under the hospital unit, 36 unequal hospitals at epsilon 3 scored an AUC of 0.62 on Diabetes 130, below one large hospital alone. A Python prototype with continuous noise
-showed that hiding each patient instead closes the gap. docs/patient-unit.md has the final figures. These are the decisions that the prototype left open.
+showed that hiding each patient instead closes the gap. docs/reference/patient-unit.md has the final figures. These are the decisions that the prototype left open.
 
 ## Statistics rounds
 

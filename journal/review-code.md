@@ -46,7 +46,7 @@ The first three were seen on a running federation, and the others found by readi
 ### Restoring a ledger by hand
 
 On one machine with 9 sites, a site adopted the right total from its region after an old backup, and after an empty directory. It refused another
-site's ledger. Three statements in `docs/recovery.md` were wrong:
+site's ledger. Three statements in `docs/reference/recovery.md` were wrong:
 
 - `tar -C DATA ledger.db*` fails, because the shell expands the pattern outside `DATA`.
 - While training is paused, no site checks in, so `ledger` showed epsilon 0.676 for a true 1.6.
@@ -76,7 +76,7 @@ modules except `audit` and `experiments`. It read almost no tests. It found no b
 | No call used the bulk branch of `PeerClient.startCall`; only tests used `Vectors.subtract` | Removed |
 | Two more hand-written minima and maxima of durations | `Comparators` |
 | A comment said that an append waits for a payload fetch | Corrected |
-| `docs/deployment.md` had key holders dial the national replicas, which refuse that role | Key holders dial nothing. |
+| `docs/reference/deployment.md` had key holders dial the national replicas, which refuse that role | Key holders dial nothing. |
 | `docs/privacy-officer.md` gave a site's peak memory as 225 MB, and its download as 16 MB | Measured again on 8 cores over 5 rounds: 338 to 347 MB at 8 sites, and 2.6 MB a round |
 
 ## Left

@@ -21,7 +21,7 @@ It is stricter in three ways:
   it would accept replicas that all lag alike.
 - A cost must reach the formula's exactly, not within 0.1%.
 
-Both checkers read the same observers, so they share those blind spots: see `docs/history.md`.
+Both checkers read the same observers, so they share those blind spots: see `docs/design/history.md`.
 
 ## Runs of the first pass
 
@@ -105,7 +105,7 @@ an upload before its reservation, a receipt missing from a summary in a refused 
 | `c6656bb` | One, overloaded | The first 12 | Passed |
 | `0c1f360`, `f1ebad3` | One, overloaded | The 11 new ones | In one, two faults never fired. |
 | `974c043` | One; then 3 hosts of 6 cores each, some with clocks 3 hours apart | All 23, with 326 faults, in both settings | Passed |
-| `974c043` | 11 hosts of 4 cores | `external-faults`, with the faults that `docs/promises.md` lists | 70 of 70 saved, 2,451 receipts, 13,963 reads, no finding |
+| `974c043` | 11 hosts of 4 cores | `external-faults`, with the faults that `docs/design/promises.md` lists | 70 of 70 saved, 2,451 receipts, 13,963 reads, no finding |
 | `974c043` | The same | `external-faults`, with 24 power losses at random times, 13 of them of a whole tier or all sites | 70 of 70 saved. The script reports 55 uploads that resent over 2 MiB, all in 2 rounds in which every regional replica lost power: prefixes are not fsynced. |
 | `dc68445` | 3 hosts each; one | All 23; the 11 that depend most on readiness, which that commit changed | Passed |
 | `dc68445` | 11 hosts | `external-faults`, with a power loss of each tier, two full disks, and a national machine replaced in round 40 | 70 of 70 saved, no finding |

@@ -13,7 +13,7 @@ beat a constant, which needs weights of a useful size at once. One schedule cove
 ## Method
 
 Tuning used a throwaway prototype and then `SimulationMain`, on Diabetes splits 1 to 4, a random equal split for epsilon 8, and synthetic seeds 10 to 13. The figures in
-[the manual](../docs/risk-calibration.md) come from other splits and seeds, after the constants were fixed. Below, "36" is 36 sites at epsilon 3 over 10 rounds, "wide" the same with 25
+[the manual](../docs/reference/risk-calibration.md) come from other splits and seeds, after the constants were fixed. Below, "36" is 36 sites at epsilon 3 over 10 rounds, "wide" the same with 25
 columns, and "48" is 48 sites at epsilon 8. Those figures are means of 16 to 256 runs, and the demo's of 8. Rows have different baselines.
 
 | Change, by itself | Result | Kept |

@@ -12,7 +12,7 @@ removed the high-water mark, and a dishonest region then got 9 releases from a b
 | --- | --- |
 | Trust an intact ledger | A restored backup looks intact, so this understates the spend after a national restore. |
 | Ask the operator whenever format 2 would have charged | Every national restart would stop the sites of an offline region, and every new hospital after the upgrade. |
-| **Ask only after a demonstrable loss, at the national tier or in the ledger** | Chosen. It gives up the cases that `docs/ledger.md` lists under its limits. |
+| **Ask only after a demonstrable loss, at the national tier or in the ledger** | Chosen. It gives up the cases that `docs/reference/ledger.md` lists under its limits. |
 
 ## Decisions within it
 

@@ -40,7 +40,7 @@ The simulation refuted it three times, each with a national restore as well:
 | It then opened every later round without a jump. | A round opened after its spec is missed. |
 | The national backup predated the spec, so the ended round showed none. | Use the phase, not the spec. |
 
-Then 5,000 schedules with 119,881 releases had no violation. `docs/ledger.md` lists the two losses that leave no trace, which the schedules omit.
+Then 5,000 schedules with 119,881 releases had no violation. `docs/reference/ledger.md` lists the two losses that leave no trace, which the schedules omit.
 
 A test on the format-1 fixture found that an empty region could not open a round that had ended, so nothing was recovered during a pause. Such a round
 now needs no model.

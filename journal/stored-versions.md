@@ -17,7 +17,7 @@ At 4,000,000 values and 1,400 sites. The sizes are calculated from those of the 
 
 Format 1 has no packed aggregate, so its files stay. Format 2's derived files are deleted after the upgrade. `StoredFormatsTest` deletes them from a federation of 0.2.0, and requires the same bytes at every URL.
 
-[docs/storage.md](../docs/storage.md#cost) has the measured times. Before a replay read two versions ahead, the longest took 4.6 and 5.5 s, but on 3 overloaded cores, so the gain of reading ahead is unknown.
+[docs/reference/storage.md](../docs/reference/storage.md#cost) has the measured times. Before a replay read two versions ahead, the longest took 4.6 and 5.5 s, but on 3 overloaded cores, so the gain of reading ahead is unknown.
 
 ## Options for the derivation
 

@@ -1,6 +1,6 @@
 # Two bytes a value
 
-Status: the product quantizes every release, and [docs/quantization.md](../docs/quantization.md) has the proof. The rotation stays
+Status: the product quantizes every release, and [docs/design/quantization.md](../docs/design/quantization.md) has the proof. The rotation stays
 in `experiments` (`org.nareva.experiments.twobyte`).
 
 ## Problem

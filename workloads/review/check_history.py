@@ -103,7 +103,7 @@ def check_aggregates(history: History) -> Iterator[str]:
 
 
 def unpack_values(sample: bytes, width: int) -> list[int]:
-    """Decodes the first 64 values of a payload, as docs/masking.md defines the packing."""
+    """Decodes the first 64 values of a payload, as docs/design/masking.md defines the packing."""
     words = struct.unpack("<96I", sample)
     streams = [sum(word << 32 * i for i, word in enumerate(words[s::16])) for s in range(16)]
     return [streams[n % 16] >> (n // 16 * width) & (1 << width) - 1 for n in range(64)]
@@ -159,7 +159,7 @@ def compute_bound_squared(dimension: int) -> Decimal:
 
 
 def check_quantization(history: History) -> Iterator[str]:
-    """Applies the definitions of an admissible step and of the range in docs/quantization.md."""
+    """Applies the definitions of an admissible step and of the range in docs/design/quantization.md."""
     site_count = len({each["site"] for each in history["SiteStarted"]})
     for spec in list_specs(history):
         sigma, step = spec["sigma"], spec["quantization_step"]
@@ -187,7 +187,7 @@ def check_noise(history: History) -> Iterator[str]:
 
 
 def compute_epsilon(rho: float, delta: float) -> float:
-    """Applies the conversion of docs/privacy.md, minimizing over a grid of alpha."""
+    """Applies the conversion of docs/design/privacy.md, minimizing over a grid of alpha."""
     alphas = (1 + 1.005**step for step in range(-1500, 2500))
     return min(a * rho + math.log(1 - 1 / a) - math.log(a * delta) / (a - 1) for a in alphas)
 

@@ -6,7 +6,7 @@ import com.google.errorprone.annotations.FormatMethod;
 public final class ViolationException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  /** The rules of an audit, as listed in {@code docs/audit.md}. */
+  /** The rules of an audit, as listed in {@code docs/reference/audit.md}. */
   public enum Rule {
     SIGNATURE,
     HISTORY,

@@ -51,7 +51,7 @@ public final class Mask {
 
   /**
    * Returns the sum mod q of the first {@code groupCount} groups of {@code a * key}. It expands
-   * {@code a} again but runs no NTT, so it checks a computed mask. docs/masking.md has the
+   * {@code a} again but runs no NTT, so it checks a computed mask. docs/design/masking.md has the
    * derivation.
    */
   int computeChecksum(int[] key, int groupCount) {

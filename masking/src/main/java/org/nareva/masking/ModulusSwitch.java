@@ -3,7 +3,8 @@ package org.nareva.masking;
 /**
  * Switches residues mod q to codes mod {@code p = 2^bitWidth - 1}, and lifts codes back. Both
  * moduli are odd, so neither rounding has a tie, and the error of a uniform residue is symmetric
- * about zero. docs/quantization.md derives its distribution. Needs no Vector API. Thread-safe.
+ * about zero. docs/design/quantization.md derives its distribution. Needs no Vector API.
+ * Thread-safe.
  */
 public final class ModulusSwitch {
   public static final int MIN_BIT_WIDTH = 2;

@@ -1,6 +1,6 @@
 /**
- * Ring-LWE masking, Shamir sharing, bit packing and fingerprints, as defined in docs/masking.md. No
- * I/O, threads or clock. A residue is an {@code int} in {@code [0, q)}.
+ * Ring-LWE masking, Shamir sharing, bit packing and fingerprints, as defined in
+ * docs/design/masking.md. No I/O, threads or clock. A residue is an {@code int} in {@code [0, q)}.
  */
 @NullMarked
 package org.nareva.masking;

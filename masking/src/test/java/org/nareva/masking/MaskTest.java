@@ -167,7 +167,7 @@ class MaskTest {
     return IntStream.range(0, DEGREE).map(i -> group[8 * i + lane]).toArray();
   }
 
-  /** The quadratic-time definition of the inverse NTT in docs/masking.md. */
+  /** The quadratic-time definition of the inverse NTT in docs/design/masking.md. */
   private static int[] interpolateCoefficients(int[] evaluations, int q) {
     long base = 2;
     while (computePower(base, (q - 1) / 2, q) != q - 1) {

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 
-/** The keystream of docs/masking.md, one AES block at a time. */
+/** The keystream of docs/design/masking.md, one AES block at a time. */
 final class ReferenceStream {
   private final Cipher cipher;
   private ByteBuffer block = ByteBuffer.allocate(0);

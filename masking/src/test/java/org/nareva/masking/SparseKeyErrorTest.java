@@ -7,7 +7,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The enumeration behind the norm check's bound for a sparse key error in docs/quantization.md. */
+/**
+ * The enumeration behind the norm check's bound for a sparse key error in
+ * docs/design/quantization.md.
+ */
 class SparseKeyErrorTest {
   /** The consecutive coefficients of one ring element in one block. */
   private static final int WINDOW_LENGTH = 256;

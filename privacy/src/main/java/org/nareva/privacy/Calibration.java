@@ -8,8 +8,8 @@ import org.nareva.masking.Ring;
 
 /**
  * The privacy parameters of one round. Every instance has a floor and a sigma of at least 8, a
- * quantization step that docs/quantization.md admits, and a modulus at which the sum of the whole
- * roster's releases does not wrap.
+ * quantization step that docs/design/quantization.md admits, and a modulus at which the sum of the
+ * whole roster's releases does not wrap.
  *
  * @param dimension values in an update, without padding
  * @param rosterSize sites in the roster, the most that a sum can hold

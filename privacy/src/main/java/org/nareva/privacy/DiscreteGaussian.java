@@ -8,7 +8,7 @@ import org.nareva.masking.Vectors;
 
 /**
  * Samples integers with probability proportional to {@code exp(-x^2 / (2 sigma^2))}, within 2^-120
- * in total variation, using integer arithmetic only. docs/privacy.md has the proof.
+ * in total variation, using integer arithmetic only. docs/design/privacy.md has the proof.
  *
  * <p>Magnitudes are split into at most 4096 buckets of equal width. An alias table selects a bucket
  * by the density at its start, the offset in it is uniform, and an exact Bernoulli trial rejects

@@ -1,7 +1,8 @@
 package org.nareva.privacy;
 
 /**
- * The formulas of {@link Calibration} under the patient unit. docs/patient-unit-proof.md has them.
+ * The formulas of {@link Calibration} under the patient unit. docs/design/patient-unit-proof.md has
+ * them.
  */
 final class PatientParameters {
   /** Rounding adds under 1 part in this many to the sensitivity. */

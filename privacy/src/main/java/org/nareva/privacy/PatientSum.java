@@ -5,7 +5,7 @@ import java.util.Arrays;
 /**
  * Clips one vector for each patient to norm 1, and adds them up. This class enforces the patient
  * unit's sensitivity, whatever values it is given, provided that they depend on that patient's rows
- * and public values only. docs/patient-unit-proof.md bounds its floating-point error.
+ * and public values only. docs/design/patient-unit-proof.md bounds its floating-point error.
  *
  * <p>A patient's vector is a sparse part minus a multiple of a public center, so its cost does not
  * grow with the center's length. Both parts are summed in integers, so the order of the patients

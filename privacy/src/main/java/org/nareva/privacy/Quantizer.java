@@ -2,7 +2,7 @@ package org.nareva.privacy;
 
 /**
  * Divides noised values by {@code step} and rounds them to the nearest integer. That discards bits
- * that hold only noise. docs/quantization.md proves that the privacy cost is unchanged.
+ * that hold only noise. docs/design/quantization.md proves that the privacy cost is unchanged.
  *
  * @param step grid units in one unit of a release; odd, so that rounding has no ties
  */

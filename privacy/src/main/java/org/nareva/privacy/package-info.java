@@ -1,6 +1,6 @@
 /**
- * Clipping, rounding, noise and zCDP accounting, as defined in docs/privacy.md. No I/O, threads or
- * clock. Every result is the same on every JVM.
+ * Clipping, rounding, noise and zCDP accounting, as defined in docs/design/privacy.md. No I/O,
+ * threads or clock. Every result is the same on every JVM.
  */
 @NullMarked
 package org.nareva.privacy;

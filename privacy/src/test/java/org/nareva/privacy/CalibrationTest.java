@@ -50,7 +50,7 @@ class CalibrationTest {
     }
     assertThat(calibration.quantizationStep()).isEqualTo(minStep).isLessThanOrEqualTo(maxStep);
 
-    // docs/quantization.md derives the norm check's error probability from this ratio.
+    // docs/design/quantization.md derives the norm check's error probability from this ratio.
     Modulus modulus = Modulus.of(calibration.modulus());
     var modulusSwitch = new ModulusSwitch(modulus, calibration.uploadBits());
     double variance = Math.pow(calibration.withoutModulusSwitch().getStandardDeviation(1), 2);

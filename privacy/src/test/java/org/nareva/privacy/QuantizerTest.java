@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Checks the arithmetic, and the lemmas of docs/quantization.md on exact distributions. */
+/** Checks the arithmetic, and the lemmas of docs/design/quantization.md on exact distributions. */
 class QuantizerTest {
   private static final double ROUNDING_TOLERANCE = 1e-13;
 

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.nareva.storage.DurableFiles;
 
-/** The format marker of a replica's data directory, as docs/storage.md describes it. */
+/** The format marker of a replica's data directory, as docs/reference/storage.md describes it. */
 final class DataDirectory {
   private static final int FORMAT_VERSION = 3;
 

@@ -8,7 +8,10 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Receipt;
 
-/** The ledger's tables, as in {@code docs/ledger.md}, and every statement that writes them. */
+/**
+ * The ledger's tables, as in {@code docs/reference/ledger.md}, and every statement that writes
+ * them.
+ */
 final class LedgerSchema {
   static final int FORMAT_VERSION = 3;
 

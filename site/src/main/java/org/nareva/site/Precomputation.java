@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Draws a site's next {@link ReleaseSecrets} while it is idle, for the terms of its last spec. A
- * wrong prediction costs only time. docs/masking.md has the privacy argument. Used by one thread at
- * a time.
+ * wrong prediction costs only time. docs/design/masking.md has the privacy argument. Used by one
+ * thread at a time.
  */
 final class Precomputation {
   private static final Logger LOGGER = LoggerFactory.getLogger(Precomputation.class);

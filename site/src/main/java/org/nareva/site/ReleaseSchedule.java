@@ -5,7 +5,7 @@ import java.time.Duration;
 
 /**
  * The times of one release, as offsets from the start of training. They are a function of public
- * values only. docs/training-duration.md has the argument.
+ * values only. docs/design/training-duration.md has the argument.
  *
  * @param trainerCutoff when the trainer is told to have returned
  * @param trainingTimeout ends all work whose time can depend on records: training, clipping and

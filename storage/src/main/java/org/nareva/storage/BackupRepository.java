@@ -14,8 +14,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The backups of one node, as docs/recovery.md describes them. A snapshot maps relative paths to
- * objects, which are named by their content and shared between snapshots.
+ * The backups of one node, as docs/reference/recovery.md describes them. A snapshot maps relative
+ * paths to objects, which are named by their content and shared between snapshots.
  */
 public final class BackupRepository {
   private static final String FORMAT_FILE_NAME = "backup-format";

@@ -21,7 +21,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code nareva bench campaign}; docs/promises.md describes it. */
+/** {@code nareva bench campaign}; docs/design/promises.md describes it. */
 @Command(name = "campaign", description = "Generate workloads from seeds, run and summarize them.")
 public final class CampaignCommand implements Callable<Integer> {
   private static final int MAX_SEED_COUNT = 1_000_000;

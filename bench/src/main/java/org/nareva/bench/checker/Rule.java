@@ -2,7 +2,7 @@ package org.nareva.bench.checker;
 
 import java.util.Locale;
 
-/** The rules of {@code docs/history.md}, each with its promise. */
+/** The rules of {@code docs/design/history.md}, each with its promise. */
 enum Rule {
   MINORITY_OF_DISKS("P1"),
   VERSION_LOST("P1"),

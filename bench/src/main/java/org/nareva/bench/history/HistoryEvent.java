@@ -4,7 +4,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
 
-/** One observation. Hashes are lower-case hex SHA-256. {@code docs/history.md} has the format. */
+/**
+ * One observation. Hashes are lower-case hex SHA-256. {@code docs/design/history.md} has the
+ * format.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface HistoryEvent {
   /** The fields of a site's signed header. */

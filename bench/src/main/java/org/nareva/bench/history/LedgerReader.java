@@ -10,8 +10,8 @@ import org.nareva.protocol.v1.Signed;
 import org.sqlite.SQLiteConfig;
 
 /**
- * Reads a site's ledger, as described in {@code docs/site.md}. Each read opens a read-only
- * connection, so it sees committed transactions only and keeps no file descriptor.
+ * Reads a site's ledger, as described in {@code docs/reference/site.md}. Each read opens a
+ * read-only connection, so it sees committed transactions only and keeps no file descriptor.
  */
 record LedgerReader(Path dataDirectory) {
   private static final int BUSY_TIMEOUT_MILLIS = 10_000;

@@ -18,7 +18,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Reads nodes' files on this machine, laid out as in {@code docs/storage.md}. Thread-safe.
+ * Reads nodes' files on this machine, laid out as in {@code docs/reference/storage.md}.
+ * Thread-safe.
  *
  * @param dataDirectories by replica id
  * @param nonSitePaths the logs and data directories of every node that is not a site

@@ -55,7 +55,7 @@ import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.site.Ledger;
 import org.nareva.storage.DurableFiles;
 
-/** Restores the national group as docs/recovery.md describes, and reads it over HTTP. */
+/** Restores the national group as docs/reference/recovery.md describes, and reads it over HTTP. */
 class NationalRestoreTest {
   private static final String NATIONAL_ID = "national-0";
   private static final long FUTURE_GENERATION = 1L << 36;

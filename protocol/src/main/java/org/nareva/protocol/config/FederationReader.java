@@ -9,7 +9,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.NodePlan.Endpoint;
 
-/** Converts the tables of a federation's TOML file. See docs/configuration.md for the format. */
+/**
+ * Converts the tables of a federation's TOML file. See docs/reference/configuration.md for the
+ * format.
+ */
 final class FederationReader {
   private static final int DEFAULT_BASE_PORT = 7400;
   private static final int DEFAULT_REPLICA_COUNT = 3;

@@ -13,7 +13,7 @@ import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A site's {@code [trainer]} table. See docs/own-trainer.md.
+ * A site's {@code [trainer]} table. See docs/reference/own-trainer.md.
  *
  * @param directory the command's working directory
  * @param readPaths further files and directories that the sandbox shows, read-only
