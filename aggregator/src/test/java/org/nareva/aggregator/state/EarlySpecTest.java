@@ -94,6 +94,21 @@ class EarlySpecTest {
     assertThat(getCheckedInCount()).isEqualTo(40);
   }
 
+  @Test
+  void firstSpecWaitsAMinuteForARegionThatMayBeStarting() {
+    national.state =
+        new TestGroup(Tier.NATIONAL)
+            .state.toBuilder().setVersions(0, national.state.getVersions(0)).build();
+    reportCounts(40, 10);
+
+    applyProposals(Duration.ZERO);
+    applyProposals(Duration.ofSeconds(59));
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+
+    applyProposals(Duration.ofSeconds(60));
+    assertThat(getCheckedInCount()).isEqualTo(50);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "silent before it joined, 0, false, 40, PHASE_SEALED",

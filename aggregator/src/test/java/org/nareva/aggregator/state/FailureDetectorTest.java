@@ -184,6 +184,29 @@ class FailureDetectorTest {
     assertThat(seconds).isEqualTo(expectedSeconds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0, 32", "1, -100, 0", "2, 0, 8"})
+  void onlyTheFirstRoundWaitsWhileFurtherSitesStart(
+      int roundNumber, int electionSeconds, int expectedSeconds) {
+    List<String> ids = List.of("offline", "late", "running");
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, electionSeconds * 1_000_000_000L);
+    Round round = Round.newBuilder().setNumber(roundNumber).build();
+
+    long seconds = electionSeconds - 1L;
+    Liveness liveness;
+    do {
+      long nowNanos = ++seconds * 1_000_000_000;
+      detector.recordActivity("running", nowNanos);
+      if (seconds >= electionSeconds + 12) {
+        detector.recordActivity("late", nowNanos);
+      }
+      Round current = seconds < 0 ? Round.getDefaultInstance() : round;
+      liveness = detector.classifyChildren(ids, current, schedule, new PolicyClock(nowNanos));
+    } while (seconds < 0 || !liveness.silentIds().contains("offline"));
+
+    assertThat(seconds).isEqualTo(expectedSeconds);
+  }
+
   private void deliverAllButSiteZero(int siteCount, int floor) {
     region.apply(region.createOpen(2, siteCount));
     Spec spec = Spec.newBuilder().setCheckedIn(20).setFloor(floor).build();
