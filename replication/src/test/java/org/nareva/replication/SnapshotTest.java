@@ -53,7 +53,20 @@ class SnapshotTest {
   }
 
   @Test
-  void wipedReplicaInstallsSnapshotFetchesPayloadsAndRestartsFromIt() throws Exception {
+  void replicaRestoredWithoutEmptyDirectoriesTakesSnapshots() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.commit("first");
+      node.stop();
+      Files.delete(TestLogs.findFiles(node.getDirectory(), "sm").getFirst());
+      node.start();
+
+      commitUntilPurged(cluster);
+
+      assertThat(TestLogs.findFiles(node.getDirectory(), "snapshot\\.[0-9_]+")).isNotEmpty();
+    }
+  }
+
+@Test void wipedReplicaInstallsSnapshotFetchesPayloadsAndRestartsFromIt() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       List<BlobId> ids = new ArrayList<>();
       for (int seed = 0; seed < Integer.getInteger("nareva.payloadCount", 20); seed++) {

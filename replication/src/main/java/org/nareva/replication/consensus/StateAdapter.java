@@ -115,7 +115,9 @@ public final class StateAdapter extends BaseStateMachine {
     super.initialize(server, groupId, storage);
     directory = storage.getStorageDir();
     LogRecovery.restoreSnapshotDirectory(getDirectory());
-    snapshots.init(storage);
+    // A backup has no empty directories, and Ratis creates this one only when it formats.
+DurableFiles.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
+snapshots.init(storage);
     reinitialize();
     boolean hasPeers = server.getDivision(groupId).getGroup().getPeers().size() > 1;
     LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers, staleMarker);
