@@ -66,7 +66,8 @@ class SnapshotTest {
     }
   }
 
-@Test void wipedReplicaInstallsSnapshotFetchesPayloadsAndRestartsFromIt() throws Exception {
+  @Test
+  void wipedReplicaInstallsSnapshotFetchesPayloadsAndRestartsFromIt() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       List<BlobId> ids = new ArrayList<>();
       for (int seed = 0; seed < Integer.getInteger("nareva.payloadCount", 20); seed++) {

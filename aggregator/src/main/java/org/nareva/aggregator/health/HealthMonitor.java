@@ -275,7 +275,14 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
             : Duration.ZERO;
     Duration limit =
         Comparators.max(step.threshold, Comparators.min(tolerated, LeaderSteps.TIMEOUT));
-    return (!isBusy || step == LeaderStep.COMPUTE) && duration.compareTo(limit) > 0;
+    return !(step == LeaderStep.COMPUTE ? isFinishingRound() : isBusy)
+        && duration.compareTo(limit) > 0;
+  }
+
+  /** A successor would have to add the accepted payloads again, which takes up to 2 s. */
+  private boolean isFinishingRound() {
+    Round round = replica.getRound();
+    return Rounds.isInProgress(round) && !Rounds.getAcceptedChildren(round).isEmpty();
   }
 
   private static HealthReport readReport(Future<byte[]> call) {

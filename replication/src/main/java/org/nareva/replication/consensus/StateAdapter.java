@@ -116,8 +116,8 @@ public final class StateAdapter extends BaseStateMachine {
     directory = storage.getStorageDir();
     LogRecovery.restoreSnapshotDirectory(getDirectory());
     // A backup has no empty directories, and Ratis creates this one only when it formats.
-DurableFiles.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
-snapshots.init(storage);
+    DurableFiles.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
+    snapshots.init(storage);
     reinitialize();
     boolean hasPeers = server.getDivision(groupId).getGroup().getPeers().size() > 1;
     LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers, staleMarker);
