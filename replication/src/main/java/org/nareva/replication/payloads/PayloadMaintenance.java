@@ -98,8 +98,7 @@ public final class PayloadMaintenance {
     try {
       step.run();
       return true;
-    } catch (IOException e) {
-      LOGGER.warn("{}: payload {} failed: {}", selfId, name, e.toString());
+    } catch (IOException | RuntimeException e) { LOGGER.warn("{}: payload {} failed: {}", selfId, name, e.toString());
       return false;
     }
   }
