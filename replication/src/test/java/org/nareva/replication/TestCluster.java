@@ -1,5 +1,8 @@
 package org.nareva.replication;
 
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.net.BindException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +32,8 @@ import org.nareva.storage.DurableFiles;
 
 /** An in-process group with real sockets, TLS and disks, and a proxy on each directed pair. */
 public final class TestCluster implements AutoCloseable {
+private static final AtomicInteger PORT_COUNTER = new AtomicInteger(ThreadLocalRandom.current().nextInt(4500));
+
   public static final TestCredentials CREDENTIALS = TestCredentials.create();
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -80,10 +85,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts on a new port each time, so no stored address could work. */
     public void start(boolean overrideFence) throws IOException {
-      int freePort;
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        freePort = socket.getLocalPort();
-      }
+      int freePort = findFreePort();
       state = new TestState(backgroundCopyDelay);
       group =
           ReplicaGroup.start(
@@ -223,7 +225,19 @@ public final class TestCluster implements AutoCloseable {
     return id;
   }
 
-  public static byte[] createContent(long seed, int size) {
+  /** The port is above Linux's ephemeral range, so no outgoing connection takes it meanwhile. */
+  public static int findFreePort() throws IOException {
+    while (true) {
+      int port = 61_000 + PORT_COUNTER.incrementAndGet() % 4500;
+      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return port;
+      } catch (BindException _) {
+        // Another test process has it.
+      }
+    }
+  }
+
+public static byte[] createContent(long seed, int size) {
     byte[] content = new byte[size];
     new SplittableRandom(seed).nextBytes(content);
     return content;

@@ -190,9 +190,7 @@ class PeerNetworkTest {
   }
 
   private void startServer(TestCredentials own, TestCredentials trusted) throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
+    port = TestCluster.findFreePort();
     server = createNetwork("server", own, trusted);
     server.startServer(
         Map.of(
