@@ -1,12 +1,10 @@
 package org.nareva.replication;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.net.BindException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -23,6 +21,8 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -32,7 +32,8 @@ import org.nareva.storage.DurableFiles;
 
 /** An in-process group with real sockets, TLS and disks, and a proxy on each directed pair. */
 public final class TestCluster implements AutoCloseable {
-private static final AtomicInteger PORT_COUNTER = new AtomicInteger(ThreadLocalRandom.current().nextInt(4500));
+  private static final AtomicInteger PORT_COUNTER =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(4500));
 
   public static final TestCredentials CREDENTIALS = TestCredentials.create();
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -237,7 +238,7 @@ private static final AtomicInteger PORT_COUNTER = new AtomicInteger(ThreadLocalR
     }
   }
 
-public static byte[] createContent(long seed, int size) {
+  public static byte[] createContent(long seed, int size) {
     byte[] content = new byte[size];
     new SplittableRandom(seed).nextBytes(content);
     return content;

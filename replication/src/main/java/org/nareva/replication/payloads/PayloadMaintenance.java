@@ -98,7 +98,8 @@ public final class PayloadMaintenance {
     try {
       step.run();
       return true;
-    } catch (IOException | RuntimeException e) { LOGGER.warn("{}: payload {} failed: {}", selfId, name, e.toString());
+    } catch (IOException | RuntimeException e) {
+      LOGGER.warn("{}: payload {} failed: {}", selfId, name, e.toString());
       return false;
     }
   }

@@ -10,11 +10,11 @@ public final class PeerLatency {
   static final long UNAVAILABLE_NANOS = Long.MAX_VALUE / 4;
 
   private static final long FAILURE_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  
-/** With every permit in use, a call takes this long at 50 MB/s. */
-private static final long MIN_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
-private static final long RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** With every permit in use, a call takes this long at 50 MB/s. */
+  private static final long MIN_GAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+
+  private static final long RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** A replaced peer gets no calls, so its estimate must not rule it out for ever. */
   private static final long MAX_MEAN_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
@@ -42,14 +42,14 @@ private static final long RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(5
   }
 
   /**
-   * Returns the moving average, or a third of the oldest pending call's excess age if that is greater. So
-   * a slow fsync counts, and a TCP retransmission does not.
+   * Returns the moving average, or a third of the oldest pending call's excess age if that is
+   * greater. So a slow fsync counts, and a TCP retransmission does not.
    */
   synchronized long estimateNanos(long nowNanos) {
     if (failureNanos != null && nowNanos - failureNanos < FAILURE_VALIDITY_NANOS) {
       return UNAVAILABLE_NANOS;
     }
     long ageNanos = pendingStartNanos.isEmpty() ? 0 : nowNanos - pendingStartNanos.getFirst();
-return Math.max(meanNanos, (ageNanos - RETRANSMISSION_NANOS) / 3);
+    return Math.max(meanNanos, (ageNanos - RETRANSMISSION_NANOS) / 3);
   }
 }

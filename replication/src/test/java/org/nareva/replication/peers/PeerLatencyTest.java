@@ -41,14 +41,15 @@ class PeerLatencyTest {
   }
 
   @Test
-void replacesATargetAt30MegabytesASecondButNotAtOneGigabit() {
-IntStream.range(0, 100).forEach(_ -> recordCall(target, 55, true));
-assertThat(isReplacedAt(0)).isFalse();
-IntStream.range(0, 100).forEach(_ -> recordCall(target, 200, true));
-assertThat(isReplacedAt(0)).isTrue();
-}
+  void replacesATargetAt30MegabytesASecondButNotAtOneGigabit() {
+    IntStream.range(0, 100).forEach(_ -> recordCall(target, 55, true));
+    assertThat(isReplacedAt(0)).isFalse();
+    IntStream.range(0, 100).forEach(_ -> recordCall(target, 200, true));
+    assertThat(isReplacedAt(0)).isTrue();
+  }
 
-@Test void returnsToAFormerlySlowFollowerAfterAFailureOrALongStall() {
+  @Test
+  void returnsToAFormerlySlowFollowerAfterAFailureOrALongStall() {
     recordCall(other, 20_000, true);
     recordCall(target, 1, false);
     assertThat(isReplacedAt(0)).isTrue();
