@@ -159,7 +159,7 @@ def compute_bound_squared(dimension: int) -> Decimal:
 
 
 def check_quantization(history: History) -> Iterator[str]:
-    """Applies the definitions of an admissible step and of the range in docs/design/quantization.md."""
+    """Checks the admissible step and the range as defined in docs/design/quantization.md."""
     site_count = len({each["site"] for each in history["SiteStarted"]})
     for spec in list_specs(history):
         sigma, step = spec["sigma"], spec["quantization_step"]
