@@ -83,3 +83,9 @@ The review read the diffs of the recovery, replication, simulation and leader te
 | `SpendRecoveryTest`, `SpendSchedule` | They require exact totals where they allowed assumed spend, and fail on a needless doubt. |
 | `RestoreSchedule` | It excludes only the stated limit, a quorum that depends on a region that lost data. Two new planted bugs replace those of "confirmed" regions. |
 | `PayloadsTest` | Payloads left Raft's acknowledgements. `PayloadCopiesTest` has the two races that the design names. |
+
+## The repeat on the final code
+
+On `81f77bf`, 9 of the 10 scenarios passed, among them the two whose expectations had been changed to the documented behaviour. In `records`, every spreadsheet spelling gave its clean score,
+but the check also demands more than 3 distinct scores, and that run's sparse model gave 3. The same cases with dense random weights gave 7 distinct scores, all equal to the clean ones.
+The missing snapshot directory did make a restored replica's first snapshot fail; `SnapshotTest` now covers it.
