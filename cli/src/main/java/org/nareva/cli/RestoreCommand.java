@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.site.Ledger;
@@ -49,7 +50,7 @@ final class RestoreCommand implements Callable<Integer> {
     try (var _ = DirectoryLock.acquire(data)) {
       DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
       requireNoData(config);
-      restoreFiles(repository, name, data);
+      restoreFiles(repository, name, data, config.getSelf().role());
     }
     spec.commandLine().getOut().printf("Restored snapshot %s to %s. Start the node.%n", name, data);
     return ExitCode.OK;
@@ -73,11 +74,14 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void restoreFiles(BackupRepository repository, String name, Path data)
+  private static void restoreFiles(BackupRepository repository, String name, Path data, Role role)
       throws IOException {
     Path staging = data.resolve(STAGING_NAME);
     try {
       repository.extractSnapshot(name, staging);
+      if (role.isAggregator()) {
+        DataLossMarker.writeMarker(staging);
+      }
       // Until it has its log, a replica counts as one with an empty disk.
       Comparator<String> logLast = Comparator.comparing("raft"::equals);
       for (String entry : BackupRepository.listNames(staging).stream().sorted(logLast).toList()) {

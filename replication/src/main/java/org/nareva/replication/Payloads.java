@@ -2,6 +2,7 @@ package org.nareva.replication;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -53,6 +54,9 @@ public interface Payloads {
    * a failed check must lead to {@link #getVerified}.
    */
   Path getFile(BlobId id) throws IOException;
+
+  /** Returns the ids of the peers that report a complete copy of {@code id}, or do not answer. */
+  Set<String> findPossibleHolders(BlobId id) throws InterruptedException;
 
   /** Returns whether a complete local copy exists, without verifying it. */
   boolean contains(BlobId id);

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.aggregator.recovery.TermConfirmation;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -51,6 +52,7 @@ public final class LocalReplica implements AutoCloseable {
   public final AppliedState applied;
   public final ReplicaGroup group;
   public final TermConfirmation confirmation;
+  public final DataLossMarker dataLossMarker;
   public final Consumer<AggregatorEvent> listener;
 
   private final CommandBatcher batcher;
@@ -61,6 +63,7 @@ public final class LocalReplica implements AutoCloseable {
     this.config = config;
     tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
     listener = options.listener();
+    dataLossMarker = new DataLossMarker(config.getDataDirectory());
     // The group replays its log before start() returns.
     AtomicReference<Optional<ReplicaGroup>> started = new AtomicReference<>(Optional.empty());
     applied =

@@ -7,9 +7,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -60,6 +62,20 @@ final class PayloadFetcher {
       }
     }
     return answering;
+  }
+
+  /** Returns the ids of the peers that have not denied having a complete copy of {@code id}. */
+  static Set<String> findPossibleHolders(BlobId id, List<PeerClient> peers)
+      throws InterruptedException {
+    BlockingQueue<Answer> answers = requestStatuses(id, peers);
+    Set<String> holderIds = new HashSet<>();
+    for (int index = 0; index < peers.size(); index++) {
+      Answer answer = answers.take();
+      if (answer.status() == null || answer.getLength() == id.size()) {
+        holderIds.add(answer.peer().getId());
+      }
+    }
+    return holderIds;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
@@ -158,6 +159,11 @@ public final class ReplicatedPayloads implements Payloads {
   @Override
   public void setFallback(Fallback fallback) {
     this.fallback = fallback;
+  }
+
+  @Override
+  public Set<String> findPossibleHolders(BlobId id) throws InterruptedException {
+    return PayloadFetcher.findPossibleHolders(id, peers);
   }
 
   @Override
