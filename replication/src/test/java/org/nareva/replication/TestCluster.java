@@ -8,6 +8,7 @@ import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -32,8 +32,7 @@ import org.nareva.storage.DurableFiles;
 
 /** An in-process group with real sockets, TLS and disks, and a proxy on each directed pair. */
 public final class TestCluster implements AutoCloseable {
-  private static final AtomicInteger PORT_COUNTER =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(4500));
+  private static final AtomicInteger PORT_COUNTER = new AtomicInteger();
 
   public static final TestCredentials CREDENTIALS = TestCredentials.create();
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -58,7 +57,7 @@ public final class TestCluster implements AutoCloseable {
     volatile List<Object> reportedLeadership = List.of();
 
     TestCredentials credentials = CREDENTIALS;
-    private volatile int port;
+    private volatile Optional<InetSocketAddress> address = Optional.empty();
 
     private Node(String id) {
       this.id = id;
@@ -86,7 +85,7 @@ public final class TestCluster implements AutoCloseable {
 
     /** Starts on a new port each time, so no stored address could work. */
     public void start(boolean overrideFence) throws IOException {
-      int freePort = findFreePort();
+      InetSocketAddress listenAddress = allocateAddress();
       state = new TestState(backgroundCopyDelay);
       group =
           ReplicaGroup.start(
@@ -94,7 +93,7 @@ public final class TestCluster implements AutoCloseable {
                   groupId,
                   id,
                   nodes.stream().map(node -> node.id).toList(),
-                  new InetSocketAddress(InetAddress.getLoopbackAddress(), freePort),
+                  listenAddress,
                   peerId -> links.get(peerId).getAddress(),
                   getDirectory(),
                   credentials.keyManager(),
@@ -104,11 +103,11 @@ public final class TestCluster implements AutoCloseable {
       state.attachment = id;
       state.leadershipListener =
           () -> reportedLeadership = List.of(group.getTerm(), group.isLeader());
-      port = freePort;
+      address = Optional.of(listenAddress);
     }
 
     void stop() {
-      port = 0;
+      address = Optional.empty();
       if (group != null) {
         group.close();
       }
@@ -159,7 +158,7 @@ public final class TestCluster implements AutoCloseable {
     }
     for (Node node : nodes) {
       for (Node target : getOthers(node)) {
-        node.links.put(target.id, new TestLink(() -> target.port));
+        node.links.put(target.id, new TestLink(() -> target.address));
       }
     }
   }
@@ -226,14 +225,21 @@ public final class TestCluster implements AutoCloseable {
     return id;
   }
 
-  /** The port is above Linux's ephemeral range, so no outgoing connection takes it meanwhile. */
-  public static int findFreePort() throws IOException {
+  /** Returns a loopback address that no other test process and no outgoing connection uses. */
+  static InetAddress getProcessAddress() throws IOException {
+    int host = 0x7F80_0000 | (int) ProcessHandle.current().pid();
+    return InetAddress.getByAddress(ByteBuffer.allocate(4).putInt(host).array());
+  }
+
+  /** Returns an address that stays free until the caller binds it. */
+  public static InetSocketAddress allocateAddress() throws IOException {
+    InetAddress address = getProcessAddress();
     while (true) {
       int port = 61_000 + PORT_COUNTER.incrementAndGet() % 4500;
-      try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-        return port;
+      try (var _ = new ServerSocket(port, 1, address)) {
+        return new InetSocketAddress(address, port);
       } catch (BindException _) {
-        // Another test process has it.
+        // A server listens on this port of every address.
       }
     }
   }

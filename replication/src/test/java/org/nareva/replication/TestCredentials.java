@@ -15,6 +15,9 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -29,6 +32,10 @@ public record TestCredentials(
       generator.initialize(256);
       KeyPair keys = generator.generateKeyPair();
       X500Name name = new X500Name("CN=localhost");
+      GeneralName[] hosts = {
+        new GeneralName(GeneralName.dNSName, "localhost"),
+        new GeneralName(GeneralName.iPAddress, TestCluster.getProcessAddress().getHostAddress())
+      };
       X509Certificate certificate =
           new JcaX509CertificateConverter()
               .getCertificate(
@@ -39,6 +46,8 @@ public record TestCredentials(
                           Date.from(Instant.now().plus(Duration.ofDays(1))),
                           name,
                           keys.getPublic())
+                      .addExtension(
+                          Extension.subjectAlternativeName, false, new GeneralNames(hosts))
                       .build(
                           new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
       KeyStore store = KeyStore.getInstance("JKS");

@@ -6,23 +6,24 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** A loopback proxy for one directed pair of replicas. While it is cut, it forwards nothing. */
 final class TestLink implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-  private final IntSupplier targetPort;
+  private final Supplier<Optional<InetSocketAddress>> targetAddress;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   volatile long bytesPerSecond = Long.MAX_VALUE;
   private boolean cut;
   private long bytesUntilCut = Long.MAX_VALUE;
   private long forwardedByteCount;
 
-  TestLink(IntSupplier targetPort) throws IOException {
-    this.targetPort = targetPort;
+  TestLink(Supplier<Optional<InetSocketAddress>> targetAddress) throws IOException {
+    this.targetAddress = targetAddress;
     Thread.startVirtualThread(this::acceptConnections);
   }
 
@@ -59,9 +60,9 @@ final class TestLink implements AutoCloseable {
     sockets.add(client);
     try (client;
         Socket server = new Socket()) {
-      int port = targetPort.getAsInt();
-      if (port != 0) {
-        server.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      Optional<InetSocketAddress> address = targetAddress.get();
+      if (address.isPresent()) {
+        server.connect(address.get());
         client.setTcpNoDelay(true);
         server.setTcpNoDelay(true);
         Thread.startVirtualThread(() -> forwardBytes(server, client));

@@ -40,7 +40,8 @@ class PeerNetworkTest {
 
   private final CompletableFuture<byte[]> blockedReply = new CompletableFuture<>();
   private final List<PeerNetwork> networks = new ArrayList<>();
-  private volatile int port;
+  private volatile InetSocketAddress serverAddress =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private PeerNetwork server;
   private PeerClient peer;
 
@@ -150,7 +151,7 @@ class PeerNetworkTest {
     List<Socket> idleSockets = new ArrayList<>();
     try {
       while (idleSockets.size() < PeerServer.MAX_PENDING_HANDSHAKES) {
-        idleSockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        idleSockets.add(new Socket(serverAddress.getAddress(), serverAddress.getPort()));
       }
 
       assertThat(peer.call(ECHO, MESSAGE, TIMEOUT)).isEqualTo(MESSAGE);
@@ -189,7 +190,7 @@ class PeerNetworkTest {
   }
 
   private void startServer(TestCredentials own, TestCredentials trusted) throws IOException {
-    port = TestCluster.findFreePort();
+    serverAddress = TestCluster.allocateAddress();
     server = createNetwork("server", own, trusted);
     server.startServer(
         Map.of(
@@ -215,8 +216,10 @@ class PeerNetworkTest {
                 "group",
                 id,
                 List.of("client", "server"),
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-                _ -> InetSocketAddress.createUnresolved("localhost", port),
+                serverAddress,
+                _ ->
+                    InetSocketAddress.createUnresolved(
+                        serverAddress.getHostString(), serverAddress.getPort()),
                 Path.of("unused"),
                 own.keyManager(),
                 trusted.trustManager(),
