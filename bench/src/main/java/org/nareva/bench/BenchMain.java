@@ -1,6 +1,7 @@
 package org.nareva.bench;
 
 import org.nareva.cli.HelpOption;
+import org.nareva.cli.Main;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +16,7 @@ public final class BenchMain {
   private BenchMain() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    Main.executeAndExit(createCommandLine(), arguments);
   }
 
   static CommandLine createCommandLine() {

@@ -62,7 +62,19 @@ public final class Main {
     JsonLogs.enableIfRequested(System.getenv());
     LibraryLogHandler.install();
     String[] effectiveArguments = arguments.length == 0 ? new String[] {"--help"} : arguments;
-    System.exit(createCommandLine().execute(effectiveArguments));
+    executeAndExit(createCommandLine(), effectiveArguments);
+  }
+
+  /** Exits with the command's status, or with 1 if it succeeded but its output is incomplete. */
+  public static void executeAndExit(CommandLine command, String[] arguments) {
+    int status = command.execute(arguments);
+    command.getOut().flush();
+    // System.out throws no IOException, so the writer around it never sees a failure.
+    if (System.out.checkError() && status == ExitCode.OK) {
+      printError(command, "cannot write to standard output");
+      status = ExitCode.SOFTWARE;
+    }
+    System.exit(status);
   }
 
   static CommandLine createCommandLine() {

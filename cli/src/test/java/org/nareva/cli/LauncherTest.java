@@ -87,6 +87,32 @@ class LauncherTest {
     assertThat(builder.start().waitFor()).isZero();
   }
 
+  @Test
+  void failsIfStandardOutputIsFull() throws Exception {
+    var _ = runLauncher("--version");
+    Process process = createVersionCommand().redirectOutput(new File("/dev/full")).start();
+
+    assertThat(process.getErrorStream()).hasContent("nareva: cannot write to standard output");
+    assertThat(process.waitFor()).isEqualTo(1);
+  }
+
+  @Test
+  void keepsJvmWarningsOutOfStandardOutput() throws Exception {
+    String expected = runLauncher("--version");
+    ProcessBuilder builder = createVersionCommand();
+    builder.environment().put("NAREVA_JAVA_OPTS", "-Xmx64m -XX:MaxNewSize=128m");
+    Process process = builder.start();
+
+    assertThat(process.getInputStream()).hasContent(expected);
+    assertThat(process.getErrorStream()).asString(UTF_8).contains("[warning]");
+  }
+
+  private ProcessBuilder createVersionCommand() {
+    var builder = new ProcessBuilder(directory.resolve("bin/nareva").toString(), "--version");
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
   /** Lays out a release whose only jar refers to this test's class path, and returns its output. */
   private String runLauncher(String... arguments) throws IOException {
     Path scriptDirectory = Files.createDirectory(directory.resolve("bin"));
