@@ -51,7 +51,8 @@ def encode_weights(
     model: Module | Mapping[str, ArrayLike], frozen: Collection[str] | None
 ) -> bytes:
     """Return the file of model, which stores tied tensors once and names the frozen ones."""
-    weights = model.state_dict(keep_vars=True) if isinstance(model, Module) else model
+    # A lazy mapping returns temporary arrays, whose reused addresses would look like ties.
+    weights = dict(model.state_dict(keep_vars=True) if isinstance(model, Module) else model)
     converted = convert_weights(weights)
     ties = _find_ties(weights, [name for name, array in converted.items() if array.size])
     stored = {name: array for name, array in converted.items() if name not in ties}

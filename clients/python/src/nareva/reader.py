@@ -5,7 +5,6 @@ import ipaddress
 import os
 import re
 import ssl
-import tempfile
 import urllib.error
 import urllib.parse
 import urllib.request
@@ -16,6 +15,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from nareva._description import compute_hash, describe_manifest, describe_record
+from nareva._files import replace_file
 from nareva._messages import InvalidAnswerError, parse_message
 from nareva._seen import ConflictError, SeenVersions
 from nareva._signatures import Roster, verify_record, verify_roster
@@ -128,14 +128,7 @@ class ModelReader:
 
     def save_weights(self, version: Version, path: str | os.PathLike[str]) -> None:
         """Download the safetensors file of version. path changes only if its hash is right."""
-        content = self._download_weights(version)
-        with tempfile.TemporaryDirectory(dir=Path(path).parent, prefix=".nareva-") as directory:
-            temporary_path = Path(directory, "weights")
-            with temporary_path.open("wb") as file:
-                file.write(content)
-                file.flush()
-                os.fsync(file.fileno())
-            temporary_path.replace(path)
+        replace_file(path, self._download_weights(version))
 
     def _download_weights(self, version: Version) -> bytes:
         if version.risk_calibration:

@@ -9,6 +9,7 @@ from pathlib import Path
 from numpy.typing import ArrayLike
 from safetensors.numpy import save_file
 
+from nareva._files import replace_file
 from nareva._tensors import (
     Module,
     Weights,
@@ -75,7 +76,7 @@ def save_weights(
     Every version keeps the tensors named in frozen bit for bit. The default is a PyTorch module's
     buffers and its parameters without requires_grad. Running statistics are always frozen.
     """
-    Path(path).write_bytes(encode_weights(weights, frozen))
+    replace_file(path, encode_weights(weights, frozen))
 
 
 def load_task() -> tuple[TrainingTask, dict[str, str]]:

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -24,6 +23,7 @@ import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -132,7 +132,8 @@ public final class ModelReader implements AutoCloseable {
           "version %d has no %s".formatted(version.getNumber(), artifact.getPathName()));
     }
     BlobId expected = BlobId.of(blob.getHash().toByteArray(), blob.getSize());
-    Path partialFile = Files.createFile(outputFile.resolveSibling(UUID.randomUUID() + ".part"));
+    Path target = DurableFiles.resolveTarget(outputFile);
+    Path partialFile = Files.createFile(target.resolveSibling(UUID.randomUUID() + ".part"));
     try {
       endpoints.readFromAnyEndpoint(
           endpoint -> {
@@ -145,7 +146,8 @@ public final class ModelReader implements AutoCloseable {
             }
             return partialFile;
           });
-      Files.move(partialFile, outputFile, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.syncRecursively(partialFile);
+      DurableFiles.move(partialFile, target);
     } finally {
       Files.deleteIfExists(partialFile);
     }

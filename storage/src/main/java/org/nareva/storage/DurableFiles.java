@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public final class DurableFiles {
   public static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int BUFFER_SIZE = 64 * 1024;
+  private static final int MAX_LINK_COUNT = 40;
 
   /** Produces a file's content. It may close the stream, but does not have to. */
   @FunctionalInterface
@@ -36,14 +38,35 @@ public final class DurableFiles {
     write(target, output -> output.write(content));
   }
 
-  /** Atomically replaces {@code target} with a file that only its owner can read. */
-  public static void write(Path target, Writer writer) throws IOException {
+  /** Atomically replaces the file at {@code path} with one that only its owner can read. */
+  public static void write(Path path, Writer writer) throws IOException {
+    Path target = resolveTarget(path);
     Path temporary = writeTemporary(getParent(target), writer);
     try {
       move(temporary, target);
     } finally {
       Files.deleteIfExists(temporary);
     }
+  }
+
+  /**
+   * Follows the symbolic links at {@code path}, since a rename would replace the link itself. The
+   * result need not exist.
+   *
+   * @throws FileSystemException if it is a directory, a device or a pipe
+   */
+  public static Path resolveTarget(Path path) throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      throw new FileSystemException(path.toString(), null, "not a regular file");
+    }
+    Path target = path;
+    for (int linkCount = 0; Files.isSymbolicLink(target); linkCount++) {
+      if (linkCount == MAX_LINK_COUNT) {
+        throw new FileSystemException(path.toString(), null, "too many levels of symbolic links");
+      }
+      target = target.resolveSibling(Files.readSymbolicLink(target));
+    }
+    return target;
   }
 
   /** Writes and fsyncs a new file in {@code directory}, which the caller moves or deletes. */

@@ -1,0 +1,45 @@
+"""How save_weights reads its mapping and replaces its file."""
+
+import resource
+
+import numpy as np
+import pytest
+from safetensors.numpy import load_file
+
+import nareva
+
+
+def test_saves_the_mapping_of_an_npz_file(tmp_path):
+    arrays = {f"layer{index}": np.full((4, 8), index, np.float32) for index in range(8)}
+    np.savez(tmp_path / "initial.npz", **arrays, output=np.ones((8, 4), np.float32))
+
+    with np.load(tmp_path / "initial.npz") as mapping:
+        nareva.save_weights(mapping, tmp_path / "model")
+        np.testing.assert_equal(load_file(tmp_path / "model"), dict(mapping))
+
+
+def test_failed_write_leaves_the_previous_file(tmp_path):
+    path = tmp_path / "model"
+    path.write_bytes(b"previous")
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+
+    resource.setrlimit(resource.RLIMIT_FSIZE, (1000, limits[1]))
+    try:
+        with pytest.raises(OSError, match="too large"):
+            nareva.save_weights({"weight": np.ones(10_000, np.float32)}, path)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+    assert path.read_bytes() == b"previous"
+    assert list(tmp_path.iterdir()) == [path]
+
+
+def test_writes_through_a_symbolic_link_and_keeps_the_mode(tmp_path):
+    target = tmp_path / "model"
+    target.touch(mode=0o600)
+    (tmp_path / "link").symlink_to("model")
+
+    nareva.save_weights({"weight": np.ones(3, np.float32)}, tmp_path / "link")
+
+    assert list(load_file(target)) == ["weight"]
+    assert target.stat().st_mode & 0o777 == 0o600
