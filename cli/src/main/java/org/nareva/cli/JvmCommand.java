@@ -213,6 +213,10 @@ public final class JvmCommand {
   /** Allows the largest accepted CSV file for each busy site, and for one reload beside them. */
   static long computeHeapSize(Role role, Settings settings, int nodeCount) {
     long heapSize = computeHeapSize(role, settings.dimension(), nodeCount);
+    if (role == Role.NATIONAL && settings.unit() == PrivacyUnit.PATIENT) {
+      // The Nesterov state has 3 further vectors. The round, its cache store and a replay hold one.
+      return heapSize + nodeCount * 3L * 3 * Float.BYTES * settings.dimension();
+    }
     if (role != Role.SITE || settings.records() == null) {
       return heapSize;
     }

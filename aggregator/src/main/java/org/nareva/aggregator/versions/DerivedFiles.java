@@ -42,6 +42,9 @@ final class DerivedFiles {
   final CachedFiles cache;
   private final LocalReplica replica;
 
+  /** The rest of the heap is for the round and for repairs. */
+  private final ReplayBudget readerBudget = new ReplayBudget(Runtime.getRuntime().maxMemory() / 3);
+
   DerivedFiles(LocalReplica replica) throws IOException {
     this.replica = replica;
     cache =
@@ -49,7 +52,7 @@ final class DerivedFiles {
             replica.config.getDataDirectory().resolve("cache/files"),
             CachedFiles.DEFAULT_CAPACITY,
             MAX_IDLE_FILE_COUNT,
-            this::copyFile);
+            this::copyForReader);
   }
 
   /** Writes {@code file} on the caller's thread. The caller checks the hash. */
@@ -62,20 +65,13 @@ final class DerivedFiles {
       }
     }
     GroupState state = replica.getState();
-    int number =
-        replica
-            .applied
-            .files
-            .findDerivingVersion(Blobs.toId(file))
-            .filter(candidate -> candidate < state.getVersionsCount())
-            .orElseThrow(() -> new NoSuchFileException(Hashes.toHex(file.getHash())));
-    Version version = Rounds.parseVersion(state.getVersions(number));
+    Version version = getDerivingVersion(state, file);
     RoundInputs inputs = RoundInputs.readFiles(replica, version);
     if (file.equals(version.getAggregate())) {
       inputs.writeAggregate(output);
       return;
     }
-    Checkpoint checkpoint = inputs.applyStep(readState(state, number - 1));
+    Checkpoint checkpoint = inputs.applyStep(readState(state, (int) version.getNumber() - 1));
     if (file.equals(version.getOptimizerState())) {
       Safetensors.writeFloats(output, checkpoint.optimizerState());
       return;
@@ -89,7 +85,24 @@ final class DerivedFiles {
     cache.startStore(
         version.getOptimizerState(),
         stream -> Safetensors.writeFloats(stream, checkpoint.optimizerState()),
-        VersionFiles.THREADS);
+        Runnable::run); // Another thread would hold the state beyond the reservation.
+  }
+
+  private void copyForReader(BlobRef file, OutputStream output)
+      throws IOException, InterruptedException {
+    try (var _ = readerBudget.reserveMemory(getDerivingVersion(replica.getState(), file))) {
+      copyFile(file, output);
+    }
+  }
+
+  private Version getDerivingVersion(GroupState state, BlobRef file) throws NoSuchFileException {
+    return replica
+        .applied
+        .files
+        .findDerivingVersion(Blobs.toId(file))
+        .filter(number -> number < state.getVersionsCount())
+        .map(number -> Rounds.parseVersion(state.getVersions(number)))
+        .orElseThrow(() -> new NoSuchFileException(Hashes.toHex(file.getHash())));
   }
 
   /** Returns the optimizer state of version {@code number}, in a new array. */
