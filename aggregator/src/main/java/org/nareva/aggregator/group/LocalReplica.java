@@ -186,6 +186,18 @@ public final class LocalReplica implements AutoCloseable {
     return getState();
   }
 
+  /** Returns a national state that has every served version. Only that proves an absence. */
+  public GroupState readConfirmed() throws InterruptedException {
+    while (true) {
+      long term = confirmation.awaitConfirmed();
+      GroupState state = readLinearizable();
+      // An election or a recovery may have begun during the read.
+      if (term == group.getTerm() && !state.getRecovery().getInProgress()) {
+        return state;
+      }
+    }
+  }
+
   /** Maps a failure of the group or its store to the refusal that tells a client to retry. */
   public static RefusedException convertToRefusal(Throwable failure) {
     return switch (failure) {

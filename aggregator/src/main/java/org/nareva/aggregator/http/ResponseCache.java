@@ -1,15 +1,18 @@
 package org.nareva.aggregator.http;
 
-import com.google.common.util.concurrent.Striped;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.atomic.AtomicLong;
 import org.nareva.aggregator.serving.CallBatcher;
 import org.nareva.aggregator.serving.FileCache;
 import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.serving.FileVerifier;
+import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
 /** Keeps large computed responses on disk, so that their slow readers hold no heap. */
@@ -18,12 +21,16 @@ final class ResponseCache implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final FileCache cache;
-  private final CallBatcher<String, Path> latestWrites = new CallBatcher<>("response", 2, TIMEOUT);
-  private final CallBatcher<String, Path> numberedWrites =
+  private final CallBatcher<String, BlobId> latestWrites =
+      new CallBatcher<>("response", 2, TIMEOUT);
+  private final CallBatcher<String, BlobId> numberedWrites =
       new CallBatcher<>("response", 2, TIMEOUT);
 
-  /** Both queues can hold a key, and storing it twice would abort the first readers. */
-  private final Striped<Lock> locks = Striped.lazyWeakLock(1024);
+  private final FileVerifier verifier = new FileVerifier();
+
+  /** The hash of each key's response. It has room for more entries than the directory. */
+  private final Map<String, BlobId> idsByKey =
+      CacheBuilder.newBuilder().maximumSize(4096).<String, BlobId>build().asMap();
 
   ResponseCache(Path directory) throws IOException {
     // Earlier files were not fsynced, and may be in another release's format.
@@ -36,21 +43,19 @@ final class ResponseCache implements AutoCloseable {
    */
   Reply getReply(String key, String contentType, boolean isNumbered, Callable<byte[]> generator)
       throws IOException, InterruptedException {
-    CallBatcher<String, Path> writes = isNumbered ? numberedWrites : latestWrites;
+    CallBatcher<String, BlobId> writes = isNumbered ? numberedWrites : latestWrites;
+    AtomicLong size = new AtomicLong();
     FileLease lease =
         cache.acquireLease(
             key,
             path -> {
-              if (Files.notExists(path)) {
-                writes.call(key, () -> storeResponse(key, path, generator));
+              BlobId id = idsByKey.get(key);
+              if (id == null || !verifier.isRecentlyVerified(path, id)) {
+                id = writes.call(key, () -> storeResponse(key, path, generator));
               }
+              size.set(id.size());
             });
-    long size = lease.path().toFile().length();
-    if (size == 0) {
-      lease.close();
-      throw new IOException("the response was evicted from the cache");
-    }
-    return new FileReply(lease, size, key, contentType, isNumbered);
+    return new FileReply(lease, size.get(), key, contentType, isNumbered);
   }
 
   @Override
@@ -59,17 +64,18 @@ final class ResponseCache implements AutoCloseable {
     numberedWrites.close();
   }
 
-  private Path storeResponse(String key, Path path, Callable<byte[]> generator) throws Exception {
-    Lock lock = locks.get(key);
-    lock.lockInterruptibly();
-    try {
-      if (Files.notExists(path)) {
-        byte[] content = generator.call();
-        cache.storeFile(key, content.length, temporary -> Files.write(temporary, content));
-      }
-      return path;
-    } finally {
-      lock.unlock();
+  private BlobId storeResponse(String key, Path path, Callable<byte[]> generator) throws Exception {
+    BlobId storedId = idsByKey.get(key);
+    if (storedId != null && verifier.isIntact(path, storedId)) {
+      return storedId;
     }
+    byte[] content = generator.call();
+    BlobId id = BlobId.compute(content);
+    cache.storeFile(
+        key,
+        content.length,
+        temporary -> verifier.recordVerification(Files.write(temporary, content), id));
+    idsByKey.put(key, id);
+    return id;
   }
 }

@@ -1,14 +1,11 @@
 package org.nareva.aggregator.serving;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
@@ -49,17 +46,7 @@ public final class CachedFiles implements FileSource {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
-  /** The modification time of a file that has matched its hash. Any write changes it. */
-  private static final FileTime VERIFIED_TIME = FileTime.fromMillis(0);
-
-  /** Damage by the disk itself changes no modification time. */
-  private static final Duration VERIFICATION_VALIDITY = Duration.ofSeconds(10);
-
-  private final Map<BlobId, Boolean> recentChecks =
-      CacheBuilder.newBuilder()
-          .expireAfterWrite(VERIFICATION_VALIDITY)
-          .<BlobId, Boolean>build()
-          .asMap();
+  private final FileVerifier verifier = new FileVerifier();
   private final Map<BlobId, CountDownLatch> runningStores = new ConcurrentHashMap<>();
   private volatile boolean closed;
   private final FileCache cache;
@@ -87,7 +74,8 @@ public final class CachedFiles implements FileSource {
     return cache.acquireLease(
         getName(id),
         path -> {
-          if (!isRecentlyVerified(path, id) && !checks.call(id, () -> isIntact(path, id))) {
+          if (!verifier.isRecentlyVerified(path, id)
+              && !checks.call(id, () -> verifier.isIntact(path, id))) {
             fetches.call(id, () -> fetchFile(path, id, origin));
           }
         });
@@ -109,7 +97,7 @@ public final class CachedFiles implements FileSource {
     BlobId id = Blobs.toId(file);
     awaitStore(id);
     try (FileLease lease = cache.addLease(getName(id))) {
-      return isIntact(lease.path(), id)
+      return verifier.isIntact(lease.path(), id)
           ? Optional.of(cache.addLease(getName(id)))
           : Optional.empty();
     }
@@ -161,7 +149,7 @@ public final class CachedFiles implements FileSource {
   @CanIgnoreReturnValue
   private Path fetchFile(Path path, BlobId id, Origin source)
       throws IOException, InterruptedException {
-    if (!isIntact(path, id)) {
+    if (!verifier.isIntact(path, id)) {
       cache.storeFile(getName(id), id.size(), temporary -> copyVerified(id, source, temporary));
     }
     return path;
@@ -184,7 +172,7 @@ public final class CachedFiles implements FileSource {
     if (!BlobId.of(digest.digest(), Files.size(target)).equals(id)) {
       throw new IOException("the obtained content does not match " + id);
     }
-    recordVerification(target, id);
+    verifier.recordVerification(target, id);
   }
 
   private synchronized void reportProgress() {
@@ -192,30 +180,6 @@ public final class CachedFiles implements FileSource {
       lastReportNanos = System.nanoTime();
       progressListeners.forEach(Runnable::run);
     }
-  }
-
-  private boolean isIntact(Path path, BlobId id) throws IOException {
-    try {
-      if (!isRecentlyVerified(path, id) && BlobId.compute(path).equals(id)) {
-        recordVerification(path, id);
-      }
-      return isRecentlyVerified(path, id);
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  private boolean isRecentlyVerified(Path path, BlobId id) throws IOException {
-    try {
-      return recentChecks.containsKey(id) && Files.getLastModifiedTime(path).equals(VERIFIED_TIME);
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
-  private void recordVerification(Path path, BlobId id) throws IOException {
-    Files.setLastModifiedTime(path, VERIFIED_TIME);
-    recentChecks.put(id, true);
   }
 
   private static String getName(BlobId id) {

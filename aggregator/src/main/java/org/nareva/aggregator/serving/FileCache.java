@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.nareva.storage.DurableFiles;
@@ -130,7 +131,8 @@ public final class FileCache {
   }
 
   private synchronized void installFile(String name, Path temporary) throws IOException {
-    evictFile(name);
+    // The rename replaces an earlier copy without truncating it, so its readers can finish.
+    totalSize -= Objects.requireNonNullElse(sizes.remove(name), 0L);
     evictIdleFiles(maxIdleCount);
     long size = Math.max(Files.size(temporary), MIN_ENTRY_SIZE);
     long retainedSize =

@@ -52,13 +52,7 @@ public final class NationalVersions implements VersionSource {
     replica.requireReady();
     GroupState state = replica.getState();
     if (number.isEmpty() || !WitnessPolicy.isWitnessed(state, number.getAsLong())) {
-      long term = replica.confirmation.awaitConfirmed();
-      state = replica.readLinearizable();
-      // The read must be of a confirmed term, and an election may have begun during it.
-      while (term != replica.group.getTerm()) {
-        term = replica.confirmation.awaitConfirmed();
-        state = replica.readLinearizable();
-      }
+      state = replica.readConfirmed();
     }
     long latest = WitnessPolicy.findLatestServed(state).orElse(-1);
     if (latest < 0 && (number.isEmpty() || state.getVersionsCount() == 0)) {

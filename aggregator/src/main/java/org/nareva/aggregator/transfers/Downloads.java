@@ -15,6 +15,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.serving.StreamQuota;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
@@ -94,7 +95,11 @@ public final class Downloads {
     stream.sendAvailable();
   }
 
-  public static void requirePublished(LocalReplica replica, BlobId id) {
+  /** Regions and readers take a national replica's {@code NOT_FOUND} for the loss of the file. */
+  public static void requirePublished(LocalReplica replica, BlobId id) throws InterruptedException {
+    if (replica.tier == Tier.NATIONAL && !replica.applied.isPublished(id)) {
+      var _ = replica.readConfirmed();
+    }
     if (!replica.applied.isPublished(id)) {
       throw new RefusedException(Reason.NOT_FOUND, "no published file has hash " + id.hash());
     }

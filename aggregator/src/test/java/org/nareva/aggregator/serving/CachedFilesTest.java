@@ -86,6 +86,19 @@ class CachedFilesTest {
   }
 
   @Test
+  void secondStoreOfAFileLeavesItsReadersTheFirstCopy() throws Exception {
+    var cache = new FileCache(directory, 2L * FILE_SIZE, Integer.MAX_VALUE);
+    FileCache.FileOperation writer = temporary -> Files.write(temporary, contents.get(first));
+    try (FileLease lease =
+            cache.acquireLease("name", _ -> cache.storeFile("name", FILE_SIZE, writer));
+        InputStream input = Files.newInputStream(lease.path())) {
+      cache.storeFile("name", FILE_SIZE, writer);
+
+      assertThat(input.readAllBytes()).hasSize(FILE_SIZE).isEqualTo(contents.get(first));
+    }
+  }
+
+  @Test
   void corruptOrDeletedCopyIsFetchedAgain() throws Exception {
     try (CachedFiles files = openCache()) {
       try (FileLease lease = files.leaseFile(first)) {
