@@ -60,6 +60,9 @@ public final class FailureDetector {
 
     OptionalLong suspectedAtNanos = OptionalLong.empty();
 
+    /** Present if the leader heard no child for long, and has not heard this one since. */
+    OptionalLong outageEndNanos = OptionalLong.empty();
+
     /** The largest recent delay of a message. It shrinks by half of the time that is punctual. */
     long delayNanos;
 
@@ -93,6 +96,10 @@ public final class FailureDetector {
   /** Records any message, and returns whether that may change the classification. */
   public boolean recordActivity(String childId, long nowNanos) {
     ChildState child = getChild(childId);
+    if (lastMessageNanos - startNanos >= 0
+        && nowNanos - lastMessageNanos > OUTAGE_MARGIN.toNanos()) {
+      children.values().forEach(other -> endOutage(other, nowNanos));
+    }
     boolean isNews =
         !child.wasHeard
             || child.suspectedAtNanos.isPresent()
@@ -108,9 +115,17 @@ public final class FailureDetector {
       lastArrivalNanos = nowNanos;
     }
     child.heardAtNanos = nowNanos;
+    child.outageEndNanos = OptionalLong.empty();
     child.restartSilence(nowNanos + Math.max(0, child.silentSinceNanos - nowNanos));
     lastMessageNanos = nowNanos;
     return isNews;
+  }
+
+  /** The children that the leader's own outage cut off have their whole timeout to reconnect. */
+  private void endOutage(ChildState child, long nowNanos) {
+    if (child.wasHeard && lastMessageNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
+      child.outageEndNanos = OptionalLong.of(nowNanos);
+    }
   }
 
   /** Records a heartbeat, and returns whether that may change the classification. */
@@ -229,7 +244,7 @@ public final class FailureDetector {
               && child.report.getCheckIn().getRound() < roundNumber;
       if (!isDerived
           || isUnopened
-          || (clock.hasElapsed(child.heardAtNanos, ABSENCE_TIMEOUT)
+          || (clock.hasElapsed(child.outageEndNanos.orElse(child.heardAtNanos), ABSENCE_TIMEOUT)
               && clock.hasElapsed(
                   roundStartNanos, mayBeStarting ? STARTUP_TIMEOUT : getTimeout()))) {
         absentIds.add(childIds.get(index));

@@ -14,6 +14,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
+import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
@@ -22,6 +23,7 @@ import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
 
 /** Decides what the national leader does next. It affects progress only, never safety. */
@@ -75,7 +77,7 @@ public final class NationalPolicy {
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.ConfirmKeys(round.getNumber()));
-        command = decideSeal(round, inputs);
+        command = decideSeal(state, inputs);
       }
       case PHASE_SEALED -> {
         actions.add(new Action.Publish(round.getNumber()));
@@ -280,7 +282,8 @@ public final class NationalPolicy {
             .formatted(checkedIn, exhaustedSiteCount, floor));
   }
 
-  private static Optional<Command> decideSeal(Round round, Inputs inputs) {
+  private static Optional<Command> decideSeal(GroupState state, Inputs inputs) {
+    Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
     int reachable = countReachableSites(round);
@@ -308,7 +311,7 @@ public final class NationalPolicy {
     if (round.getChildrenList().stream().noneMatch(Rounds::isUndecided)
         || (mayOmitRegions
             && round.getChildrenList().stream()
-                .noneMatch(region -> isAwaited(region, inputs.liveness())))
+                .noneMatch(region -> isAwaited(state, region, inputs)))
         || (announced && inputs.isInPhaseFor(schedule.grace()))) {
       return Optional.of(Commands.createSeal(number));
     }
@@ -318,11 +321,24 @@ public final class NationalPolicy {
     return Optional.empty();
   }
 
-  /** A region that has joined gets the longer timeout, since its sites may have paid. */
-  private static boolean isAwaited(Child region, Liveness liveness) {
+  /**
+   * A region that has joined gets the longer timeout, since its sites may be training. One that may
+   * have given a receipt has no timeout.
+   */
+  private static boolean isAwaited(GroupState state, Child region, Inputs inputs) {
+    Liveness liveness = inputs.liveness();
     boolean hasJoined = region.getCheckedInSiteCount() > 0 || region.hasOffer();
     Set<String> failedIds = hasJoined ? liveness.absentIds() : liveness.silentIds();
-    return Rounds.isUndecided(region) && !failedIds.contains(region.getId());
+    return Rounds.isUndecided(region)
+        && (!failedIds.contains(region.getId())
+            || hasRecordedHeader(state, region, inputs.roster()));
+  }
+
+  /** The national tier records a site's header before its region takes any byte of the payload. */
+  private static boolean hasRecordedHeader(GroupState state, Child region, Roster roster) {
+    return roster.getSites(region.getId()).stream()
+        .map(site -> state.getHighestHeadersOrDefault(site.id(), Signed.getDefaultInstance()))
+        .anyMatch(header -> SiteHeader.parse(header).getRound() == state.getRound().getNumber());
   }
 
   /** Ends a round whose publication keeps failing for a cause other than the key holders. */

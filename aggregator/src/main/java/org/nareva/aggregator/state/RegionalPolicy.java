@@ -136,7 +136,7 @@ public final class RegionalPolicy {
           Commands.forRound(number).setRefuse(createClosedRefusal(inputs.nationalView())).build());
     }
     int possibleCount =
-        Rounds.countAcceptedSites(round) + countUndecided(round, inputs.liveness().absentIds());
+        Rounds.countAcceptedSites(round) + countUndecided(round, getAbsentIds(round, inputs));
     if (possibleCount < Roster.MIN_REGION_SITES) {
       return Optional.of(
           Commands.createRefusal(
@@ -160,6 +160,15 @@ public final class RegionalPolicy {
               number, Reason.DEADLINE_MISSED, "the deadline passed before 8 sites had the spec"));
     }
     return decideSpec(round, inputs);
+  }
+
+  /** A region that hears no site may be the one that is cut off, so it keeps its paid releases. */
+  private static Set<String> getAbsentIds(Round round, Inputs inputs) {
+    List<Child> sites = round.getChildrenList();
+    return sites.stream().anyMatch(Child::hasOffer)
+            && sites.stream().map(Child::getId).allMatch(inputs.liveness().silentIds()::contains)
+        ? Set.of()
+        : inputs.liveness().absentIds();
   }
 
   /** No site must pay in a region that cannot deliver 8. */

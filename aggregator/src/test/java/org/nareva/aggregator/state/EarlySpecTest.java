@@ -21,8 +21,11 @@ import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
 
 /** The national policy under the default schedule, for regions of 40, 10 and 10 sites. */
@@ -120,18 +123,61 @@ class EarlySpecTest {
       String description, int siteCount, boolean isAbsent, int deliveredCount, Phase expected) {
     reportCounts(40, 10, siteCount);
     openNextRound();
-    for (int index = 0; index < 2; index++) {
-      Offer offer =
-          TestGroup.createOffer(2, "summary", index == 0 ? deliveredCount : 10, TestGroup.COST);
-      national.apply(Commands.forChild(2, "region-" + index).setReserve(offer));
-      national.apply(Commands.forChild(2, "region-" + index).setAccept(offer.getPayload()));
-    }
+    deliverSummary("region-0", deliveredCount);
+    deliverSummary("region-1", 10);
     silentIds = Set.of("region-2");
     absentIds = isAbsent ? silentIds : Set.of();
 
     applyProposals(Duration.ZERO);
 
     assertThat(national.getRound().getPhase()).as(description).isEqualTo(expected);
+  }
+
+  @Test
+  void absentRegionWithARecordedHeaderIsAwaitedUntilGraceEnds() {
+    recordHeader("region-2-site-0");
+    deliverWithoutLastRegion();
+    applyProposals(Duration.ofMinutes(14));
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_COLLECTING);
+
+    applyProposals(Schedule.DEFAULT.deadline());
+    applyProposals(Schedule.DEFAULT.grace().minusNanos(1));
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_DEADLINE_PASSED);
+    applyProposals(Schedule.DEFAULT.grace());
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_SEALED);
+  }
+
+  @Test
+  void headerOfAnEarlierRoundDelaysNoManifest() {
+    recordHeader("region-2-site-0");
+    reportCounts(40, 10, 10);
+    openNextRound();
+    deliverWithoutLastRegion();
+    applyProposals(Duration.ZERO);
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_SEALED);
+  }
+
+  private void recordHeader(String siteId) {
+    Header header = Header.newBuilder().setSiteId(siteId).setRound(1).build();
+    var batch =
+        HeaderBatch.newBuilder()
+            .setRound(1)
+            .addHeaders(Signed.newBuilder().setBody(header.toByteString()));
+    national.apply(Commands.forRound(1).setRecordHeaders(batch));
+  }
+
+  private void deliverWithoutLastRegion() {
+    deliverSummary("region-0", 40);
+    deliverSummary("region-1", 10);
+    silentIds = Set.of("region-2");
+    absentIds = silentIds;
+  }
+
+  private void deliverSummary(String regionId, int siteCount) {
+    long round = national.getRound().getNumber();
+    Offer offer = TestGroup.createOffer(round, "summary", siteCount, TestGroup.COST);
+    national.apply(Commands.forChild(round, regionId).setReserve(offer));
+    national.apply(Commands.forChild(round, regionId).setAccept(offer.getPayload()));
   }
 
   private void reportCounts(int... siteCounts) {

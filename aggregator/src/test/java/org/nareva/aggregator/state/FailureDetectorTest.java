@@ -133,6 +133,18 @@ class FailureDetectorTest {
         .isEqualTo(NEVER);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void regionKeepsItsReceiptsWhileItsSitesReconnectAfterItsOwnOutage(boolean isPaused) {
+    deliverAllButSiteZero(8, 12);
+    failureMillis = isPaused ? 1000 : NEVER;
+    recoveryMillis = 50_000;
+    assertThat(
+            findDecisionTime(
+                (site, millis) -> millis <= 1000 || millis >= (site > 0 ? 52_000 : 60_000)))
+        .isEqualTo(NEVER);
+  }
+
   @Test
   void firstRoundIsNotRefusedForAMinuteWhileNoSiteHasStarted() {
     region.apply(region.createOpen(1, 10));
