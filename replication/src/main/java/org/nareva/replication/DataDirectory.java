@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.storage.DurableFiles;
 
 /** The format marker of a replica's data directory, as docs/reference/storage.md describes it. */
 final class DataDirectory {
-  private static final int FORMAT_VERSION = 3;
+  static final String INODE_FILE_NAME = "format-inode";
+  private static final int FORMAT_VERSION = 4;
 
   private DataDirectory() {}
 
@@ -28,6 +31,25 @@ final class DataDirectory {
       throw new IOException(
           file + " says \"" + actual + "\", but \"" + expected + "\" is expected");
     }
+    detectCopy(config.dataDirectory(), file);
+  }
+
+  /** A copy of the files may be old. It preserves neither their inodes nor their creation times. */
+  private static void detectCopy(Path directory, Path formatFile) throws IOException {
+    Path file = directory.resolve(INODE_FILE_NAME);
+    byte[] actual =
+        (Files.getAttribute(formatFile, "unix:ino")
+                + " "
+                + Files.getAttribute(formatFile, "creationTime")
+                + "\n")
+            .getBytes(StandardCharsets.UTF_8);
+    if (Files.exists(file)) {
+      if (Arrays.equals(Files.readAllBytes(file), actual)) {
+        return;
+      }
+      new StaleMarker(directory).writeCause("is a copy of a data directory");
+    }
+    DurableFiles.write(file, actual);
   }
 
   private static boolean isOlderMarker(String marker, GroupConfig config) {

@@ -1,6 +1,7 @@
 package org.nareva.replication;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -93,7 +94,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     var barrier = new PushBarrier(config.selfId(), node, network, payloads);
     handlers.put(PeerMethod.LIST_PUSHES, _ -> barrier.listPushes());
     handlers.put(PeerMethod.GET_PAYLOAD_STATUS, payloadService::handleStatus);
-    handlers.put(PeerMethod.PUSH_PAYLOAD, payloadService);
+    handlers.put(PeerMethod.PUSH_PAYLOAD, createPushHandler(payloadService));
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
     health.addHandlers(handlers);
     network.startServer(handlers);
@@ -106,6 +107,25 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     startThread("repair", maintenance::runRepair);
     startThread("deletion", maintenance::runDeletion);
     startThread("scrub", maintenance::runScrub);
+  }
+
+  /** A refused disk deletes nothing and is about to be replaced, so it stores no copy. */
+  private PeerNetwork.Handler createPushHandler(PayloadService service) {
+    return new PeerNetwork.Handler() {
+      @Override
+      public byte @Nullable [] handleInOrder(ByteBuffer request) throws IOException {
+        Optional<String> refusal = findRefusal();
+        if (refusal.isPresent()) {
+          throw new IOException(refusal.get());
+        }
+        return service.handleInOrder(request);
+      }
+
+      @Override
+      public byte[] handle(ByteBuffer request) throws IOException {
+        return service.handle(request);
+      }
+    };
   }
 
   @Override
@@ -139,7 +159,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
 
   @Override
   public CompletableFuture<byte[]> propose(byte[] command, List<BlobId> payloadIds) {
-    ByteString data = EntryFormat.encode(command);
+    ByteString data = EntryFormat.encode(command, getAppliedIndex());
     if (data.size() > RaftSettings.MAX_ENTRY_SIZE - ENTRY_OVERHEAD) {
       return CompletableFuture.failedFuture(
           new IOException("an entry of " + data.size() + " bytes exceeds the limit of 4 MiB"));
@@ -205,6 +225,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   @Override
   public boolean isReady() {
     return node.isReady() && !stopping.get();
+  }
+
+  @Override
+  public Optional<String> findRefusal() {
+    return node.findRefusal();
   }
 
   @Override

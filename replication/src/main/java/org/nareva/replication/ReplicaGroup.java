@@ -45,6 +45,12 @@ public interface ReplicaGroup extends AutoCloseable {
    */
   boolean hasAllPayloads();
 
+  /**
+   * Returns why this replica does not join its group, with the operator's remedy: its disk, or a
+   * peer's, is from another history. It then stays unready, and its peers can still read its files.
+   */
+  Optional<String> findRefusal();
+
   HealthProbes getHealthProbes();
 
   long getTerm();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.replication.TestCluster.waitUntil;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,8 @@ class OldDiskTest {
       witness.backUpDisk();
       commitWithoutThirdReplica(cluster, witness, third);
       witness.rollBackDisk();
+      // A volume snapshot preserves the inodes, so it is not recognized as a copy.
+      Files.delete(witness.getDirectory().resolve(DataDirectory.INODE_FILE_NAME));
       witness.start(true);
       third.start(true);
       assertThat(cluster.commit("later").state.getCommands()).doesNotContain("saved");

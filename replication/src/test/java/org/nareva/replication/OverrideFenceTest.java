@@ -13,10 +13,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.storage.DurableFiles;
 
 class OverrideFenceTest {
   enum Damage {
     EMPTY_DISK,
+    COPIED_DIRECTORY,
     DELETED_LOG,
     TORN_ENTRY,
     EMPTY_METADATA
@@ -27,6 +29,7 @@ class OverrideFenceTest {
   @ParameterizedTest
   @CsvSource({
     "EMPTY_DISK, empty log",
+    "COPIED_DIRECTORY, is a copy",
     "DELETED_LOG, empty log",
     "TORN_ENTRY, torn",
     "EMPTY_METADATA, term and vote"
@@ -67,6 +70,10 @@ class OverrideFenceTest {
     Path segment = TestLogs.findOpenSegment(node.getDirectory());
     switch (damage) {
       case EMPTY_DISK -> node.wipeDisk();
+      case COPIED_DIRECTORY -> {
+        Path format = node.getDirectory().resolve("format");
+        DurableFiles.write(format, Files.readAllBytes(format));
+      }
       case DELETED_LOG -> {
         for (Path file : TestLogs.findFiles(node.getDirectory(), "log_.*")) {
           Files.delete(file);

@@ -305,7 +305,7 @@ class PayloadsTest {
       cluster.nodes.forEach(Node::stop);
       Node holder = cluster.nodes.getFirst();
       TestLogs.appendEntries(
-          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8)), 1);
+          holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), -1), 1);
       holder.start(true);
       cluster.nodes.get(1).start(true);
 

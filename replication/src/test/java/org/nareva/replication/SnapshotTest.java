@@ -108,7 +108,7 @@ class SnapshotTest {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       cluster.nodes.forEach(Node::stop);
       Node diverged = cluster.nodes.getFirst();
-      ByteString entry = EntryFormat.encode("uncommitted".getBytes(UTF_8));
+      ByteString entry = EntryFormat.encode("uncommitted".getBytes(UTF_8), -1);
       TestLogs.appendEntries(diverged.getDirectory(), entry, 2 * RaftSettings.SNAPSHOT_INTERVAL);
       for (Node node : cluster.getOthers(diverged)) {
         node.start(true);

@@ -33,7 +33,7 @@ final class TestLogs {
     return findFiles(dataDirectory, "log_inprogress_.*").getFirst();
   }
 
-  /** Appends {@code count} entries in the term of the last one. */
+  /** Appends {@code count} entries in the term, and with the client id, of the last one. */
   static void appendEntries(Path dataDirectory, ByteString data, int count) throws IOException {
     Path segment = findOpenSegment(dataDirectory);
     List<LogEntryProto> entries = new ArrayList<>();
@@ -44,6 +44,10 @@ final class TestLogs {
         Log.CorruptionPolicy.EXCEPTION,
         null,
         entries::add);
+    ByteString clientId =
+        entries.getLast().hasStateMachineLogEntry()
+            ? entries.getLast().getStateMachineLogEntry().getClientId()
+            : ClientId.randomId().toByteString();
     try (SegmentedRaftLogOutputStream output =
         new SegmentedRaftLogOutputStream(
             segment.toFile(), true, BUFFER_SIZE, 1, ByteBuffer.allocateDirect(BUFFER_SIZE))) {
@@ -53,9 +57,7 @@ final class TestLogs {
                 .setTerm(entries.getLast().getTerm())
                 .setIndex(entries.getLast().getIndex() + offset)
                 .setStateMachineLogEntry(
-                    StateMachineLogEntryProto.newBuilder()
-                        .setLogData(data)
-                        .setClientId(ClientId.randomId().toByteString()))
+                    StateMachineLogEntryProto.newBuilder().setLogData(data).setClientId(clientId))
                 .build());
       }
     }

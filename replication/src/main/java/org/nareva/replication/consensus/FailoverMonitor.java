@@ -97,7 +97,9 @@ final class FailoverMonitor {
   }
 
   FailoverStatus getStatus() {
-    LogPosition position = receiver.getLogPosition();
+    // A refused disk's term is from another history, and must delay no election.
+    LogPosition position =
+        node.findRefusal().isPresent() ? LogPosition.EMPTY : receiver.getLogPosition();
     FailoverStatus.Role role = node.getFailoverRole(position);
     Poll current = poll;
     // Without a poll of its own, a replica ranks as high as it could, so that its peers wait.

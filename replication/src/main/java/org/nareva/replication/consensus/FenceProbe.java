@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -19,16 +20,15 @@ final class FenceProbe {
    *
    * @param startId random, and new at each start of that peer
    */
-  record ChildAnswer(long startId, LogPosition position) {
+  record ChildAnswer(long startId, HistoryCheck.Report report) {
     byte[] encode() {
-      return position
-          .writeTo(ByteBuffer.allocate(Long.BYTES + LogPosition.SIZE).putLong(startId))
-          .array();
+      byte[] body = report.encode();
+      return ByteBuffer.allocate(Long.BYTES + body.length).putLong(startId).put(body).array();
     }
 
     static ChildAnswer decode(byte[] message) {
       ByteBuffer buffer = ByteBuffer.wrap(message);
-      return new ChildAnswer(buffer.getLong(), LogPosition.readFrom(buffer));
+      return new ChildAnswer(buffer.getLong(), HistoryCheck.Report.readFrom(buffer));
     }
   }
 
@@ -36,7 +36,7 @@ final class FenceProbe {
   private final int requiredAnswerCount;
   private Map<String, Long> previousStartIds = Map.of();
   private Map<String, Long> startIds = new HashMap<>();
-  private LogPosition highest = LogPosition.EMPTY;
+  private final Map<String, HistoryCheck.Report> reports = new HashMap<>();
 
   /** {@code requiredAnswerCount} is the number of peers, unless an operator overrides the fence. */
   FenceProbe(List<String> peerIds, int requiredAnswerCount) {
@@ -52,17 +52,24 @@ final class FenceProbe {
   /** Records the reply to a request that was sent during the current pass. */
   void recordAnswer(String peerId, ChildAnswer answer) {
     startIds.put(peerId, answer.startId());
-    highest = highest.merge(answer.position());
+    HistoryCheck.Report earlier = reports.get(peerId);
+    HistoryCheck.Report report = answer.report();
+    // An earlier process of the peer may have had a disk from another history.
+    if (earlier != null && Objects.equals(previousStartIds.get(peerId), answer.startId())) {
+      report = report.withPosition(report.position().merge(earlier.position()));
+    }
+    reports.put(peerId, report);
   }
 
   boolean isPassComplete() {
     return startIds.size() >= requiredAnswerCount;
   }
 
-  /** Ends a complete pass. Returns the mark, or nothing if another pass is needed. */
-  Optional<LogPosition> finishPass() {
+  /** Ends a complete pass. Returns its reports by peer id, or nothing if another pass is needed. */
+  Optional<Map<String, HistoryCheck.Report>> finishPass() {
+    reports.keySet().retainAll(startIds.keySet());
     if (startIds.equals(previousStartIds)) {
-      return Optional.of(highest);
+      return Optional.of(Map.copyOf(reports));
     }
     previousStartIds = startIds;
     startIds = new HashMap<>();

@@ -5,15 +5,18 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
+import org.nareva.replication.consensus.HistoryCheck.Report;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
 import org.slf4j.Logger;
@@ -21,8 +24,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Obtains the {@link Fence}'s mark: from a {@link FenceProbe} of all peers, or from an entry that
- * the leader appends and commits on request while this replica still acknowledges nothing. One
- * thread calls {@link #runStep}; the other methods are thread-safe.
+ * the leader appends and commits on request while this replica still acknowledges nothing. Either
+ * answer must pass the {@link HistoryCheck}. One thread calls {@link #runStep}; the other methods
+ * are thread-safe.
  */
 final class FenceProber {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceProber.class);
@@ -33,6 +37,7 @@ final class FenceProber {
   private final List<PeerClient> peers;
   private final long startId = new SecureRandom().nextLong();
   private volatile Fence fence = Fence.CLOSED;
+  private volatile @Nullable String refusal;
   private FenceProbe probe;
   private long lastWarningNanos = System.nanoTime();
 
@@ -46,32 +51,59 @@ final class FenceProber {
     return fence;
   }
 
-  /** Answers a peer's request with {@code position}, whatever this replica's own fence says. */
-  byte[] answerRequest(ByteBuffer request, Supplier<LogPosition> position) throws IOException {
+  Optional<String> findRefusal() {
+    return Optional.ofNullable(refusal);
+  }
+
+  /** Answers a peer's request with {@code report}, whatever this replica's own fence says. */
+  byte[] answerRequest(ByteBuffer request, CheckedSupplier<Report, IOException> report)
+      throws IOException {
     if (!request.equals(ByteBuffer.wrap(createRequest(config.selfId())))) {
       throw new IOException("the request is not addressed to " + config.selfId());
     }
-    return new FenceProbe.ChildAnswer(startId, position.get()).encode();
+    return new FenceProbe.ChildAnswer(startId, report.get()).encode();
   }
 
   /**
    * Advances the probe if the fence has no mark, or if there is no leader: the mark may then name
    * an uncommitted entry that has since been lost.
    */
-  void runStep(boolean hasLeader) {
+  void runStep(boolean hasLeader, CheckedSupplier<Report, IOException> ownReport) {
     if (fence.mark() != null && hasLeader) {
       probe = createProbe(config);
       return;
     }
     while (askUnansweredPeers()) {
-      Optional<LogPosition> mark = probe.finishPass();
-      if (mark.isPresent()) {
-        setMark(mark.get());
+      Optional<Map<String, Report>> reports = probe.finishPass();
+      if (reports.isPresent()) {
+        checkReports(reports.get(), ownReport);
         return;
       }
     }
-    if (fence.mark() == null) {
-      requestStartEntry();
+    if (fence.mark() == null && refusal == null) {
+      requestStartEntry(ownReport);
+    }
+  }
+
+  /** Ends the probe with a mark or a refusal. */
+  private void checkReports(
+      Map<String, Report> peerReports, CheckedSupplier<Report, IOException> ownReport) {
+    probe = createProbe(config);
+    Map<String, Report> reports = new HashMap<>(peerReports);
+    try {
+      reports.put(config.selfId(), ownReport.get());
+    } catch (IOException e) {
+      logUnanswered(e);
+      return;
+    }
+    var check = new HistoryCheck(reports, config.getMajority());
+    Optional<String> cause = check.findRefusal(config.selfId());
+    if (cause.isEmpty()) {
+      refusal = null;
+      setMark(check.computeMark(config.selfId()));
+    } else if (fence.mark() == null && !cause.equals(findRefusal())) {
+      refusal = cause.get();
+      LOGGER.error("{}: refusing to join the group: {}", config.selfId(), cause.get());
     }
   }
 
@@ -96,7 +128,7 @@ final class FenceProber {
     return probe.isPassComplete();
   }
 
-  private void requestStartEntry() {
+  private void requestStartEntry(CheckedSupplier<Report, IOException> ownReport) {
     for (PeerClient peer : peers) {
       if (probe.getUnansweredPeers().contains(peer.getId())) {
         continue;
@@ -104,7 +136,8 @@ final class FenceProber {
       try {
         byte[] reply =
             peer.call(PeerMethod.COMMIT_START_ENTRY, createRequest(peer.getId()), CALL_TIMEOUT);
-        setMark(FenceProbe.ChildAnswer.decode(reply).position());
+        checkReports(
+            Map.of(peer.getId(), FenceProbe.ChildAnswer.decode(reply).report()), ownReport);
         return;
       } catch (IOException e) {
         LOGGER.debug("{}: {} committed no start entry", config.selfId(), peer.getId(), e);
@@ -123,7 +156,6 @@ final class FenceProber {
       LOGGER.info("{}: the start-up fence's mark is {}", config.selfId(), next.mark());
     }
     fence = next;
-    probe = createProbe(config);
   }
 
   /** The override still waits for a majority, without which nothing could commit. */

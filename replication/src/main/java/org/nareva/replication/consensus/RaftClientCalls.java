@@ -73,10 +73,16 @@ public final class RaftClientCalls {
     }
   }
 
-  /** Commits an entry for a peer's start, and returns its position as that peer's mark. */
+  ClientId getClientId() {
+    return clientId;
+  }
+
+  /** Commits an entry without a command, and returns its position, which can be a peer's mark. */
   LogPosition commitStartEntry() {
     long term = division.getInfo().getCurrentTerm();
-    long index = commitEntry(ByteString.EMPTY, term, () -> {}).getLogIndex();
+    ByteString data =
+        EntryFormat.encodeStartEntry(EntryFormat.Header.create(state.getAppliedIndex()));
+    long index = commitEntry(data, term, () -> {}).getLogIndex();
     return new LogPosition(term, TermIndex.valueOf(term, index));
   }
 

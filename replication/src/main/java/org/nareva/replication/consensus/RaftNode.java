@@ -20,10 +20,12 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.consensus.HistoryCheck.Report;
 import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
 import org.nareva.storage.DurableFiles;
@@ -31,6 +33,7 @@ import org.nareva.storage.DurableFiles;
 /** One Ratis server with its fence and failure detection. It owns their threads. */
 public final class RaftNode implements AutoCloseable {
   private static final Duration FENCE_PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REFUSED_PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SILENT_CANDIDATE_TIMEOUT = Duration.ofSeconds(30);
 
   /** A pause of the process also exceeds that timeout, but makes no checks. */
@@ -59,6 +62,7 @@ public final class RaftNode implements AutoCloseable {
   private volatile boolean ready;
   private volatile boolean closed;
   private int silentCandidateCheckCount;
+  private long identifiedTerm;
 
   /** Opens the log. {@code fatalErrorHandler} must close this node, on another thread. */
   public RaftNode(
@@ -103,6 +107,10 @@ public final class RaftNode implements AutoCloseable {
     if (config.overrideFence()) {
       staleMarker.requireAbsent();
     }
+    // Without peers there is no fence, so Ratis could purge the log during the read.
+    if (!network.getPeers().isEmpty()) {
+      state.addRetainedEntries(division.getRaftLog());
+    }
     var receiver =
         new RaftReceiver(
             electionGate, division, state, prober::getFence, this::allowsVote, fatalErrorHandler);
@@ -111,6 +119,7 @@ public final class RaftNode implements AutoCloseable {
             config, network.getPeers(), this, receiver, payloads, changeSignals::release);
     network.setDisconnectListener(failover::handleDisconnect);
 
+    CheckedSupplier<Report, IOException> report = () -> receiver.createReport(calls.getClientId());
     Map<PeerMethod, PeerNetwork.Handler> handlers = new EnumMap<>(PeerMethod.class);
     handlers.put(PeerMethod.APPEND_ENTRIES, createAppendHandler(receiver, failover));
     handlers.put(
@@ -122,12 +131,10 @@ public final class RaftNode implements AutoCloseable {
         });
     handlers.put(PeerMethod.START_ELECTION, receiver::handleTransfer);
     handlers.put(PeerMethod.INSTALL_SNAPSHOT, receiver::handleSnapshot);
-    handlers.put(
-        PeerMethod.GET_LOG_POSITION,
-        request -> prober.answerRequest(request, receiver::getLogPosition));
+    handlers.put(PeerMethod.GET_LOG_POSITION, request -> prober.answerRequest(request, report));
     handlers.put(
         PeerMethod.COMMIT_START_ENTRY,
-        request -> prober.answerRequest(request, calls::commitStartEntry));
+        request -> prober.answerRequest(request, () -> commitStartEntry(report)));
     handlers.put(PeerMethod.GET_READ_INDEX, _ -> calls.handleReadIndex());
     handlers.put(
         PeerMethod.GET_FAILOVER_STATUS,
@@ -135,9 +142,16 @@ public final class RaftNode implements AutoCloseable {
           quorum.triggerHeartbeats(); // The caller has missed one, or has just started.
           return failover.getStatus().encode();
         });
-    startThread("fence", this::runFence);
+    startThread("fence", () -> runFence(report));
     startThread("monitor", () -> runMonitor(failover));
     return handlers;
+  }
+
+  /** Returns this leader's report, with a newly committed entry as its position. */
+  private Report commitStartEntry(CheckedSupplier<Report, IOException> ownReport)
+      throws IOException {
+    LogPosition position = calls.commitStartEntry();
+    return ownReport.get().withPosition(position);
   }
 
   /** A heartbeat needs no disk, so it is answered on its connection's thread. */
@@ -164,11 +178,12 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Probes until this replica has applied its mark. From then on, its own log enforces it. */
-  private void runFence() throws IOException, InterruptedException {
+  private void runFence(CheckedSupplier<Report, IOException> ownReport)
+      throws IOException, InterruptedException {
     while (!hasAppliedMark()) {
-      prober.runStep(findLeaderId().isPresent());
+      prober.runStep(findLeaderId().isPresent(), ownReport);
       changeSignals.release();
-      Thread.sleep(FENCE_PROBE_INTERVAL);
+      Thread.sleep(findRefusal().isPresent() ? REFUSED_PROBE_INTERVAL : FENCE_PROBE_INTERVAL);
     }
     // Only a leader of at least the mark's term makes this replica store that term.
     while (!ready || findLeaderId().isEmpty()) {
@@ -184,6 +199,11 @@ public final class RaftNode implements AutoCloseable {
       DivisionInfo info = division.getInfo();
       long term = getTerm();
       long quorumNanos = info.isLeader() ? quorum.getRemainingNanos(term) : 0;
+      if (info.isLeaderReady() && identifiedTerm != term) {
+        identifiedTerm = term;
+        // Gives the term its identity in the LogHistory, even if no command follows.
+        var _ = Futures.startTask(calls::commitStartEntry);
+      }
       boolean isReady = ready;
       boolean isLeader = isReady && quorumNanos > 0 && info.isLeaderReady();
       var current = new Leadership(term, findLeaderId().orElse(""), isLeader, isReady);
@@ -263,6 +283,11 @@ public final class RaftNode implements AutoCloseable {
           }
         };
     threads.add(Thread.ofPlatform().daemon().name(config.selfId() + "-" + name).start(task));
+  }
+
+  /** Returns why the {@link HistoryCheck} keeps this replica out of its group. */
+  public Optional<String> findRefusal() {
+    return prober.findRefusal();
   }
 
   public boolean hasAppliedMark() {

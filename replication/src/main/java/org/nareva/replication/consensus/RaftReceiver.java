@@ -20,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -75,6 +76,19 @@ final class RaftReceiver {
         lastEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
       }
       return new LogPosition(Math.max(getTerm(), lastEntry.getTerm()), lastEntry);
+    }
+  }
+
+  /** {@code clientId} is that of this replica's proposals. */
+  HistoryCheck.Report createReport(ClientId clientId) throws IOException {
+    synchronized (snapshotMonitor) {
+      LogHistory history = state.readHistory(division.getRaftLog());
+      LogPosition position = getLogPosition();
+      if (division.getInfo().isLeader() && getTerm() == position.term()) {
+        history.addLeader(position.term(), clientId);
+      }
+      // Read last: a report without a mark describes the disk as it was at the start.
+      return new HistoryCheck.Report(position, fence.get().mark(), history);
     }
   }
 
@@ -260,9 +274,12 @@ final class RaftReceiver {
         .build();
   }
 
-  /** Returns the term that a refusal reports, so that the sender moves past the mark. */
+  /**
+   * Returns the term that a refusal reports, so that the sender moves past the mark. Without a
+   * mark, the stored term may be from another history, and must depose no leader.
+   */
   private long getFencedTerm() {
-    return Math.max(getTerm(), fence.get().getTerm());
+    return fence.get().mark() == null ? 0 : Math.max(getTerm(), fence.get().getTerm());
   }
 
   private long getTerm() {

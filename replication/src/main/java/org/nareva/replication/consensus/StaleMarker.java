@@ -17,12 +17,12 @@ public final class StaleMarker {
   private final Path dataDirectory;
   private final Path file;
 
-  StaleMarker(Path dataDirectory) {
+  public StaleMarker(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     file = dataDirectory.resolve(FILE_NAME);
   }
 
-  void writeCause(String cause) throws IOException {
+  public void writeCause(String cause) throws IOException {
     if (Files.notExists(file)) {
       DurableFiles.write(file, (cause + "\n").getBytes(UTF_8));
     }

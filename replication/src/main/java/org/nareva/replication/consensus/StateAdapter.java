@@ -60,6 +60,12 @@ public final class StateAdapter extends BaseStateMachine {
   /** Guards {@link #state} together with the applied index. */
   private final Object stateLock = new Object();
 
+  /**
+   * Of the applied entries. Guarded by {@link #historyLock}, which is never held across a write.
+   */
+  private LogHistory history = new LogHistory();
+
+  private final Object historyLock = new Object();
   private final Object appliedMonitor = new Object();
   private volatile @Nullable RaftStorageDirectory directory;
   private volatile boolean applyFailed;
@@ -87,6 +93,36 @@ public final class StateAdapter extends BaseStateMachine {
 
   public long getAppliedIndex() {
     return getLastAppliedTermIndex().getIndex();
+  }
+
+  /** Returns the history of the applied entries and of the later ones in {@code log}. */
+  LogHistory readHistory(RaftLog log) throws IOException {
+    LogHistory copy = copyAppliedHistory();
+    copy.addEntries(log, copy.getCommittedEntry().getIndex() + 1, log.getNextIndex() - 1);
+    return copy;
+  }
+
+  private LogHistory copyAppliedHistory() {
+    synchronized (historyLock) {
+      return history.createCopy();
+    }
+  }
+
+  /** A snapshot of formats 1 to 3 has no history, but the log retains entries from before it. */
+  void addRetainedEntries(RaftLog log) throws IOException {
+    TermIndex applied = getLastAppliedTermIndex();
+    if (applied.getIndex() >= 0 && log.contains(applied)) {
+      synchronized (historyLock) {
+        history.addEntries(log, log.getStartIndex(), applied.getIndex());
+      }
+    }
+  }
+
+  private void addAppliedEntry(LogEntryProto entry) {
+    synchronized (historyLock) {
+      history.addEntry(entry);
+      history.markCommitted(entry.getIndex());
+    }
   }
 
   /** Returns whether the entry {@code index} is applied within {@code timeout}. */
@@ -135,7 +171,11 @@ public final class StateAdapter extends BaseStateMachine {
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     synchronized (stateLock) {
       if (snapshot != null) {
-        state.restoreSnapshot(readSnapshot(snapshot));
+        byte[] content = readSnapshot(snapshot);
+        state.restoreSnapshot(SnapshotFormat.readState(content));
+        synchronized (historyLock) {
+          history = SnapshotFormat.readHistory(content, snapshot.getTermIndex());
+        }
         setLastAppliedTermIndex(snapshot.getTermIndex());
       }
       getLifeCycle().transition(LifeCycle.State.RUNNING);
@@ -174,7 +214,7 @@ public final class StateAdapter extends BaseStateMachine {
         return RaftLog.INVALID_LOG_INDEX;
       }
       TermIndex last = getLastAppliedTermIndex();
-      byte[] content = state.createSnapshot();
+      byte[] content = SnapshotFormat.encode(copyAppliedHistory(), state.createSnapshot());
       File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
       MD5Hash checksum = computeChecksum(content);
       // The checksum is written first, so that no snapshot exists without one.
@@ -213,6 +253,7 @@ public final class StateAdapter extends BaseStateMachine {
     try {
       synchronized (stateLock) {
         result = EntryFormat.readCommand(entry).map(state::apply).orElseGet(() -> new byte[0]);
+        addAppliedEntry(entry);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
       }
     } catch (RuntimeException | Error e) {
@@ -227,6 +268,7 @@ public final class StateAdapter extends BaseStateMachine {
 
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
+    addAppliedEntry(LogEntryProto.newBuilder().setTerm(term).setIndex(index).build());
     super.notifyTermIndexUpdated(term, index);
     notifyApplied();
   }

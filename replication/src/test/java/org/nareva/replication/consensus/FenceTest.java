@@ -49,10 +49,10 @@ class FenceTest {
   @Test
   void probeNeedsEveryPeerInTwoPasses() {
     FenceProbe probe = new FenceProbe(List.of("a", "b"), 2);
-    probe.recordAnswer("a", new FenceProbe.ChildAnswer(1, createPosition(7, 2, 3)));
+    probe.recordAnswer("a", createAnswer(1, createPosition(7, 2, 3)));
     assertThat(probe.isPassComplete()).isFalse();
     assertThat(probe.getUnansweredPeers()).containsExactly("b");
-    probe.recordAnswer("b", new FenceProbe.ChildAnswer(2, createPosition(3, 3, 1)));
+    probe.recordAnswer("b", createAnswer(2, createPosition(3, 3, 1)));
     assertThat(probe.finishPass()).isEmpty();
     assertThat(runPass(probe, 1, 2)).contains(createPosition(7, 3, 1));
   }
@@ -67,9 +67,14 @@ class FenceTest {
   }
 
   private static Optional<LogPosition> runPass(FenceProbe probe, long firstId, long secondId) {
-    probe.recordAnswer("a", new FenceProbe.ChildAnswer(firstId, LogPosition.EMPTY));
-    probe.recordAnswer("b", new FenceProbe.ChildAnswer(secondId, LogPosition.EMPTY));
-    return probe.finishPass();
+    probe.recordAnswer("a", createAnswer(firstId, LogPosition.EMPTY));
+    probe.recordAnswer("b", createAnswer(secondId, LogPosition.EMPTY));
+    return probe.finishPass().map(reports -> new HistoryCheck(reports, 2).computeMark("self"));
+  }
+
+  private static FenceProbe.ChildAnswer createAnswer(long startId, LogPosition position) {
+    return new FenceProbe.ChildAnswer(
+        startId, new HistoryCheck.Report(position, null, new LogHistory()));
   }
 
   private static LogPosition createPosition(long term, long entryTerm, long entryIndex) {

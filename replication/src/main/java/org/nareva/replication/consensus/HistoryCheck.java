@@ -1,0 +1,118 @@
+package org.nareva.replication.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which disks are from another history of the group. Pure.
+ *
+ * <p>A disk changes only while its replica is stopped, so the fence is the only point of the check.
+ * A foreign disk gets no mark, and counts as an empty one toward the marks of its peers.
+ *
+ * @param reports by replica id, of this replica and of the peers that have answered
+ */
+record HistoryCheck(Map<String, Report> reports, int majority) {
+  /**
+   * One replica's log.
+   *
+   * @param mark null until the replica has passed this check and its fence
+   */
+  record Report(LogPosition position, @Nullable LogPosition mark, LogHistory history) {
+    byte[] encode() {
+      byte[] terms = history.encode();
+      ByteBuffer buffer = ByteBuffer.allocate(2 * LogPosition.SIZE + 1 + terms.length);
+      Objects.requireNonNullElse(mark, LogPosition.EMPTY).writeTo(position.writeTo(buffer));
+      return buffer.put((byte) (mark == null ? 0 : 1)).put(terms).array();
+    }
+
+    static Report readFrom(ByteBuffer buffer) {
+      LogPosition position = LogPosition.readFrom(buffer);
+      LogPosition mark = LogPosition.readFrom(buffer);
+      return new Report(position, buffer.get() == 0 ? null : mark, LogHistory.readFrom(buffer));
+    }
+
+    Report withPosition(LogPosition newPosition) {
+      return new Report(newPosition, mark, history);
+    }
+
+    private boolean conflictsWith(Report other) {
+      return history.conflictsWith(other.history);
+    }
+
+    /** In one history, a majority is never behind a commit or an election that a log shows. */
+    private boolean isBehind(Report other) {
+      LogPosition bound = mark == null ? position : position.merge(mark);
+      return bound.term() < other.position.lastEntry().getTerm()
+          || bound.lastEntry().compareTo(other.history.getCommittedEntry()) < 0;
+    }
+  }
+
+  /** Returns why {@code selfId} must not take a mark. */
+  Optional<String> findRefusal(String selfId) {
+    if (findIds(this::isForeign).contains(selfId)) {
+      return Optional.of(
+          ("the disk of %s is from another history of its group, which was rebuilt or restored"
+                  + " without it. Stop that replica, move its data directory aside, and start it"
+                  + " with an empty one")
+              .formatted(selfId));
+    }
+    List<String> disputedIds = findIds(this::isDisputed);
+    return disputedIds.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("the group's disks are not from one history, and none is known to be current; see"
+                    + " %s. Move the data directory of each outdated replica aside, and start it"
+                    + " with an empty one")
+                .formatted(String.join(", ", disputedIds)));
+  }
+
+  /** Returns the highest position of the peers of {@code selfId} that are not foreign. */
+  LogPosition computeMark(String selfId) {
+    return reports.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(selfId) && !isForeign(entry.getValue()))
+        .map(entry -> entry.getValue().position)
+        .reduce(LogPosition.EMPTY, LogPosition::merge);
+  }
+
+  /**
+   * The running replicas define the history. If all are starting, a majority does, unless {@code
+   * disk} was written later. So a wrong clock can make the group wait, but selects no history.
+   */
+  private boolean isForeign(Report disk) {
+    if (disk.mark != null) {
+      return false;
+    }
+    List<Report> conflicts = reports.values().stream().filter(disk::conflictsWith).toList();
+    long writeMillis = disk.history.getLastProposalMillis();
+    return conflicts.stream().anyMatch(peer -> peer.mark != null)
+        || isMajority(peer -> peer.mark != null && peer.isBehind(disk))
+        || (conflicts.size() >= majority
+            && conflicts.stream()
+                .anyMatch(peer -> peer.history.getLastProposalMillis() >= writeMillis));
+  }
+
+  /** Without a common term, a disk that is ahead of a majority may be foreign or the last copy. */
+  private boolean isDisputed(Report disk) {
+    return !isForeign(disk)
+        && (!findIds(peer -> disk.conflictsWith(peer) && !isForeign(peer)).isEmpty()
+            || isMajority(
+                peer -> peer.isBehind(disk) && peer.history.endsBeforeKnownTerms(disk.history)));
+  }
+
+  private boolean isMajority(Predicate<Report> condition) {
+    return findIds(condition).size() >= majority;
+  }
+
+  private List<String> findIds(Predicate<Report> condition) {
+    return reports.entrySet().stream()
+        .filter(entry -> condition.test(entry.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+}

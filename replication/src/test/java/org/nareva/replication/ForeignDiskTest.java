@@ -1,0 +1,133 @@
+package org.nareva.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.replication.TestCluster.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.TestCluster.Node;
+import org.nareva.storage.BlobId;
+
+/** A disk returns after its group was rebuilt or restored without it. */
+class ForeignDiskTest {
+  @TempDir Path directory;
+
+  @Test
+  void diskFromBeforeRebuildIsRefusedAndItsFilesStayReadable() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node returned = cluster.nodes.getFirst();
+      for (int count = 0; count < 2; count++) {
+        restartNode(cluster.awaitLeader());
+      }
+      byte[] content = TestCluster.createContent(1, 1000);
+      BlobId id = cluster.commitPayload(content);
+      waitUntil(() -> returned.getPayloads().contains(id));
+      returned.backUpDisk();
+      wipeDisks(cluster);
+      startHistory(cluster, "rebuilt");
+
+      returned.rollBackDisk();
+      startRefusedNode(returned);
+
+      assertThat(cluster.commit("beside").getPayloads().getVerified(id)).hasBinaryContent(content);
+      restartNode(cluster.awaitLeader());
+      cluster.nodes.forEach(Node::stop);
+      for (Node node : cluster.getOthers(returned)) {
+        node.start();
+      }
+      startRefusedNode(returned);
+      assertThat(cluster.commit("later").state.getCommands()).contains("rebuilt", "beside");
+      assertThat(returned.getPayloadFile(id)).hasBinaryContent(content);
+    }
+  }
+
+  @Test
+  void diskFromEarlierRestoreOfSameBackupIsRefused() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node restored = cluster.nodes.getFirst();
+      Node returned = cluster.nodes.getLast();
+      restored.backUpDisk();
+      wipeDisks(cluster);
+      restored.rollBackDisk();
+      startHistory(cluster, "first");
+      returned.backUpDisk();
+      wipeDisks(cluster);
+      restored.rollBackDisk();
+      startHistory(cluster, "second");
+
+      // The backup is a prefix of both histories.
+      restored.rollBackDisk();
+      restored.start();
+      restored.awaitCatchUp();
+      returned.rollBackDisk();
+      startRefusedNode(returned);
+
+      assertThat(cluster.commit("later").state.getCommands())
+          .contains("second")
+          .doesNotContain("first");
+    }
+  }
+
+  @Test
+  void groupWaitsWhileTwoHistoriesLackMajority() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node returned = cluster.nodes.getFirst();
+      Node current = cluster.nodes.getLast();
+      returned.stop();
+      Path oldDisk = Files.move(returned.getDirectory(), directory.resolve("old"));
+      wipeDisks(cluster);
+      startHistory(cluster, "rebuilt");
+      current.stop();
+      for (Node node : cluster.getOthers(current)) {
+        node.wipeDisk();
+      }
+      Files.move(oldDisk, returned.getDirectory());
+      for (Node node : cluster.nodes) {
+        node.start();
+      }
+
+      for (Node node : cluster.nodes) {
+        assertThat(awaitRefusal(node)).contains(returned.id, current.id, "not from one history");
+      }
+      returned.wipeDisk();
+      returned.start();
+      assertThat(cluster.commit("later").state.getCommands()).contains("rebuilt");
+    }
+  }
+
+  private static void wipeDisks(TestCluster cluster) throws Exception {
+    for (Node node : cluster.nodes) {
+      node.wipeDisk();
+    }
+  }
+
+  private static void startHistory(TestCluster cluster, String command) throws Exception {
+    for (Node node : cluster.nodes) {
+      node.start();
+    }
+    cluster.commit(command);
+    for (Node node : cluster.nodes) {
+      node.awaitCommand(command);
+      node.awaitCatchUp();
+    }
+  }
+
+  private static void restartNode(Node node) throws Exception {
+    node.stop();
+    node.start();
+    node.awaitCatchUp();
+  }
+
+  private static void startRefusedNode(Node node) throws Exception {
+    node.start();
+    assertThat(awaitRefusal(node)).contains(node.id, "another history");
+  }
+
+  private static String awaitRefusal(Node node) throws InterruptedException {
+    waitUntil(() -> node.group.findRefusal().isPresent() || node.group.isReady());
+    assertThat(node.group.isReady()).isFalse();
+    return node.group.findRefusal().orElseThrow();
+  }
+}
