@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
+import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.site.Ledger;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.DirectoryLock;
@@ -81,6 +82,7 @@ final class RestoreCommand implements Callable<Integer> {
       repository.extractSnapshot(name, staging);
       if (role.isAggregator()) {
         DataLossMarker.writeMarker(staging);
+        new StaleMarker(staging).writeCause("was restored from a backup");
       }
       // Until it has its log, a replica counts as one with an empty disk.
       Comparator<String> logLast = Comparator.comparing("raft"::equals);

@@ -35,6 +35,7 @@ public record NodeStatuses(
   public Optional<ReplicaStatus> findNewest(List<Member> group) {
     return group.stream()
         .flatMap(member -> Stream.ofNullable(replicas.get(member.id())))
+        .filter(status -> status.getJoinRefusal().isEmpty())
         .max(
             Comparator.comparing(ReplicaStatus::getLeader)
                 .thenComparingLong(ReplicaStatus::getAppliedIndex));
@@ -46,6 +47,9 @@ public record NodeStatuses(
   }
 
   public static String describeState(ReplicaStatus status) {
+    if (!status.getJoinRefusal().isEmpty()) {
+      return "refused";
+    }
     if (status.getDiskFailed()) {
       return "disk failed";
     }

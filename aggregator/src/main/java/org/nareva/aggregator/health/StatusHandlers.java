@@ -81,6 +81,11 @@ public final class StatusHandlers {
         status.setRecoveryProgress(WitnessPolicy.describeWait(state));
       }
     }
+    replica
+        .group
+        .findRefusal()
+        .ifPresent(
+            cause -> status.setJoinRefusal(cause).addFailedSteps("join its group: " + cause));
     for (LeaderStep step : getReportedSteps()) {
       if (health.hasFailed(step)) {
         status.addFailedSteps(step.description);
