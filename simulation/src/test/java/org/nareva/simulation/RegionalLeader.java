@@ -56,7 +56,7 @@ final class RegionalLeader extends Leader {
       case Action.CopyVersionFiles _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen _ ->
-          commitCommand(addBaseVersion(RegionalPolicy.createOpening(inputs)));
+          commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));
       case Action.ForwardShares _ -> CompletableFuture.completedFuture(null); // It commits nothing.
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round(), task);
     };

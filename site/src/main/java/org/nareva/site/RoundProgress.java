@@ -14,19 +14,25 @@ import org.nareva.protocol.v1.BlobRef;
 public record RoundProgress(
     long round,
     RecordsState records,
+    TrainerState trainer,
     boolean mayTrain,
     boolean checksModelFirst,
     @Nullable BlobRef model) {
   public static RoundProgress start(long round) {
     return new RoundProgress(
-        round, RecordsState.CURRENT, /* mayTrain= */ true, /* checksModelFirst= */ false, null);
+        round,
+        RecordsState.CURRENT,
+        TrainerState.READY,
+        /* mayTrain= */ true,
+        /* checksModelFirst= */ false,
+        null);
   }
 
   RoundProgress withRecords(RecordsState state) {
-    return new RoundProgress(round, state, mayTrain, checksModelFirst, model);
+    return new RoundProgress(round, state, trainer, mayTrain, checksModelFirst, model);
   }
 
   public RoundProgress withModel(BlobRef downloadedModel) {
-    return new RoundProgress(round, records, mayTrain, checksModelFirst, downloadedModel);
+    return new RoundProgress(round, records, trainer, mayTrain, checksModelFirst, downloadedModel);
   }
 }

@@ -7,6 +7,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
@@ -205,6 +206,10 @@ final class RoundWorker implements Runnable {
       note = LedgerNote.Kind.LAYOUT_MISMATCH;
     } else if (refusal.equals(Training.FAILURE_REFUSAL)) {
       note = LedgerNote.Kind.TRAINING_FAILED;
+      // Not before the decline: a round that closes early must not show whether training had
+      // failed.
+      site.retrial().startTrials();
+      site.subscription().updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
     }
     emitEvent(new SiteEvent.Declined(round, refusal));
     site.subscription().updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));

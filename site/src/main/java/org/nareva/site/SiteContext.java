@@ -1,12 +1,14 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
 import org.nareva.model.FloatTensors;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 
@@ -17,6 +19,7 @@ record SiteContext(
     Outbox outbox,
     ModelCache models,
     Training training,
+    TrainerRetrial retrial,
     WorkspacePool workspaces,
     Precomputation precomputation,
     Optional<RecordsMonitor> recordsMonitor,
@@ -33,6 +36,7 @@ record SiteContext(
     return new RoundProgress(
         round,
         getRecordsState(),
+        getTrainerState(),
         unpaidTrainingLimit.allowsTraining(System.nanoTime()),
         training.isLastModelRefused(),
         null);
@@ -40,11 +44,22 @@ record SiteContext(
 
   /** Tells the region whether the site would draw a release for the next spec. */
   void updateCheckIn() throws IOException {
-    boolean isWilling =
+    CheckIn checkIn =
         ledger.isReconciled()
-            && createStateMachine().isWilling(ledger.getState(), createProgress(Long.MAX_VALUE));
-    subscription.updateReport(
-        report -> report.setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0)));
+            ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
+            : CheckIn.getDefaultInstance();
+    subscription.updateReport(report -> report.setCheckIn(checkIn));
+  }
+
+  private TrainerState getTrainerState() {
+    if (retrial.findRunningThread().isPresent()) {
+      return TrainerState.FAILED;
+    }
+    Settings settings = config.getRoster().getSettings();
+    return ReleaseSchedule.create(training.getDuration(), settings.dimension())
+            .fitsRound(Duration.ZERO, settings.schedule().deadline())
+        ? TrainerState.READY
+        : TrainerState.TOO_SLOW;
   }
 
   RecordsState getRecordsState() {

@@ -91,6 +91,7 @@ public final class SiteNode implements AutoCloseable {
               outbox,
               models,
               training,
+              new TrainerRetrial(config, training),
               process.getWorkspaces(),
               new Precomputation(config, process),
               recordsMonitor,
@@ -184,6 +185,7 @@ public final class SiteNode implements AutoCloseable {
     site.subscription().close();
     site.precomputation().stopDrawing();
     monitorThread.ifPresent(SiteNode::stopThread);
+    site.retrial().findRunningThread().ifPresent(SiteNode::stopThread);
     site.training().close();
     try (lock) {
       site.ledger().close();

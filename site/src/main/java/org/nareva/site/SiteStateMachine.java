@@ -14,6 +14,7 @@ import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.SitePolicy;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -74,6 +75,20 @@ public final class SiteStateMachine {
     } catch (RefusedException _) {
       return false;
     }
+  }
+
+  /**
+   * Returns {@link #isWilling} and the site's condition on the floor, which depends on the others.
+   */
+  public CheckIn createCheckIn(LedgerState ledger, RoundProgress progress) {
+    if (!isWilling(ledger, progress)) {
+      return CheckIn.getDefaultInstance();
+    }
+    CheckIn.Builder checkIn = CheckIn.newBuilder().setSiteCount(1);
+    if (minSites > roster.getSettings().minSites()) {
+      checkIn.putSiteCountsByMinFloor(minSites, 1);
+    }
+    return checkIn.build();
   }
 
   /** Returns the next step. {@code view} is the latest, of the progress's round or a later one. */
@@ -159,8 +174,26 @@ public final class SiteStateMachine {
                   / 1000,
               budget.epsilon()));
     }
+    long rosterAllowance = roster.getSettings().budget().getAllowance();
+    if (rosterAllowance > maxCost) {
+      throw new RefusedException(
+          Reason.POLICY_VIOLATION,
+          "at this cost the site's budget would last %d rounds; its allowance requires %d"
+              .formatted(cap / rosterAllowance, cap / maxCost));
+    }
     if (progress.records() == RecordsState.UNAVAILABLE) {
       throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records");
+    }
+    switch (progress.trainer()) {
+      case READY -> {}
+      case FAILED ->
+          throw new RefusedException(
+              Reason.REASON_UNSPECIFIED,
+              "the site's trainer has not passed a trial since it failed");
+      case TOO_SLOW ->
+          throw new RefusedException(
+              Reason.DEADLINE_MISSED,
+              "the site's training duration does not fit the roster's deadline; restart the site");
     }
     if (!progress.mayTrain()) {
       throw new RefusedException(
@@ -212,12 +245,7 @@ public final class SiteStateMachine {
           Reason.POLICY_VIOLATION,
           "floor %d is below the site's min_sites %d".formatted(calibration.floor(), minSites));
     }
-    if (calibration.getCost() > maxCost) {
-      throw new RefusedException(
-          Reason.POLICY_VIOLATION,
-          "at this cost the site's budget would last %d rounds; its allowance requires %d"
-              .formatted(cap / calibration.getCost(), cap / maxCost));
-    }
+
     return spec;
   }
 }

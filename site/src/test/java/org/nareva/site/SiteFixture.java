@@ -37,7 +37,11 @@ final class SiteFixture implements AutoCloseable {
   private SiteNode node;
 
   SiteFixture(Path directory, int dimension, Duration deadline) {
-    federation = new TestFederation(directory, dimension, deadline);
+    this(new TestFederation(directory, dimension, deadline));
+  }
+
+  SiteFixture(TestFederation federation) {
+    this.federation = federation;
     dataDirectory = federation.site.getDataDirectory();
   }
 

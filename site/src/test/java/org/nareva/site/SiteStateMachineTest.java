@@ -168,6 +168,23 @@ class SiteStateMachineTest {
   }
 
   @Test
+  void doesNotCheckInWithAnAllowanceBelowThatOfTheRoster() {
+    policy = new SitePolicy(new Budget(8, 1e-6, TestFederation.PLANNED_ROUNDS + 1), 8);
+
+    assertThat(new SiteStateMachine(SITE_ID, federation.roster, policy).isWilling(ledger, progress))
+        .isFalse();
+  }
+
+  @Test
+  void checkInStatesTheLowestAcceptedFloor() {
+    var machine =
+        new SiteStateMachine(SITE_ID, federation.roster, new SitePolicy(policy.budget(), 9));
+
+    assertThat(machine.createCheckIn(ledger, progress).getSiteCountsByMinFloorMap())
+        .containsOnlyKeys(9);
+  }
+
+  @Test
   void declinesWhenBarred() {
     view =
         view.toBuilder()

@@ -20,6 +20,8 @@ import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Optimizer;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
@@ -46,11 +48,31 @@ final class TestFederation {
   private final List<Identity> nationalMajority;
 
   TestFederation(Path directory, int dimension, Duration deadline) {
+    this(directory, dimension, deadline, PrivacyUnit.HOSPITAL);
+  }
+
+  TestFederation(Path directory, int dimension, Duration deadline, PrivacyUnit unit) {
     this.dimension = dimension;
     Duration timeout = Duration.ofSeconds(3);
     var schedule = new Schedule(Duration.ZERO, deadline, timeout, timeout, timeout, 0, false);
-    Settings settings =
+    Settings defaults =
         Settings.create(dimension, new Budget(8, 1e-6, PLANNED_ROUNDS), 8, schedule);
+    Settings settings =
+        unit == PrivacyUnit.HOSPITAL
+            ? defaults
+            : new Settings(
+                dimension,
+                defaults.budget(),
+                8,
+                defaults.floorFraction(),
+                defaults.clipNorm(),
+                defaults.serverRate(),
+                Optimizer.AVERAGING,
+                defaults.training(),
+                null,
+                schedule,
+                null,
+                unit);
     nodes = Provisioner.create(FederationFile.createLocal(settings, List.of(8), 3, 3), directory);
     site = nodes.loadNode(SITE_ID);
     roster = site.getRoster();
@@ -103,7 +125,8 @@ final class TestFederation {
     RoundView.Builder view = RoundView.newBuilder().setRound(round).setPhase(phase).setModel(blob);
     view.setBaseVersion(signVersion(Version.newBuilder().setWeights(blob)));
     if (phase != Phase.PHASE_OPEN) {
-      view.setSpec(RoundSpec.create(roster, round, blob.getHash(), 8, createRoundKeys(round)));
+      Version base = Version.newBuilder().setWeights(blob).build();
+      view.setSpec(RoundSpec.create(roster, round, base, 8, createRoundKeys(round)));
     }
     return view.build();
   }

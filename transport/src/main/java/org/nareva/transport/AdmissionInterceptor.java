@@ -2,6 +2,7 @@ package org.nareva.transport;
 
 import io.grpc.Context;
 import io.grpc.Contexts;
+import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -12,6 +13,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +22,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -28,10 +31,12 @@ import org.nareva.protocol.v1.Reason;
 
 /**
  * Identifies the caller before any request is read. The roster is consulted for each call, so a
- * removed or expired certificate is refused on its open connections too. The caller of a forwarded
- * call is its origin.
+ * removed or expired certificate is refused on its open connections too. A stream ends at its first
+ * message after the expiry. The caller of a forwarded call is its origin.
  */
 final class AdmissionInterceptor implements ServerInterceptor {
+  private record Credentials(Member member, X509Certificate certificate) {}
+
   private final NodeConfig config;
   private final ServerLimits limits;
   private final Map<String, Semaphore> permitsBySite = new ConcurrentHashMap<>();
@@ -44,15 +49,27 @@ final class AdmissionInterceptor implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    Member caller = identifyCaller(call, headers.get(Forwarding.ORIGIN));
+    Credentials credentials = identifyCaller(call, headers.get(Forwarding.ORIGIN));
+    Member caller = credentials.member();
     if (!limits.callerRoles().contains(caller.role())) {
       throw Callers.createUnauthorized(caller);
     }
     if (caller.role() == Role.SITE) {
       acquirePermit(caller);
     }
-    return Contexts.interceptCall(
-        Context.current().withValue(Callers.CALLER, caller), call, headers, next);
+    CertificateExpiry expiry = CertificateExpiry.of(caller.id(), credentials.certificate());
+    return new SimpleForwardingServerCallListener<>(
+        Contexts.interceptCall(
+            Context.current().withValue(Callers.CALLER, caller), call, headers, next)) {
+      @Override
+      public void onMessage(Q message) {
+        Instant now = Instant.now();
+        if (expiry.isExpired(now)) {
+          throw new RefusedException(Reason.UNAUTHORIZED, expiry.describeState(now));
+        }
+        super.onMessage(message);
+      }
+    };
   }
 
   static X509Certificate getClientCertificate(ServerCall<?, ?> call) throws CertificateException {
@@ -65,12 +82,12 @@ final class AdmissionInterceptor implements ServerInterceptor {
     }
   }
 
-  private Member identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
+  private Credentials identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
     Roster roster = config.getRoster();
     try {
       Member client = Tls.authenticatePeer(roster, getClientCertificate(call), _ -> true);
       if (originCertificate == null) {
-        return client;
+        return new Credentials(client, getClientCertificate(call));
       }
       if (!Forwarding.arePeers(config.getSelf(), client)) {
         throw Callers.createUnauthorized(client);
@@ -83,7 +100,7 @@ final class AdmissionInterceptor implements ServerInterceptor {
       if (!Forwarding.isPermitted(origin, config.getSelf())) {
         throw Callers.createUnauthorized(client);
       }
-      return origin;
+      return new Credentials(origin, certificate);
     } catch (CertificateExpiredException e) {
       throw new RefusedException(Reason.UNAUTHORIZED, String.valueOf(e.getMessage()));
     } catch (CertificateException e) {

@@ -40,7 +40,22 @@ final class RefusalInterceptor implements ServerInterceptor {
     }
 
     @Override
-    public void close(Status status, Metadata trailers) {
+    public synchronized void sendHeaders(Metadata headers) {
+      if (!closed.get()) {
+        super.sendHeaders(headers);
+      }
+    }
+
+    /** A handler may still send from another thread after an interceptor has refused its call. */
+    @Override
+    public synchronized void sendMessage(R message) {
+      if (!closed.get()) {
+        super.sendMessage(message);
+      }
+    }
+
+    @Override
+    public synchronized void close(Status status, Metadata trailers) {
       if (closed.compareAndSet(false, true)) {
         super.close(
             status.getCause() instanceof RefusedException refusal

@@ -22,6 +22,7 @@ import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.StreamObserver;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -550,6 +551,30 @@ class RpcServerTest {
     Thread.sleep(lifetime);
     assertThat(findCallFailure(channel))
         .hasMessageContaining("the certificate of " + id + " expired at");
+  }
+
+  @Test
+  void streamEndsAtItsFirstMessageAfterTheCertificateExpires() throws Exception {
+    NodeConfig serverConfig = federation.loadNode(SERVER_ID);
+    server.close();
+    startServer(serverConfig);
+    Duration lifetime = Duration.ofSeconds(1);
+    BlockingClientCall<UploadChunk, Receipt> stream;
+    ManagedChannel channel;
+    // On a loaded machine, a certificate can expire before the stream opens.
+    do {
+      lifetime = lifetime.multipliedBy(2);
+      serverConfig.adoptRoster(signRenewal(SITE_ID, Instant.now().plus(lifetime)), Files::write);
+      channel = openCustomChannel(createClientTls(federation.loadNode(SITE_ID).getIdentity()));
+      stream = AggregatorGrpc.newBlockingV2Stub(channel).upload();
+    } while (findCallFailure(channel) != null);
+
+    Thread.sleep(lifetime);
+    stream.write(UploadChunk.getDefaultInstance());
+
+    assertThat(catchThrowable(stream::read))
+        .hasMessageContaining("the certificate of " + SITE_ID + " expired at");
+    assertThat(chunkCount).hasValue(0);
   }
 
   private static Throwable findCallFailure(ManagedChannel channel) {

@@ -215,7 +215,7 @@ public final class RegionalRole implements TierRole {
         national.download(model, writer.getOffset(), writer::write);
       }
       writer.finish();
-      Command open = RegionalPolicy.createOpening(getInputs());
+      Command open = RegionalPolicy.createOpening(replica.getRound(), getInputs());
       if (open.getRound() == fetch.round()) {
         replica.verifySpecOf(open);
         replica.commit(open, List.of(id));

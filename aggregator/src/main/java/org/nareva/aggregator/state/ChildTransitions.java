@@ -33,6 +33,7 @@ final class ChildTransitions {
         round
             .getChildrenBuilder(index)
             .setAnswered(true)
+            .setIsCounted(command.getTracksDeliveries())
             .setCheckedInSiteCount(command.getCheckedInSiteCounts(index));
       }
     }

@@ -50,6 +50,7 @@ public final class Commands {
     return open.toBuilder()
         .setOpen(open.getOpen().toBuilder().setSpec(setSpec.getSetSpec()))
         .addAllCheckedInSiteCounts(setSpec.getCheckedInSiteCountsList())
+        .setTracksDeliveries(setSpec.getTracksDeliveries())
         .build();
   }
 
@@ -108,6 +109,7 @@ public final class Commands {
             nationalView.getBarredSitesList());
     open.putAllSuspendedSites(nationalView.getSuspendedSitesMap());
     open.setBaseVersion(nationalView.getBaseVersion());
+    open.setResumedRound(nationalView.getResumedRound());
     roster.getSites(regionId).forEach(site -> open.addChildren(createChild(site.id(), 1)));
     return forRound(nationalView.getRound()).setOpen(open).build();
   }

@@ -154,6 +154,7 @@ public final class GroupTransitions {
           .ifPresent(refusal -> entry.setAnswered(true).setRefusal(refusal));
       round.addChildren(entry);
     }
+    DeliveryFailures.copyRecords(base.getRound(), round, open.getResumedRound());
     if (open.hasRefusal()) {
       // The group keeps the last model that it has.
       round = previous.hasModel() ? round.setModel(previous.getModel()) : round.clearModel();

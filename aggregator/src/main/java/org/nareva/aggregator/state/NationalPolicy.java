@@ -11,15 +11,14 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
-import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.Versions;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
-import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -138,8 +137,8 @@ public final class NationalPolicy {
     Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
-    int checkedIn = Rounds.sumChildren(round, region -> countWillingSites(region, inputs));
-    int floor = computeFloor(checkedIn, inputs);
+    int floor = selectFloor(round, inputs);
+    int checkedIn = countWillingSites(round, floor, inputs);
     boolean isComplete = hasAllCheckIns(round, number, inputs);
     boolean deadlinePassed = inputs.isOpenFor(schedule.deadline());
     if (checkedIn < floor) {
@@ -179,18 +178,22 @@ public final class NationalPolicy {
    */
   private static Optional<Command> createSpec(GroupState state, Spec previous, Inputs inputs) {
     Round round = state.getRound();
+    int floor = selectFloor(round, inputs);
     List<Integer> siteCounts =
-        round.getChildrenList().stream().map(region -> countWillingSites(region, inputs)).toList();
+        round.getChildrenList().stream()
+            .map(region -> countWillingSites(region, round.getNumber(), floor, inputs))
+            .toList();
     int checkedIn = siteCounts.stream().reduce(0, Integer::sum);
     PaidRounds.KeyReport keyReport = inputs.keyReport();
     if (keyReport == null
         || !PaidRounds.isBaseVersionServed(state)
         || findObstacle(state, inputs).isPresent()
-        || checkedIn < computeFloor(checkedIn, inputs)) {
+        || checkedIn < floor) {
       return Optional.empty();
     }
     boolean keepsCount =
         checkedIn >= previous.getFloor()
+            && countWillingSites(round, previous.getFloor(), inputs) == checkedIn
             && Math.abs(checkedIn - previous.getCheckedIn()) <= SITE_COUNT_TOLERANCE * checkedIn;
     ByteString spec =
         RoundSpec.create(
@@ -218,12 +221,19 @@ public final class NationalPolicy {
             });
   }
 
-  private static int countWillingSites(Child region, Inputs inputs) {
+  private static int countWillingSites(Round round, int floor, Inputs inputs) {
+    return Rounds.sumChildren(
+        round, region -> countWillingSites(region, round.getNumber(), floor, inputs));
+  }
+
+  private static int countWillingSites(Child region, long number, int floor, Inputs inputs) {
+    ChildReport report = inputs.liveness().getReport(region.getId());
+    // A region that has ended this round already counts its sites for the next one.
+    boolean hasDeclined = region.hasRefusal() || report.getFinishedRound() == number;
     int siteCount =
         Math.min(
-            inputs.liveness().getReport(region.getId()).getCheckIn().getSiteCount(),
-            region.getRosterSiteCount());
-    return region.hasRefusal() || siteCount < Roster.MIN_REGION_SITES ? 0 : siteCount;
+            CheckIns.countWillingSites(report.getCheckIn(), floor), region.getRosterSiteCount());
+    return hasDeclined || siteCount < Roster.MIN_REGION_SITES ? 0 : siteCount;
   }
 
   private static int countExhaustedSites(Round round, Child region, Inputs inputs) {
@@ -233,9 +243,9 @@ public final class NationalPolicy {
     return Math.clamp(reportedCount, region.getExhaustedSiteCount(), region.getRosterSiteCount());
   }
 
-  private static int computeFloor(int checkedIn, Inputs inputs) {
-    Settings settings = inputs.roster().getSettings();
-    return Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
+  private static int selectFloor(Round round, Inputs inputs) {
+    return CheckIns.selectFloor(
+        inputs.roster().getSettings(), floor -> countWillingSites(round, floor, inputs));
   }
 
   /** Returns the known reason why a paid round could not produce a served version. */

@@ -1,11 +1,14 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -13,6 +16,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -36,7 +40,7 @@ public final class RegionalPolicy {
   public static Set<Action> decide(Round round, Inputs inputs) {
     RoundView national = inputs.nationalView();
     if (national.getRound() > round.getNumber()) {
-      return Set.of(decideOpening(inputs));
+      return Set.of(decideOpening(round, inputs));
     }
     Set<Action> actions = new LinkedHashSet<>();
     long number = round.getNumber();
@@ -63,14 +67,14 @@ public final class RegionalPolicy {
   }
 
   /** Returns the opening of the national view's round, with its spec if 8 sites are willing. */
-  public static Command createOpening(Inputs inputs) {
+  public static Command createOpening(Round previous, Inputs inputs) {
     Command.Builder builder =
         Commands.createRegionalOpen(inputs.nationalView(), inputs.roster(), inputs.regionId())
             .toBuilder();
     builder.getOpenBuilder().setIsLate(inputs.isLate());
     Command open = builder.build();
-    Round opened =
-        GroupTransitions.apply(Tier.REGIONAL, GroupTransitions.INITIAL_STATE, open).getRound();
+    var state = GroupTransitions.INITIAL_STATE.toBuilder().setRound(previous).build();
+    Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
     return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
   }
 
@@ -82,13 +86,16 @@ public final class RegionalPolicy {
             .filter(site -> isOpen && site.hasRefusal())
             .map(Child::getId)
             .collect(Collectors.toSet());
-    int siteCount = 0;
+    Set<String> uncountedIds = DeliveryFailures.findUncountedSites(round).keySet();
+    CheckIn.Builder checkIn = CheckIn.newBuilder();
     boolean isComplete = true;
     for (Member site : inputs.roster().getSites(inputs.regionId())) {
       if (!refusedIds.contains(site.id()) && Rounds.findExclusion(round, site.id()).isEmpty()) {
         ChildReport report = inputs.liveness().getReport(site.id());
         boolean isWilling = report.getCheckIn().getSiteCount() > 0;
-        siteCount += isWilling ? 1 : 0;
+        if (isWilling && !uncountedIds.contains(site.id())) {
+          CheckIns.addSite(checkIn, report.getCheckIn());
+        }
         // An open round may have new terms, so an unwilling site answers by declining it.
         isComplete &=
             isWilling
@@ -96,11 +103,10 @@ public final class RegionalPolicy {
                 || inputs.liveness().silentIds().contains(site.id());
       }
     }
-    ChildReport.Builder report = ChildReport.newBuilder();
+    ChildReport.Builder report = ChildReport.newBuilder().setCheckIn(checkIn);
     report
         .getCheckInBuilder()
         .setRound(round.getNumber())
-        .setSiteCount(siteCount)
         .setExhaustedSiteCount(Rounds.sumChildren(round, Child::getExhaustedSiteCount))
         .setIsComplete(isComplete);
     if (round.hasRefusal()) {
@@ -110,13 +116,13 @@ public final class RegionalPolicy {
   }
 
   /** An ended round needs no model, but sites recover their spend only once it is committed. */
-  private static Action decideOpening(Inputs inputs) {
+  private static Action decideOpening(Round previous, Inputs inputs) {
     RoundView national = inputs.nationalView();
 
     if (national.getPhase() != Phase.PHASE_ENDED) {
       return new Action.FetchModelAndOpen(national.getRound(), national.getModel());
     }
-    Command.Builder ended = createOpening(inputs).toBuilder();
+    Command.Builder ended = createOpening(previous, inputs).toBuilder();
     ended.getOpenBuilder().clearModel().setRefusal(createClosedRefusal(national));
     return new Action.Propose(ended.build());
   }
@@ -135,15 +141,19 @@ public final class RegionalPolicy {
       return Optional.of(
           Commands.forRound(number).setRefuse(createClosedRefusal(inputs.nationalView())).build());
     }
+    Map<String, String> uncounted =
+        round.getPhase() == Phase.PHASE_OPEN ? findUncountedSites(round, inputs) : Map.of();
     int possibleCount =
-        Rounds.countAcceptedSites(round) + countUndecided(round, getAbsentIds(round, inputs));
+        Rounds.countAcceptedSites(round)
+            + countUndecided(round, Sets.union(getAbsentIds(round, inputs), uncounted.keySet()));
     if (possibleCount < Roster.MIN_REGION_SITES) {
       return Optional.of(
           Commands.createRefusal(
               number,
               Reason.REGION_TOO_SMALL,
               "%d sites can deliver; %d are required"
-                  .formatted(possibleCount, Roster.MIN_REGION_SITES)));
+                      .formatted(possibleCount, Roster.MIN_REGION_SITES)
+                  + uncounted.values().stream().findFirst().map(cause -> "; " + cause).orElse("")));
     }
     boolean deadlinePassed = nationalPhase == Phase.PHASE_DEADLINE_PASSED;
     if (round.getPhase() == Phase.PHASE_COLLECTING) {
@@ -171,13 +181,42 @@ public final class RegionalPolicy {
         : inputs.liveness().absentIds();
   }
 
+  /** Maps each site whose check-in does not count for the national spec to the cause. */
+  private static Map<String, String> findUncountedSites(Round round, Inputs inputs) {
+    Map<String, String> causes = new TreeMap<>();
+    DeliveryFailures.findUncountedSites(round)
+        .forEach(
+            (id, retryRound) ->
+                causes.put(
+                    id,
+                    "%s repeatedly failed to deliver, and counts again in round %d or after 'nareva resume'"
+                        .formatted(id, retryRound)));
+    ByteString spec = inputs.nationalView().getSpec();
+    if (!spec.isEmpty()) {
+      int floor = Rounds.parseCommitted(Spec.parser(), spec).getFloor();
+      inputs
+          .liveness()
+          .reports()
+          .forEach(
+              (id, report) -> {
+                if (CheckIns.countWillingSites(report.getCheckIn(), floor)
+                    < report.getCheckIn().getSiteCount()) {
+                  causes.put(id, "the min_sites of %s is above the floor %d".formatted(id, floor));
+                }
+              });
+    }
+    return causes;
+  }
+
   /** No site must pay in a region that cannot deliver 8. */
   private static Optional<Command> decideSpec(Round round, Inputs inputs) {
+    Set<String> uncountedIds = findUncountedSites(round, inputs).keySet();
     List<Integer> siteCounts =
         round.getChildrenList().stream()
             .map(
                 site ->
                     !site.hasRefusal()
+                            && !uncountedIds.contains(site.getId())
                             && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount()
                                 > 0
                         ? 1
@@ -190,6 +229,7 @@ public final class RegionalPolicy {
         ? Optional.of(
             Commands.createSpec(round.getNumber(), spec).toBuilder()
                 .addAllCheckedInSiteCounts(siteCounts)
+                .setTracksDeliveries(true)
                 .build())
         : Optional.empty();
   }

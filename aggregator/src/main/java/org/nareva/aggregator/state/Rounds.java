@@ -49,9 +49,9 @@ public final class Rounds {
     return view.build();
   }
 
-  /** Returns {@code view} with what concerns only the child {@code childId}. */
+  /** Returns {@code view} with what {@code state} holds for the child {@code childId}. */
   public static RoundView addChildFields(RoundView view, GroupState state, String childId) {
-    RoundView.Builder result = view.toBuilder();
+    RoundView.Builder result = view.toBuilder().setResumedRound(state.getRetryAfterRound());
     Optional.ofNullable(state.getHighestHeadersMap().get(childId))
         .ifPresent(result::setHighestHeader);
     for (Child child : state.getRound().getChildrenList()) {

@@ -14,6 +14,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
@@ -265,6 +267,27 @@ class NationalPolicyTest {
     assertThat(decideActions(Duration.ofDays(1), limit.minusNanos(1)))
         .containsExactlyInAnyOrder(new Action.Publish(1));
     assertProposesRefusal(decideActions(limit, limit), Reason.DEADLINE_MISSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14, 20", "15, 18"})
+  void specCountsOnlySitesThatAcceptItsFloor(int minFloor, int expectedSiteCount) {
+    openAndReport(true, 10, 10);
+    ChildReport.Builder report = reports.get("c0").toBuilder();
+    report.getCheckInBuilder().putSiteCountsByMinFloor(minFloor, 2);
+    reports.put("c0", report.build());
+
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+
+    assertThat(Rounds.parseSpec(national.getRound()).getCheckedIn()).isEqualTo(expectedSiteCount);
+  }
+
+  @Test
+  void specDoesNotCountARegionThatReportsItsRefusal() {
+    openAndReport(true, 10, 10);
+    reports.put("c0", reports.get("c0").toBuilder().setFinishedRound(1).build());
+
+    assertThat(getProposals(decideActions(ZERO))).noneMatch(Command::hasSetSpec);
   }
 
   private void openAndRefuse(long round) {

@@ -50,7 +50,7 @@ class RegionalPolicyTest {
 
     assertThat(decideActions(view))
         .containsExactly(new Action.FetchModelAndOpen(3, view.getModel()));
-    Open open = RegionalPolicy.createOpening(createInputs(view)).getOpen();
+    Open open = RegionalPolicy.createOpening(region.getRound(), createInputs(view)).getOpen();
     assertThat(open.getBarredSitesList()).containsExactly("barred");
     assertThat(open.getChildrenList())
         .hasSize(10)
@@ -62,12 +62,12 @@ class RegionalPolicyTest {
     IntStream.range(0, 8).forEach(index -> checkIn("region-0-site-" + index, 1));
     RoundView.Builder view = createView(Phase.PHASE_COLLECTING);
 
-    region.apply(RegionalPolicy.createOpening(createInputs(view)).toBuilder());
+    region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs(view)).toBuilder());
     assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_COLLECTING);
     assertThat(Rounds.countCheckedInSites(region.getRound())).isEqualTo(8);
 
     view.setRound(2).addBarredSites("region-0-site-0");
-    region.apply(RegionalPolicy.createOpening(createInputs(view)).toBuilder());
+    region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs(view)).toBuilder());
     assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
   }
 

@@ -54,7 +54,7 @@ public record SitePolicy(
     if (budget.getAllowance() < settings.budget().getAllowance()) {
       return Optional.of(
           ("policy.toml allows less for one release than the roster's epsilon %s over %d rounds,"
-                  + " so the site declines rounds that cost more")
+                  + " so the site declines every round")
               .formatted(settings.budget().epsilon(), settings.budget().plannedRounds()));
     }
     int minFloor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), 0);

@@ -1,0 +1,99 @@
+package org.nareva.aggregator.state;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+
+/**
+ * Stops a region from counting on a site that checks in but does not deliver, whatever the cause.
+ * Such a site still gets every spec that is offered without it, and one delivery clears its record.
+ */
+final class DeliveryFailures {
+  /** The national backoff comes first, since it keeps no site out of a round. */
+  private static final int FAILURE_LIMIT = PaidRounds.UNSERVED_ROUND_LIMIT + 1;
+
+  private static final int MAX_DELAY_EXPONENT = 6;
+
+  /** The region's sum was late or invalid, so none of its sites reached the national tier. */
+  private static final Set<Reason> SUMMARY_FAILURES =
+      Set.of(
+          Reason.DEADLINE_MISSED,
+          Reason.HASH_MISMATCH,
+          Reason.FINGERPRINT_MISMATCH,
+          Reason.INVALID_SIGNATURE);
+
+  private DeliveryFailures() {}
+
+  /** Copies the sites' records from {@code previous}. A new roster or a resume clears them. */
+  static void copyRecords(Round previous, Round.Builder next, long resumedRound) {
+    if (previous.getRosterVersion() != next.getRosterVersion()) {
+      return;
+    }
+    Map<String, Child> records = computeRecords(previous);
+    for (int index = 0; index < next.getChildrenCount(); index++) {
+      Child record = records.get(next.getChildren(index).getId());
+      if (record != null && record.getLastFailedRound() > resumedRound) {
+        next.getChildrenBuilder(index)
+            .setFailedDeliveryCount(record.getFailedDeliveryCount())
+            .setLastFailedRound(record.getLastFailedRound());
+      }
+    }
+  }
+
+  /** Maps each site that the next spec must not count on to the round that may count it again. */
+  static SortedMap<String, Long> findUncountedSites(Round round) {
+    long specRound = round.getNumber() + (round.getPhase() == Phase.PHASE_OPEN ? 0 : 1);
+    SortedMap<String, Long> retryRounds = new TreeMap<>();
+    for (Child site : computeRecords(round).values()) {
+      int exponent = site.getFailedDeliveryCount() - FAILURE_LIMIT;
+      if (exponent >= 0) {
+        long retryRound =
+            site.getLastFailedRound() + 1 + (1L << Math.min(exponent, MAX_DELAY_EXPONENT));
+        if (retryRound > specRound) {
+          retryRounds.put(site.getId(), retryRound);
+        }
+      }
+    }
+    return retryRounds;
+  }
+
+  /** Returns the sites that have a failure, including the outcome of {@code round} so far. */
+  private static Map<String, Child> computeRecords(Round round) {
+    Reason reason = round.getRefusal().getReason();
+    boolean hasSummaryFailed = SUMMARY_FAILURES.contains(reason);
+    // A round that ends early for another site's decline says nothing about the undecided sites.
+    boolean wereSitesAwaited =
+        round.hasRefusal()
+            ? reason == Reason.REGION_TOO_SMALL
+                && Rounds.sumChildren(
+                        round, site -> site.getIsCounted() && !site.hasRefusal() ? 1 : 0)
+                    >= Roster.MIN_REGION_SITES
+            : Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
+    Map<String, Child> records = new HashMap<>();
+    for (Child site : round.getChildrenList()) {
+      boolean hasFailed =
+          !round.getSpec().isEmpty()
+              && (hasSummaryFailed
+                  || site.hasRefusal()
+                  || (wereSitesAwaited && !site.getAccepted()))
+              && Rounds.findExclusion(round, site.getId()).isEmpty();
+      int failureCount = site.getFailedDeliveryCount() + (hasFailed && site.getIsCounted() ? 1 : 0);
+      if (failureCount > 0 && (hasFailed || !site.getAccepted())) {
+        records.put(
+            site.getId(),
+            site.toBuilder()
+                .setFailedDeliveryCount(failureCount)
+                .setLastFailedRound(hasFailed ? round.getNumber() : site.getLastFailedRound())
+                .build());
+      }
+    }
+    return records;
+  }
+}
