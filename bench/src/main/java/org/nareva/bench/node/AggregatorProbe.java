@@ -16,6 +16,8 @@ import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Workload;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.replication.PayloadWriter;
+import org.nareva.transport.ServerLimits;
 
 /**
  * Reports an aggregator's events to the runner.
@@ -96,11 +98,20 @@ final class AggregatorProbe implements Consumer<AggregatorEvent>, ServerIntercep
     };
   }
 
-  /** Uploads are held from 40% on, before the half at which {@code mid_upload} sites stop. */
   private boolean isHoldPoint(AggregatorEvent.UploadProgressed upload) {
     return uploadTriggerRounds.contains(upload.round())
-        && upload.offset() >= upload.size() * 2 / 5
+        && upload.offset() >= computeHoldOffset(upload.size())
         && upload.offset() < upload.size();
+  }
+
+  /**
+   * Returns the leader's offset at which a majority is certain to store 40% of {@code size} bytes,
+   * but at most the half at which {@code mid_upload} sites stop. The leader reports a chunk before
+   * it waits for its followers, so they can lag by that chunk too.
+   */
+  static long computeHoldOffset(long size) {
+    long maxLag = PayloadWriter.MAX_MAJORITY_LAG + ServerLimits.MAX_UPLOAD_CHUNK_SIZE;
+    return Math.min(size * 2 / 5 + maxLag, size / 2);
   }
 
   private void reportTrigger(Kind kind, long round, long value, String detail) {
