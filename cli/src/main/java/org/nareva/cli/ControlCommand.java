@@ -1,15 +1,21 @@
 package org.nareva.cli;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import org.nareva.client.GroupClient;
+import org.nareva.client.UnavailableException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.RegionWaiver;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -23,10 +29,14 @@ abstract class ControlCommand implements Callable<Integer> {
 
   abstract String getConfirmation();
 
+  /** Throws unless the accepted request has had the effect that the confirmation states. */
+  void awaitEffect(NodeConfig operator) throws InterruptedException {}
+
   @Override
   public Integer call() throws InterruptedException {
     NodeConfig config = options.loadOperatorConfig();
     options.sendControl(config, createRequest(config.getRoster()));
+    awaitEffect(config);
     spec.commandLine().getOut().println(getConfirmation());
     return ExitCode.OK;
   }
@@ -36,6 +46,24 @@ abstract class ControlCommand implements Callable<Integer> {
     @Override
     ControlRequest createRequest(Roster roster) {
       return ControlRequest.newBuilder().setSetPaused(true).build();
+    }
+
+    /** The leader delays each reply while too few regions store the pause. */
+    @Override
+    void awaitEffect(NodeConfig operator) throws InterruptedException {
+      ControlRequest request = createRequest(operator.getRoster());
+      long deadlineNanos = System.nanoTime() + options.getTimeout().toNanos();
+      try (GroupClient client = ClientOptions.openClient(operator)) {
+        while (client
+            .callLeader(AggregatorGrpc.getControlMethod(), request, options.getTimeout())
+            .getIsUnwitnessed()) {
+          if (System.nanoTime() - deadlineNanos > 0) {
+            throw new IllegalStateException(
+                "no further round opens, but too few regions store the pause, so a restore of the"
+                    + " national group would undo it; repeat this command once half of them run");
+          }
+        }
+      }
     }
 
     @Override
@@ -61,26 +89,48 @@ abstract class ControlCommand implements Callable<Integer> {
       name = "waive",
       description = {
         "Let the national recovery in progress finish without these regions.",
-        "If the national group has lost data, a version that only they store is lost, and its number is used again."
+        "Refused if that could lose a served version. Succeeds once the latest version is served."
       })
   static final class Waive extends ControlCommand {
     @Parameters(
         index = "1..*",
         arity = "1..*",
         paramLabel = "REGION",
-        description = "A region's id.")
+        description = "A region's id or, with --accept-data-loss, a national replica's.")
     List<String> regionIds;
+
+    @Option(
+        names = "--accept-data-loss",
+        description =
+            "Lose every version and file that only these nodes store. Its number may be used again.")
+    boolean acceptsDataLoss;
 
     @Override
     ControlRequest createRequest(Roster roster) {
-      for (String regionId : regionIds) {
-        if (!roster.getRegionIds().contains(regionId)) {
-          throw new IllegalArgumentException("the roster has no region \"" + regionId + "\"");
+      RegionWaiver.Builder waiver = RegionWaiver.newBuilder().setAcceptsDataLoss(acceptsDataLoss);
+      for (String id : regionIds) {
+        if (roster.getRegionIds().contains(id)) {
+          waiver.addRegionIds(id);
+        } else if (roster.findMember(id).filter(each -> each.role() == Role.NATIONAL).isEmpty()) {
+          throw new IllegalArgumentException("the roster has no region \"" + id + "\"");
+        } else if (acceptsDataLoss) {
+          waiver.addReplicaIds(id);
+        } else {
+          throw new IllegalArgumentException(
+              "national replica " + id + " needs --accept-data-loss");
         }
       }
-      return ControlRequest.newBuilder()
-          .setWaiveRegions(RegionWaiver.newBuilder().addAllRegionIds(regionIds))
-          .build();
+      return ControlRequest.newBuilder().setWaiveRegions(waiver).build();
+    }
+
+    @Override
+    void awaitEffect(NodeConfig operator) throws InterruptedException {
+      try (GroupClient client = ClientOptions.openClient(operator)) {
+        var _ = client.getVersion(OptionalLong.empty(), options.getTimeout());
+      } catch (UnavailableException e) {
+        throw new IllegalStateException(
+            "the waiver is recorded, but the latest version is not served: " + e.getMessage(), e);
+      }
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.nareva.aggregator.state.GroupTransitions;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.RecoveryPlanner.Answer;
+import org.nareva.aggregator.state.RecoveryQuorum;
 import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
@@ -84,6 +85,7 @@ final class RestoreSchedule {
   private final Map<String, GroupState> regions = new HashMap<>();
   private final Set<String> unreachableIds = new HashSet<>();
   private final Set<String> restoredIds = new HashSet<>();
+  private final Set<String> confirmedIds = new HashSet<>();
 
   private final Map<String, GroupState> regionBackups = new HashMap<>();
   private final List<GroupState> backups = new ArrayList<>(List.of(GroupTransitions.INITIAL_STATE));
@@ -91,6 +93,7 @@ final class RestoreSchedule {
   private GroupState national = GroupTransitions.INITIAL_STATE;
   private Leadership leadership = new Leadership();
   private List<ByteString> servedChain = List.of();
+  private boolean hasLostData;
   private Instant now = Instant.EPOCH;
   private @Nullable String violation;
 
@@ -128,6 +131,7 @@ final class RestoreSchedule {
       case 12, 13 -> {
         national = random.nextBoolean() ? backups.getLast() : selectElement(backups);
         leadership = new Leadership();
+        hasLostData = true;
         incrementCounter(national.getVersionsCount() == 0 ? "empty start" : "restore");
       }
       case 14 -> leadership = new Leadership();
@@ -136,6 +140,7 @@ final class RestoreSchedule {
       case 20, 21, 22, 23, 24, 25, 26, 27, 28, 29 -> unreachableIds.remove(regionId);
       case 30 -> regionBackups.put(regionId, getRegion(regionId));
       case 31 -> restoreRegion(regionId, regionBackups.getOrDefault(regionId, getRegion(regionId)));
+      case 32 -> confirmedIds.remove(regionId); // A restart or an election.
       default -> {}
     }
   }
@@ -144,6 +149,7 @@ final class RestoreSchedule {
   private void restoreRegion(String regionId, GroupState backup) {
     if (restoredIds.size() + 1 < WitnessQuorum.computeWriteSize(regions.size())) {
       restoredIds.add(regionId);
+      confirmedIds.remove(regionId);
       regions.put(regionId, backup);
       messages.removeIf(message -> message.regionId().equals(regionId));
       incrementCounter(backup.hasWitness() ? "region restored" : "region wiped");
@@ -224,6 +230,7 @@ final class RestoreSchedule {
     if (reply.getStored()) {
       if (update.getHead().getIsLatest()) {
         restoredIds.remove(regionId);
+        confirmedIds.add(regionId);
       }
       long count = message.firstNumber() + update.getEarlierRecordsCount() + 1;
       sender.retryNumbers.remove(regionId);
@@ -263,19 +270,19 @@ final class RestoreSchedule {
     }
   }
 
-  /**
-   * The wait for the other regions may end at any step after a quorum, except in the documented
-   * limit: a quorum that depends on a region that has lost data.
-   */
+  /** The wait for the other regions may end at any step at which the real rule allows it. */
   private boolean mayStopWaiting(List<Answer> answers) {
     if (bug == Bug.RECOVER_FROM_ONE_REGION) {
       return !answers.isEmpty();
     }
-    return RecoveryPlanner.hasQuorum(national, roster, answers, Set.of())
-        && (answers.size() == regions.size()
-            || answers.size() == leadership.intactIds.size()
-            || leadership.intactIds.size() > regions.size() / 2
-            || bug == Bug.SKIP_WAIT_FOR_OTHER_REGIONS);
+    if (bug == Bug.SKIP_WAIT_FOR_OTHER_REGIONS) {
+      return RecoveryPlanner.hasQuorum(national, roster, answers, Set.of());
+    }
+    // The key holders' round tells an empty group that this is not the federation's first start.
+    List<Long> holderRounds =
+        national.getVersionsCount() == 0 && !servedChain.isEmpty() ? List.of(1L) : List.of();
+    return new RecoveryQuorum(national, roster, answers, hasLostData, holderRounds)
+        .isComplete(Set.of(), Set.of());
   }
 
   private Answer fetchAnswer(String regionId) {
@@ -286,6 +293,7 @@ final class RestoreSchedule {
         national.getVersionsList().subList(0, witnessedCount), page.getRecordsList())) {
       page.clearRecords();
     }
+    page.setIsConfirmed(confirmedIds.contains(regionId));
     if (bug == Bug.SELECT_CHAIN_WITHOUT_GENERATION) {
       page.getStatusBuilder().setGeneration(Long.MAX_VALUE);
     }
@@ -318,6 +326,7 @@ final class RestoreSchedule {
                 RecoveryPlanner.planFinish(
                     national, roster, leadership.generation, answers, List.of())));
     leadership.confirmed = true;
+    hasLostData = false;
     Set<Long> listedNumbers = new HashSet<>();
     for (ByteString record : national.getVersionsList()) {
       Version version = Rounds.parseVersion(record);

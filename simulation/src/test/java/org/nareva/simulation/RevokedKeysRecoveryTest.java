@@ -7,18 +7,19 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.RecoveryPlanner.Answer;
+import org.nareva.aggregator.state.RecoveryQuorum;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ChainPage;
 
 class RevokedKeysRecoveryTest {
   @Test
-  void emptyGroupOmitsAChainOfAnOlderRosterOnceHalfOfTheRegionsHaveTheNewer(
-      @TempDir Path directory) {
+  void emptyGroupOmitsARecordOfAnOlderRosterThatOnlyOneRegionHas(@TempDir Path directory) {
     Roster roster =
         new Federation(
                 directory.resolve("federation"), Collections.nCopies(3, Roster.MIN_REGION_SITES))
@@ -29,19 +30,30 @@ class RevokedKeysRecoveryTest {
     Answer lagging = createAnswer(ids.get(2), roster.getVersion() - 1, 1, "first");
     Answer alsoCurrent = createAnswer(ids.get(2), roster.getVersion(), 1, "first", "second");
 
-    assertThat(
-            RecoveryPlanner.selectChain(
-                INITIAL_STATE, roster, List.of(forged, current, alsoCurrent)))
-        .contains(current);
-    // The documented limit: this chain may hold the last copy of a served record.
+    assertThat(isComplete(roster, forged, current)).isFalse();
+    assertThat(isComplete(roster, lagging, current)).isTrue();
     assertThat(
             RecoveryPlanner.selectChain(INITIAL_STATE, roster, List.of(forged, current, lagging)))
-        .contains(forged);
+        .contains(current);
+
+    List<Answer> restarted =
+        Stream.of(forged, current, alsoCurrent)
+            .map(
+                each ->
+                    new Answer(each.regionId(), each.page().toBuilder().clearIsConfirmed().build()))
+            .toList();
+    assertThat(RecoveryPlanner.selectChain(INITIAL_STATE, roster, restarted))
+        .contains(restarted.get(1));
+  }
+
+  private static boolean isComplete(Roster roster, Answer... answers) {
+    return new RecoveryQuorum(INITIAL_STATE, roster, List.of(answers), true, List.of())
+        .isComplete(Set.of(), Set.of());
   }
 
   private static Answer createAnswer(
       String regionId, long rosterVersion, long generation, String... records) {
-    ChainPage.Builder page = ChainPage.newBuilder();
+    ChainPage.Builder page = ChainPage.newBuilder().setIsConfirmed(true);
     Stream.of(records).map(ByteString::copyFromUtf8).forEach(page::addRecords);
     page.getStatusBuilder().setGeneration(generation).setRecordCount(records.length);
     page.getHeadBuilder().setIsLatest(true).getVersionBuilder().setRosterVersion(rosterVersion);

@@ -41,7 +41,10 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
       ConfirmedTermRequest request, StreamObserver<ConfirmedTerm> response) {
     Callers.require(caller -> caller.role() == Role.NATIONAL);
     response.onNext(
-        ConfirmedTerm.newBuilder().setTerm(replica.confirmation.getConfirmedTerm()).build());
+        ConfirmedTerm.newBuilder()
+            .setTerm(replica.confirmation.getConfirmedTerm())
+            .setHasLostData(replica.dataLossMarker.isPresent())
+            .build());
     response.onCompleted();
   }
 
@@ -72,14 +75,17 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
   }
 
   private boolean tryConfirmTerm(long term) throws InterruptedException {
-    BlockingQueue<Long> replies = startCalls();
+    BlockingQueue<ConfirmedTerm> replies = startCalls();
+    int lostCount = 0;
     List<Long> confirmedTerms = new ArrayList<>(List.of(replica.confirmation.getConfirmedTerm()));
     while (!ContinuityRule.confirmsTerm(term, peers.size() + 1, confirmedTerms)) {
       if (confirmedTerms.size() > peers.size()) {
-        replica.confirmation.recordFailedProbe(term);
+        replica.confirmation.recordFailedProbe(term, lostCount > (peers.size() + 1) / 2);
         return false;
       }
-      confirmedTerms.add(replies.take());
+      ConfirmedTerm reply = replies.take();
+      confirmedTerms.add(reply.getTerm());
+      lostCount += reply.getHasLostData() ? 1 : 0;
     }
     try {
       // A leader has applied every earlier commit.
@@ -90,26 +96,26 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
       return false;
     }
     if (replica.group.getTerm() == term) {
+      replica.dataLossMarker.deleteMarker();
       replica.confirmation.confirmTerm(term);
     }
     return true;
   }
 
   /** Returns a queue that receives one term for each peer. */
-  private BlockingQueue<Long> startCalls() {
-    BlockingQueue<Long> replies = new LinkedBlockingQueue<>();
+  private BlockingQueue<ConfirmedTerm> startCalls() {
+    BlockingQueue<ConfirmedTerm> replies = new LinkedBlockingQueue<>();
     peers.forEach(peer -> Thread.startVirtualThread(() -> replies.add(fetchConfirmedTerm(peer))));
     return replies;
   }
 
-  private static long fetchConfirmedTerm(ManagedChannel peer) {
+  private static ConfirmedTerm fetchConfirmedTerm(ManagedChannel peer) {
     try {
       return ContinuityGrpc.newBlockingStub(peer)
           .withDeadlineAfter(CALL_TIMEOUT)
-          .getConfirmedTerm(ConfirmedTermRequest.getDefaultInstance())
-          .getTerm();
+          .getConfirmedTerm(ConfirmedTermRequest.getDefaultInstance());
     } catch (StatusRuntimeException _) {
-      return 0;
+      return ConfirmedTerm.getDefaultInstance();
     }
   }
 }

@@ -5,10 +5,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
@@ -16,6 +19,7 @@ import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.RecoveryPlanner.Answer;
+import org.nareva.aggregator.state.RecoveryQuorum;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoredFiles;
@@ -47,8 +51,17 @@ import org.slf4j.LoggerFactory;
 public final class NationalRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(NationalRecovery.class);
 
-  /** How long the other regions may take after a quorum, which may include a restored region. */
+  /** How long the other regions may take after a quorum. They may have evidence of a loss. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration FILE_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final String WAIVER_ADVICE = "; start them, or see 'nareva waive --help'";
+
+  @FunctionalInterface
+  private interface FileCheck {
+    /** Returns the nodes that may have a missing file, or none once the check is complete. */
+    Set<String> checkFiles() throws IOException, InterruptedException;
+  }
 
   private final LocalReplica replica;
   private final RegionClients regions;
@@ -56,6 +69,7 @@ public final class NationalRecovery {
   private final KeyHolders keyHolders;
   private final FileRepair files;
   private final Map<BlobRef, Roster> rostersByFile = new ConcurrentHashMap<>();
+  private final List<Long> holderRounds = new ArrayList<>();
 
   public NationalRecovery(
       LocalReplica replica,
@@ -72,7 +86,8 @@ public final class NationalRecovery {
 
   public void recoverGroup(long term) throws IOException, InterruptedException {
     GroupState before = replica.readLinearizable();
-    List<Answer> answers = collectAnswers(before);
+    RecoveryQuorum quorum = collectAnswers(before);
+    Collection<Answer> answers = quorum.answers();
     awaitRosterCommit();
     long generation = RecoveryPlanner.computeGeneration(before, answers, Instant.now());
     witnesses.claimGeneration(generation, STRAGGLER_TIMEOUT);
@@ -83,7 +98,8 @@ public final class NationalRecovery {
     for (Answer answer : answers) {
       restoreSignatures(answer.page().getHead());
     }
-    files.checkVersions();
+    replica.confirmation.setDetail("checking the files of every version");
+    repeatFileCheck(files::checkVersions);
     // A region that causes a recovery of a running group must prove that with a signed record.
     boolean mayBeRestored = source.isPresent() || replica.confirmation.getConfirmedTerm() < term;
     FinishRecovery finish =
@@ -93,10 +109,17 @@ public final class NationalRecovery {
             generation,
             mayBeRestored ? answers : List.of(),
             keyHolders.fetchRounds());
+    if (quorum.findWaiverRisk().isPresent() && finish.getPauseCause().isEmpty()) {
+      finish =
+          finish.toBuilder()
+              .setPauseCause("a waived region may store a later version or a pause")
+              .build();
+    }
     replica.commit(
         Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)),
         RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());
-    files.checkRound();
+    repeatFileCheck(files::checkRound);
+    replica.dataLossMarker.deleteMarker();
     replica.confirmation.confirmTerm(term);
     if (source.isPresent() || finish.getUsedRound() > 0) {
       LOGGER.warn(
@@ -109,47 +132,72 @@ public final class NationalRecovery {
     }
   }
 
-  private List<Answer> collectAnswers(GroupState state) throws InterruptedException {
+  private RecoveryQuorum collectAnswers(GroupState state) throws InterruptedException {
     try (var survey =
         new RegionSurvey<Answer>(replica, "ReadChain", id -> fetchAnswer(state, id))) {
       while (true) {
-        if (survey.waitUntil(_ -> checkQuorum(state, survey), STRAGGLER_TIMEOUT)) {
-          survey.waitUntil(
-              _ ->
-                  checkQuorum(state, survey)
-                      && replica.confirmation.getWaivedIds().containsAll(survey.getUnansweredIds()),
-              STRAGGLER_TIMEOUT);
-          // A straggler may have sent a roster with other regions.
-          if (checkQuorum(state, survey)) {
-            break;
+        if (!survey.waitUntil(_ -> checkQuorum(createQuorum(state, survey)), STRAGGLER_TIMEOUT)) {
+          continue;
+        }
+        survey.waitUntil(
+            _ ->
+                !checkQuorum(createQuorum(state, survey))
+                    || replica.confirmation.getWaivedIds().containsAll(survey.getUnansweredIds()),
+            STRAGGLER_TIMEOUT);
+        if (!survey.getUnansweredIds().isEmpty()) {
+          holderRounds.addAll(keyHolders.fetchRounds());
+        }
+        // A straggler may have sent a roster with other regions, or evidence of a loss.
+        RecoveryQuorum quorum = createQuorum(state, survey);
+        if (checkQuorum(quorum)) {
+          if (!quorum.listUnansweredIds().isEmpty()) {
+            LOGGER.warn(
+                "recovering without {}; an operator waived {}",
+                quorum.listUnansweredIds(),
+                replica.confirmation.getWaivedIds());
           }
+          return quorum;
         }
       }
-      if (!survey.getUnansweredIds().isEmpty()) {
-        LOGGER.warn(
-            "recovering without {}; an operator waived {}",
-            survey.getUnansweredIds(),
-            replica.confirmation.getWaivedIds());
-      }
-      return List.copyOf(survey.getReplies().values());
     }
   }
 
-  /** Returns whether a quorum has answered, and updates the progress that operators see. */
-  private boolean checkQuorum(GroupState state, RegionSurvey<Answer> survey) {
-    boolean hasQuorum =
-        RecoveryPlanner.hasQuorum(
-            state,
-            replica.getRoster(),
-            survey.getReplies().values(),
-            replica.confirmation.getWaivedIds());
-    replica.confirmation.setDetail(
+  private RecoveryQuorum createQuorum(GroupState state, RegionSurvey<Answer> survey) {
+    // An answer's roster is adopted before the answer is listed.
+    List<Answer> answers = List.copyOf(survey.getReplies().values());
+    return new RecoveryQuorum(
+        state,
+        replica.getRoster(),
+        answers,
+        replica.dataLossMarker.isPresent() || replica.confirmation.hasMajorityLostData(),
+        holderRounds);
+  }
+
+  /** Returns whether enough regions have answered, and updates the progress that operators see. */
+  private boolean checkQuorum(RecoveryQuorum quorum) {
+    TermConfirmation confirmation = replica.confirmation;
+    boolean isComplete =
+        quorum.isComplete(confirmation.getWaivedIds(), confirmation.getAcceptedLossIds());
+    Optional<String> risk = quorum.findWaiverRisk();
+    confirmation.setWaiverRisk(risk.orElse(""));
+    confirmation.setDetail(
         "no answer from "
-            + survey.getUnansweredIds()
-            + (hasQuorum
+            + quorum.listUnansweredIds()
+            + (isComplete
                 ? ", which get at most " + STRAGGLER_TIMEOUT.toSeconds() + " s"
-                : ", and too few others; start them, or see 'nareva waive --help'"));
-    return hasQuorum;
+                : risk.map(", which may have the only copy of a served version, since "::concat)
+                        .orElse(", and too few others")
+                    + WAIVER_ADVICE));
+    return isComplete;
+  }
+
+  private void repeatFileCheck(FileCheck check) throws IOException, InterruptedException {
+    for (Set<String> ids = check.checkFiles(); !ids.isEmpty(); ids = check.checkFiles()) {
+      String risk = new TreeSet<>(ids) + " may have the only copy of a missing file";
+      replica.confirmation.setWaiverRisk(risk);
+      replica.confirmation.setDetail(risk + WAIVER_ADVICE);
+      Thread.sleep(FILE_RETRY_DELAY);
+    }
   }
 
   /** Reads and verifies one region's chain, and adopts the roster under which it was signed. */
@@ -162,10 +210,15 @@ public final class NationalRecovery {
       throw new IOException("region " + regionId + " states an impossible round or generation");
     }
     ChainPage.Builder answer = page.toBuilder().clearRecords();
+    answer.getControlsBuilder().clearSenderSignature();
     if (page.getStatus().getRecordCount() > 0) {
       Roster roster = ChainHeads.verifyHead(replica, page.getHead(), region);
       GenerationSignatures.verifyGeneration(
           page.getHead(), page.getStatus().getGeneration(), roster);
+      if (GenerationSignatures.hasValidSignature(
+          page.getControls(), page.getStatus().getGeneration(), roster)) {
+        answer.setControls(page.getControls());
+      }
       rostersByFile.put(page.getHead().getRoster(), roster);
       replica.config.adoptRoster(roster.toBytes(), DurableFiles::write);
       List<ByteString> records = fetchRecords(region, page, witnessed.getCount());

@@ -1,13 +1,16 @@
 package org.nareva.aggregator.recovery;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RegionWaiver;
+import org.nareva.protocol.v1.WitnessStatus;
 
 /**
  * Whether this national process knows that its group's log has every served version. That holds for
@@ -20,10 +23,16 @@ public final class TermConfirmation {
 
   private final LongSupplier currentTerm;
   private final AppliedState applied;
+  private final Map<String, WitnessStatus> witnessStatuses = new ConcurrentHashMap<>();
   private volatile long confirmedTerm;
   private volatile long recoveryTerm;
+  private boolean hasMajorityLostData;
   private volatile String detail = DEFAULT_DETAIL;
   private final Set<String> waivedIds = new HashSet<>();
+  private final Set<String> acceptedLossIds = new HashSet<>();
+
+  /** Why a waiver could lose a served version now, or empty. */
+  private volatile String waiverRisk = "";
 
   public TermConfirmation(LongSupplier currentTerm, AppliedState applied) {
     this.currentTerm = currentTerm;
@@ -50,35 +59,75 @@ public final class TermConfirmation {
   synchronized void confirmTerm(long term) {
     confirmedTerm = Math.max(confirmedTerm, term);
     recoveryTerm = 0;
-    waivedIds.clear();
+    hasMajorityLostData = false;
+    clearWaivers();
     detail = DEFAULT_DETAIL;
     applied.stateChanged.raise();
   }
 
   /** Reports that the peers did not confirm {@code term}. */
-  synchronized void recordFailedProbe(long term) {
+  synchronized void recordFailedProbe(long term, boolean hasMajorityLostData) {
+    this.hasMajorityLostData |= hasMajorityLostData && term > confirmedTerm;
     if (term > confirmedTerm && term > recoveryTerm) {
       requestRecovery(term);
     }
   }
 
+  /** Returns whether a majority has reported emptied or restored disks since the last term. */
+  synchronized boolean hasMajorityLostData() {
+    return hasMajorityLostData;
+  }
+
   synchronized void requestRecovery(long term) {
     recoveryTerm = term;
-    waivedIds.clear();
+    clearWaivers();
     applied.stateChanged.raise();
   }
 
-  /** Lets this term's recovery finish without {@code regionIds}. */
-  public synchronized void waiveRegions(Collection<String> regionIds) {
+  private void clearWaivers() {
+    waivedIds.clear();
+    acceptedLossIds.clear();
+    waiverRisk = "";
+  }
+
+  /** Lets this term's recovery finish without the nodes of {@code waiver}. */
+  public synchronized void waiveRegions(RegionWaiver waiver) {
     if (!needsRecovery()) {
       throw new RefusedException(Reason.MALFORMED, "no recovery is waiting for a region");
     }
-    waivedIds.addAll(regionIds);
+    if (waiver.getAcceptsDataLoss()) {
+      acceptedLossIds.addAll(waiver.getRegionIdsList());
+      acceptedLossIds.addAll(waiver.getReplicaIdsList());
+    } else if (!waiverRisk.isEmpty()) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "this waiver could lose a served version: %s. Start the missing nodes, or add --accept-data-loss"
+              .formatted(waiverRisk));
+    }
+    waivedIds.addAll(waiver.getRegionIdsList());
     applied.stateChanged.raise();
   }
 
   synchronized Set<String> getWaivedIds() {
     return Set.copyOf(waivedIds);
+  }
+
+  /** Returns the regions and national replicas whose data an operator accepts to lose. */
+  public synchronized Set<String> getAcceptedLossIds() {
+    return Set.copyOf(acceptedLossIds);
+  }
+
+  void recordWitnessStatus(String regionId, WitnessStatus status) {
+    witnessStatuses.put(regionId, status);
+  }
+
+  /** Returns each region's status after the last update that it stored for this process. */
+  public Map<String, WitnessStatus> getWitnessStatuses() {
+    return Map.copyOf(witnessStatuses);
+  }
+
+  void setWaiverRisk(String risk) {
+    waiverRisk = risk;
   }
 
   /** Returns what an unconfirmed replica is waiting for. */

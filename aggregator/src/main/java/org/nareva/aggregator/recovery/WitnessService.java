@@ -5,9 +5,11 @@ import static org.nareva.aggregator.rpc.MethodBinder.sendReply;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.WitnessTransitions;
 import org.nareva.aggregator.v1.WitnessCommand;
@@ -22,15 +24,23 @@ import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
 import org.nareva.protocol.v1.GenerationClaim;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.protocol.v1.WitnessStatus;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Callers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The gRPC service through which the national tier stores and reads a region's version chain. */
 public final class WitnessService extends WitnessGrpc.WitnessImplBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WitnessService.class);
+
   private final LocalReplica replica;
   private final GroupClient national;
+
+  /** The last term in which this process, as the leader, stored the whole national chain. */
+  private volatile long confirmedTerm = -1;
 
   public WitnessService(LocalReplica replica, GroupClient national) {
     this.replica = replica;
@@ -42,7 +52,16 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
     requireNationalAtLeader();
     sendReply(
         response,
-        () -> WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber()));
+        () -> {
+          // The flags must not be newer than the state.
+          long term = confirmedTerm;
+          boolean hasLostData = replica.dataLossMarker.isPresent();
+          return WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber())
+              .toBuilder()
+              .setIsConfirmed(term == replica.group.getTerm())
+              .setHasLostData(hasLostData)
+              .build();
+        });
   }
 
   @Override
@@ -66,12 +85,18 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
     sendReply(
         response,
         () -> {
+          long term = replica.group.getTerm();
           // The applied state is committed, so a repeated update needs no log entry.
           WitnessState witness = replica.getState().getWitness();
           if (!WitnessTransitions.storeChain(witness, update).equals(witness)) {
             commitUpdate(witness, update);
           }
-          return WitnessTransitions.createReply(replica.getState(), update);
+          ChainUpdateReply reply = WitnessTransitions.createReply(replica.getState(), update);
+          if (reply.getStored() && update.getHead().getIsLatest()) {
+            replica.dataLossMarker.deleteMarker();
+            confirmedTerm = term;
+          }
+          return reply;
         });
   }
 
@@ -85,6 +110,16 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
             : List.of(replica.getPayloads().put(roster.toBytes()::writeTo));
     replica.commit(
         Commands.createWitness(WitnessCommand.newBuilder().setStoreChain(update)), newFiles);
+    SignedVersion previousHead = witness.getHead().getVersion();
+    if (witness.getRecordsCount() > 0
+        && !RecordChains.containsRecord(
+            replica.getState().getWitness().getRecordsList(), previousHead.getRecord())) {
+      LOGGER.warn(
+          "a national recovery discarded this region's record of version {}, which may have been"
+              + " served if the region was waived; its SignedVersion in Base64 is {}",
+          witness.getRecordsCount() - 1,
+          Base64.getEncoder().encodeToString(previousHead.toByteArray()));
+    }
   }
 
   private static void requirePlausibleGeneration(long generation) {

@@ -39,14 +39,14 @@ public final class Witnesses {
 
   private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
 
-  /** The first repetition of an update tells the region that its head is witnessed. */
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
   /** A region that has lost its data gets the chain again within this time. */
   private static final Duration MAX_REFRESH_INTERVAL = Duration.ofMinutes(1);
 
   /** What a region must be sent again after it has changed. */
-  private record Revision(long generation, int recordCount, long roster, long controls) {}
+  private record Revision(
+      long generation, int recordCount, long witnessedCount, long roster, long controls) {}
 
   private final LocalReplica replica;
   private final RegionClients regions;
@@ -168,6 +168,7 @@ public final class Witnesses {
         var acknowledgement = new Acknowledgement(update.getGeneration(), number, rosterVersion);
         heads.putIfAbsent(acknowledgement, update.getHead());
         acknowledgements.put(regionId, acknowledgement);
+        replica.confirmation.recordWitnessStatus(regionId, reply.getStatus());
         replica.applied.stateChanged.raise();
       } else {
         number =
@@ -210,6 +211,7 @@ public final class Witnesses {
     return new Revision(
         state.getRecovery().getGeneration(),
         state.getVersionsCount(),
+        state.getRecovery().getWitnessed().getCount(),
         replica.getRoster().getVersion(),
         state.getRecovery().getControlRevision());
   }

@@ -4,9 +4,12 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.time.Duration;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.versions.ModelPublisher;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
@@ -22,6 +25,8 @@ import org.nareva.transport.Callers;
 
 /** Answers operators' commands, and requests for the roster. */
 public final class OperatorHandlers {
+  private static final Duration WITNESS_TIMEOUT = Duration.ofMillis(500);
+
   private final LocalReplica replica;
   private final Authorizer authorizer;
   private final RosterUpdates rosters;
@@ -50,12 +55,23 @@ public final class OperatorHandlers {
     if (request.hasPublishRoster()) {
       rosters.publishRoster(request.getPublishRoster());
     } else if (request.hasWaiveRegions()) {
-      replica.confirmation.waiveRegions(request.getWaiveRegions().getRegionIdsList());
+      replica.confirmation.waiveRegions(request.getWaiveRegions());
     } else {
       authorizer.requireConfirmedTerm();
       replica.commit(Commands.forRound(0).setControl(request).build());
     }
-    return ControlReply.getDefaultInstance();
+    return ControlReply.newBuilder()
+        .setIsUnwitnessed(request.getSetPaused() && !awaitWitnessedControls())
+        .build();
+  }
+
+  private boolean awaitWitnessedControls() throws InterruptedException {
+    GroupState state = replica.getState();
+    return replica.applied.stateChanged.waitUntil(
+        () ->
+            WitnessPolicy.areControlsWitnessed(
+                state, replica.getRoster(), replica.confirmation.getWitnessStatuses()),
+        WITNESS_TIMEOUT);
   }
 
   private RosterFile getRoster(RosterRequest request) {

@@ -32,7 +32,8 @@ public final class RecoveryPlanner {
    * One region's answer.
    *
    * @param page has all of the region's records that continue the group's witnessed ones, if a
-   *     national majority signed the last of them, and otherwise no record
+   *     national majority signed the last of them, and otherwise no record. Its controls have a
+   *     signature only if that is valid.
    */
   public record Answer(String regionId, ChainPage page) {
     WitnessStatus getStatus() {
@@ -89,6 +90,15 @@ public final class RecoveryPlanner {
         : quorum.isFormat2ReadQuorum(regionIds);
   }
 
+  /** Returns whether the regions that are known to have lost no record are a read quorum. */
+  static boolean hasConfirmedQuorum(GroupState state, Roster roster, Collection<Answer> answers) {
+    return hasQuorum(
+        state,
+        roster,
+        answers.stream().filter(answer -> answer.page().getIsConfirmed()).toList(),
+        Set.of());
+  }
+
   /**
    * Returns a generation above all that {@code answers} know. The clock matters only if they miss a
    * claim, after a waiver or a region's loss of data.
@@ -104,7 +114,9 @@ public final class RecoveryPlanner {
    * Returns the answer whose records the group must restore, or nothing if its own chain stands.
    *
    * <p>Chains are taken in descending order of generation, and each replaces the selected one only
-   * if it extends it. The group's own chain follows those of its last witnessed generation.
+   * if it extends it. The group's own chain follows those of its last witnessed generation. An
+   * older roster may list revoked keys, so its chain is omitted if the other answers include every
+   * served record.
    */
   public static Optional<Answer> selectChain(
       GroupState state, Roster roster, Collection<Answer> answers) {
@@ -134,7 +146,14 @@ public final class RecoveryPlanner {
         selected = candidate;
       }
     }
-    return selected.answer();
+    Optional<Answer> source = selected.answer();
+    if (source.isPresent() && source.get().getRosterVersion() < roster.getVersion()) {
+      List<Answer> others = answers.stream().filter(each -> !each.equals(source.get())).toList();
+      if (hasConfirmedQuorum(state, roster, others)) {
+        return selectChain(state, roster, others);
+      }
+    }
+    return source;
   }
 
   /**
@@ -199,13 +218,26 @@ public final class RecoveryPlanner {
         .distinct()
         .filter(roster::hasSite)
         .forEach(finish::addBarredSites);
+    // A region can forge unsigned controls, so they neither end a pause nor hide one.
+    ControlState signedControls =
+        findNewerControls(
+            state.getRecovery(),
+            answers.stream()
+                .filter(answer -> answer.page().getControls().hasSenderSignature())
+                .toList());
+    // Unless a region has the last controls, a later pause may have followed these.
+    finish.setResumesTraining(
+        signedControls.hasSenderSignature()
+            && !signedControls.getPaused()
+            && !state.getPauseCause().isEmpty()
+            && hasConfirmedQuorum(state, roster, answers));
     if (usedRound > storedRound + 1) {
       finish.setPauseCause(
           "key holders are at round %d, but no aggregator stores a round after %d; versions may be lost"
               .formatted(usedRound, storedRound));
     } else if (chain.stream().skip(baseNumber + 1L).anyMatch(RecoveryPlanner::isByOperator)) {
       finish.setPauseCause("the files of an operator's version were lost in a restore");
-    } else if (controls.getPaused()) {
+    } else if (controls.getPaused() || signedControls.getPaused()) {
       finish.setPauseCause("training was paused before the national group was restored");
     }
     return finish.build();
@@ -252,7 +284,7 @@ public final class RecoveryPlanner {
   }
 
   /** Returns whether the group has forgotten a step of its round in progress. */
-  private static boolean isRoundOutdated(GroupState state, Collection<Answer> answers) {
+  static boolean isRoundOutdated(GroupState state, Collection<Answer> answers) {
     Round round = state.getRound();
     Version latest = Rounds.getLatestVersion(state);
     if (latest.getRound() == round.getNumber()

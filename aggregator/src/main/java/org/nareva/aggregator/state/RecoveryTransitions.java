@@ -12,6 +12,7 @@ import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.Versions;
+import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.Version;
@@ -137,7 +138,12 @@ public final class RecoveryTransitions {
     requireCurrent(
         finish.getGeneration() > state.getRecovery().getGeneration(), "the recovery is outdated");
     GroupState skipped = skipForgottenRounds(state, finish.getUsedRound());
-    GroupState.Builder next = skipped.toBuilder();
+    GroupState.Builder next =
+        (finish.getResumesTraining()
+                ? OperatorTransitions.applyControl(
+                    skipped, ControlRequest.newBuilder().setSetPaused(false).build())
+                : skipped)
+            .toBuilder();
     next.getRecoveryBuilder().setGeneration(finish.getGeneration()).setInProgress(false);
     if (!finish.getRestoredVersion().isEmpty()) {
       // No operator signs this record, so it must not discard a model that the group has.
@@ -151,7 +157,7 @@ public final class RecoveryTransitions {
       next.addVersions(finish.getRestoredVersion());
     }
     next.getRecoveryBuilder().setAdoptedCount(next.getVersionsCount());
-    if (state.getPauseCause().isEmpty()) {
+    if (next.getPauseCause().isEmpty()) {
       next.setPauseCause(finish.getPauseCause());
     }
     finish.getBarredSitesList().stream()

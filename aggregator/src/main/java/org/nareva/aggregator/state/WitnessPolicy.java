@@ -125,6 +125,20 @@ public final class WitnessPolicy {
         .formatted(Math.max(0, state.getRecovery().getAdoptedCount() - 1));
   }
 
+  /** Returns whether a write quorum stores the controls of {@code state}, or later ones. */
+  public static boolean areControlsWitnessed(
+      GroupState state, Roster roster, Map<String, WitnessStatus> statuses) {
+    RecoveryState recovery = state.getRecovery();
+    return WitnessQuorum.create(state, roster)
+        .isWriteQuorum(
+            Maps.filterValues(
+                    statuses,
+                    status ->
+                        status.getGeneration() == recovery.getGeneration()
+                            && status.getControlRevision() >= recovery.getControlRevision())
+                .keySet());
+  }
+
   public static boolean isWitnessed(GroupState state, long number) {
     return number < state.getRecovery().getWitnessed().getCount();
   }

@@ -118,6 +118,7 @@ public final class WitnessTransitions {
         .setGeneration(witness.getGeneration())
         .setRecordCount(witness.getRecordsCount())
         .setWitnessedCount(witness.getWitnessedCount())
+        .setControlRevision(witness.getControls().getRevision())
         .setRound(round.getNumber())
         .setHasSpec(!round.getSpec().isEmpty())
         .setDeliveredSummary(round.getPhase() == Phase.PHASE_ENDED && !round.hasRefusal())

@@ -29,7 +29,8 @@ import org.nareva.storage.ExponentialBackoff;
 
 /**
  * The end of a national replica's repair path. A file that no peer supplies is derived, or fetched
- * from a region. The leader records the versions for which all three fail. Thread-safe.
+ * from a region. The leader records a version as lost once every peer and region has denied having
+ * one of its files. Thread-safe.
  */
 public final class FileRepair implements AutoCloseable {
   private static final Duration MIN_RETRY_DELAY = Duration.ofSeconds(5);
@@ -51,33 +52,44 @@ public final class FileRepair implements AutoCloseable {
   /**
    * Commits which versions have their files, as a step of a recovery. A backup may lack the files
    * of any version that its log has.
+   *
+   * @return the nodes that may have a missing file. Unless there is none, the check is incomplete.
    */
-  public void checkVersions() throws IOException, InterruptedException {
+  public Set<String> checkVersions() throws IOException, InterruptedException {
     regionalCopies.discardListings();
     Set<Long> lostNumbers = new HashSet<>();
     replica
         .getState()
         .getVersionsList()
         .forEach(record -> lostNumbers.addAll(Rounds.parseVersion(record).getLostVersionsList()));
+    lostNumbers.retainAll(Set.copyOf(replica.getState().getRecovery().getMissingVersionsList()));
     // Ascending, since a derivation needs the previous version.
     for (int number = 0; number < replica.getState().getVersionsCount(); number++) {
-      if (!lostNumbers.contains((long) number)
-          || RecoveryTransitions.hasFiles(replica.getState(), number)) {
-        replica.confirmation.setDetail("checking the files of version " + number);
-        checkVersion(number);
+      if (!lostNumbers.contains((long) number) && !repairVersion(number).isEmpty()) {
+        return recordLosses();
       }
     }
+    return Set.of();
   }
 
-  /** Refuses the round in progress if no replica has one of its accepted summaries. */
-  public void checkRound() throws IOException, InterruptedException {
+  /**
+   * Refuses the round in progress if no replica has one of its accepted summaries.
+   *
+   * @return the peers that may have a missing summary, in which case nothing is decided
+   */
+  public Set<String> checkRound() throws IOException, InterruptedException {
     Round round = replica.getRound();
-    if (Rounds.isInProgress(round)
-        && !tryObtainFiles(listPayloads(Derivations.getAcceptedSummaries(round)))) {
+    if (!Rounds.isInProgress(round)) {
+      return Set.of();
+    }
+    List<BlobRef> absentFiles = obtainFiles(listPayloads(Derivations.getAcceptedSummaries(round)));
+    Set<String> holderIds = findPossibleHolders(absentFiles, /* includesRegions= */ false);
+    if (!absentFiles.isEmpty() && holderIds.isEmpty()) {
       replica.commit(
           Commands.createRefusal(
               round.getNumber(), Reason.ROUND_CLOSED, "a summary was lost in a restore"));
     }
+    return holderIds;
   }
 
   @Override
@@ -101,7 +113,36 @@ public final class FileRepair implements AutoCloseable {
     }
   }
 
-  private void checkVersion(int number) throws IOException, InterruptedException {
+  /** Includes the versions that were lost before: a later one may follow from their other files. */
+  private Set<String> recordLosses() throws IOException, InterruptedException {
+    for (int number = 0; number < replica.getState().getVersionsCount(); number++) {
+      List<BlobRef> absentFiles = repairVersion(number);
+      Set<String> holderIds = findPossibleHolders(absentFiles, /* includesRegions= */ true);
+      if (!holderIds.isEmpty()) {
+        return holderIds;
+      }
+      if (!absentFiles.isEmpty() && RecoveryTransitions.hasFiles(replica.getState(), number)) {
+        replica.commit(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(number)));
+      }
+    }
+    return Set.of();
+  }
+
+  private Set<String> findPossibleHolders(List<BlobRef> files, boolean includesRegions)
+      throws IOException, InterruptedException {
+    Set<String> holderIds = new HashSet<>();
+    for (BlobRef file : files) {
+      holderIds.addAll(replica.getPayloads().findPossibleHolders(Blobs.toId(file)));
+      if (includesRegions) {
+        holderIds.addAll(regionalCopies.findPossibleHolders(file));
+      }
+    }
+    holderIds.removeAll(replica.confirmation.getAcceptedLossIds());
+    return holderIds;
+  }
+
+  /** Returns the files of version {@code number} that this replica could not obtain. */
+  private List<BlobRef> repairVersion(int number) throws IOException, InterruptedException {
     GroupState state = replica.getState();
     List<BlobRef> files = new ArrayList<>(StoredFiles.listVersionFiles(state, number));
     if (StoredFiles.isDiscardable(state, number)) {
@@ -110,27 +151,28 @@ public final class FileRepair implements AutoCloseable {
           .filter(pending -> pending.getNumber() == number)
           .forEach(pending -> files.addAll(listPayloads(pending.getSummariesList())));
     }
-    boolean hasFiles = tryObtainFiles(files);
-    if (hasFiles && !RecoveryTransitions.hasFiles(state, number)) {
+    List<BlobRef> absentFiles = obtainFiles(files);
+    if (absentFiles.isEmpty() && !RecoveryTransitions.hasFiles(state, number)) {
       replica.commit(
           Commands.createRecovery(RecoveryCommand.newBuilder().setRestoreFiles(number)),
           files.stream().map(Blobs::toId).toList());
-    } else if (!hasFiles && RecoveryTransitions.hasFiles(state, number)) {
-      replica.commit(Commands.createRecovery(RecoveryCommand.newBuilder().setLoseFiles(number)));
     }
+    return absentFiles;
   }
 
-  private boolean tryObtainFiles(List<BlobRef> files) throws IOException {
-    try {
-      for (BlobRef file : files) {
+  /** Tries each of {@code files}, and returns those that are still absent. */
+  private List<BlobRef> obtainFiles(List<BlobRef> files) throws IOException {
+    List<BlobRef> absentFiles = new ArrayList<>();
+    for (BlobRef file : files) {
+      try {
         if (!replica.getPayloads().contains(Blobs.toId(file))) {
           var _ = replica.getPayloads().getFile(Blobs.toId(file));
         }
+      } catch (NoSuchFileException _) {
+        absentFiles.add(file);
       }
-      return true;
-    } catch (NoSuchFileException _) {
-      return false;
     }
+    return absentFiles;
   }
 
   private static List<BlobRef> listPayloads(List<Summary> summaries) {
@@ -144,6 +186,10 @@ public final class FileRepair implements AutoCloseable {
       while (true) {
         backoff.sleep();
         GroupState state = replica.getState();
+        if (state.getRecovery().getMissingVersionsCount() == 0) {
+          backoff.reset();
+          continue;
+        }
         // RollbackGuard would refuse to sign the record of a loss that has ended.
         if (replica.group.isLeader()
             && !state.getRecovery().getInProgress()
@@ -160,7 +206,7 @@ public final class FileRepair implements AutoCloseable {
     regionalCopies.discardListings();
     try {
       for (long number : numbers) {
-        checkVersion((int) number);
+        var _ = repairVersion((int) number);
       }
     } catch (IOException | RefusedException e) {
       replica.listener.accept(new AggregatorEvent.StepFailed("RecoverFile", e));

@@ -2,11 +2,13 @@ package org.nareva.aggregator.versions;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,6 +24,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.storage.TaskFailures;
 
 /** Fetches the files that regions have copied, for a national replica. Thread-safe. */
 final class RegionalCopies {
@@ -33,7 +36,7 @@ final class RegionalCopies {
 
   private final LocalReplica replica;
   private final RegionClients regions;
-  private final Cache<String, CompletableFuture<Set<BlobRef>>> listings =
+  private final Cache<String, CompletableFuture<Optional<Set<BlobRef>>>> listings =
       CacheBuilder.newBuilder().expireAfterWrite(LISTING_VALIDITY).build();
 
   RegionalCopies(LocalReplica replica, RegionClients regions) {
@@ -51,16 +54,10 @@ final class RegionalCopies {
     List<String> regionIds = replica.getRoster().getRegionIds();
     for (String id : regionIds) {
       var _ =
-          listings
-              .asMap()
-              .computeIfAbsent(
-                  id,
-                  _ ->
-                      CompletableFuture.supplyAsync(
-                          () -> listFiles(id), Thread::startVirtualThread))
+          getListing(id)
               .thenAccept(
-                  files ->
-                      holderIds.add(files.contains(file) ? Optional.of(id) : Optional.empty()));
+                  listing ->
+                      holderIds.add(listing.filter(files -> files.contains(file)).map(_ -> id)));
     }
     for (int index = 0; index < regionIds.size(); index++) {
       Optional<String> holderId = holderIds.take();
@@ -70,16 +67,41 @@ final class RegionalCopies {
     }
   }
 
-  private Set<BlobRef> listFiles(String regionId) {
+  /** Returns the regions that list {@code file}, or have not sent their listing. */
+  List<String> findPossibleHolders(BlobRef file) throws IOException, InterruptedException {
+    List<String> holderIds = new ArrayList<>();
+    for (var entry : Maps.toMap(replica.getRoster().getRegionIds(), this::getListing).entrySet()) {
+      if (TaskFailures.awaitResult(entry.getValue())
+          .map(files -> files.contains(file))
+          .orElse(true)) {
+        holderIds.add(entry.getKey());
+      }
+    }
+    return holderIds;
+  }
+
+  private CompletableFuture<Optional<Set<BlobRef>>> getListing(String regionId) {
+    return listings
+        .asMap()
+        .computeIfAbsent(
+            regionId,
+            _ ->
+                CompletableFuture.supplyAsync(
+                    () -> listFiles(regionId), Thread::startVirtualThread));
+  }
+
+  /** Returns empty if the region does not answer. */
+  private Optional<Set<BlobRef>> listFiles(String regionId) {
     ChainPageRequest request = ChainPageRequest.newBuilder().setFirstNumber(Long.MAX_VALUE).build();
     try {
-      return Set.copyOf(
-          regions
-              .getClient(regionId)
-              .callLeader(WitnessGrpc.getReadChainMethod(), request, LISTING_TIMEOUT)
-              .getFilesList());
+      return Optional.of(
+          Set.copyOf(
+              regions
+                  .getClient(regionId)
+                  .callLeader(WitnessGrpc.getReadChainMethod(), request, LISTING_TIMEOUT)
+                  .getFilesList()));
     } catch (InterruptedException | RuntimeException _) {
-      return Set.of();
+      return Optional.empty();
     }
   }
 
@@ -89,7 +111,12 @@ final class RegionalCopies {
           .equals(replica.getPayloads().put(output -> downloadFile(regionId, file, output)));
     } catch (UnavailableException | RefusedException e) {
       replica.listener.accept(new AggregatorEvent.StepFailed("RecoverFile", e));
-      listings.invalidate(regionId);
+      if (e instanceof UnavailableException) {
+        // Each further file would wait for the same timeout.
+        listings.put(regionId, CompletableFuture.completedFuture(Optional.empty()));
+      } else {
+        listings.invalidate(regionId);
+      }
       return false;
     }
   }

@@ -135,6 +135,23 @@ class RecoveryPlannerTest {
   }
 
   @Test
+  void onlySignedControlsOfConfirmedRegionsEndThePauseOfABackup() {
+    group.apply(Commands.forRound(0).setControl(ControlRequest.newBuilder().setSetPaused(true)));
+    ChainPage.Builder page = ChainPage.newBuilder().setIsConfirmed(true);
+    page.getStatusBuilder().setGeneration(1);
+    assertThat(planFinishWithEveryRegion(page).getResumesTraining()).isFalse();
+
+    page.getControlsBuilder().getSenderSignatureBuilder().setReplicaId("national-0");
+    assertThat(planFinishWithEveryRegion(page.setIsConfirmed(false)).getResumesTraining())
+        .isFalse();
+
+    applyRecovery(
+        RecoveryCommand.newBuilder()
+            .setFinish(planFinishWithEveryRegion(page.setIsConfirmed(true))));
+    assertThat(group.state.getPauseCause()).isEmpty();
+  }
+
+  @Test
   void longChainIsStoredAndRestoredInPages() {
     List<ByteString> chain = TestChains.createChain(5000, 1);
     WitnessState witness = WitnessState.getDefaultInstance();
@@ -184,6 +201,12 @@ class RecoveryPlannerTest {
 
     assertThatThrownBy(() -> applyRecovery(RecoveryCommand.newBuilder().setRestoreRecords(restore)))
         .hasMessageContaining("outdated roster");
+  }
+
+  private FinishRecovery planFinishWithEveryRegion(ChainPage.Builder page) {
+    List<Answer> answers =
+        roster.getRegionIds().stream().map(id -> new Answer(id, page.build())).toList();
+    return RecoveryPlanner.planFinish(group.state, roster, 2, answers, List.of());
   }
 
   private void restoreRecords(List<ByteString> records) {

@@ -96,8 +96,15 @@ class IncompleteBackupTest {
   void lostVersionIsRecordedAndReturnsWithItsFiles() throws Exception {
     Version version = trainVersion();
     federation.isMethodBlocked = "Download"::equals;
-
     restartWithoutFiles();
+
+    federation.awaitLeaderStatus(
+        status -> status.getRecoveryProgress().contains("[region-0] may have the only copy"));
+    Path operator = federation.directory.path();
+    assertThat(CommandResult.runCommand("waive", operator, "region-0").err())
+        .contains("--accept-data-loss");
+    Consortium.runSuccessfully(
+        "waive", operator, "region-0", "--accept-data-loss", "--timeout=120");
 
     assertThat(federation.getLatestVersion().getLostVersionsList()).containsExactly(1L);
     assertThat(fetchWeights().statusCode()).isEqualTo(404);

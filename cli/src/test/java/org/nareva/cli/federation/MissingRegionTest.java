@@ -66,7 +66,10 @@ class MissingRegionTest {
       // A restarted group cannot know that it has not served version 1.
       restartNodes(federation, NATIONAL_ID);
       awaitStatus(federation, "no answer from [region-1, region-2]");
-      runSuccessfully("waive", federation.directory.path(), "region-1", "region-2");
+      CommandResult waiver =
+          runCommand("waive", federation.directory.path(), "region-1", "region-2");
+      assertThat(waiver.status()).isEqualTo(1);
+      assertThat(waiver.err()).contains("the latest version is not served");
       awaitStatus(federation, "version 1 is not yet signed and stored");
       assertNotServing(federation);
 

@@ -23,9 +23,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.recovery.GenerationSignatures;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.cli.CommandResult;
@@ -43,6 +45,7 @@ import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ControlRequest;
@@ -191,7 +194,7 @@ class NationalRestoreTest {
     assertThat(readChain()).hasSize(1);
     for (String id : restoredIds) {
       federation.stopNode(id);
-      backUpData(id);
+      runSuccessfully("backup", federation.directory.getNodeFile(id), directory.resolve(id));
     }
     startNodes(restoredIds);
     publishModel(1);
@@ -201,15 +204,59 @@ class NationalRestoreTest {
     federation.stopNode(currentId);
     for (String id : restoredIds) {
       federation.stopNode(id);
-      restoreData(id);
+      DurableFiles.deleteRecursively(getDataDirectory(id));
+      runSuccessfully("restore", federation.directory.getNodeFile(id), directory.resolve(id));
     }
     startNodes(restoredIds);
     waitUntil(() -> runStatus().contains("no answer from [region-2]"));
+    // The call to the silent region fails after the 30 s that follow a majority's answers.
+    var failedCalls = new CountDownLatch(1);
+    federation.aggregatorListener =
+        (_, event) -> {
+          if (event instanceof AggregatorEvent.StepFailed(String step, _)
+              && step.equals("ReadChain")) {
+            failedCalls.countDown();
+          }
+        };
+    waitUntil(
+        () -> {
+          assertThat(fetchResource(NATIONAL_ID, "latest").statusCode()).isEqualTo(503);
+          return failedCalls.getCount() == 0;
+        });
+    assertThat(CommandResult.runCommand("waive", federation.directory.path(), "region-2").err())
+        .contains("could lose a served version");
     assertThat(fetchResource(NATIONAL_ID, "latest").statusCode()).isEqualTo(503);
 
     startNodes(currentId);
 
     assertThat(readChain()).isEqualTo(served);
+  }
+
+  @Test
+  void pauseIsConfirmedOnlyOnceItSurvivesARestore() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0");
+    assertThat(readChain()).hasSize(1);
+    stopNationalGroup();
+    backUpData(NATIONAL_ID);
+    startNationalGroup();
+    federation.resumeTraining();
+    Path operator = federation.directory.path();
+    waitUntil(() -> !readRegion("region-0").getControls().getPaused());
+
+    restoreNationalGroup();
+    assertThat(readChain()).hasSize(1);
+    assertThat(federation.awaitRoundEnd(0).getPaused()).isFalse();
+
+    federation.stopNode("region-0-replica-0");
+    CommandResult pause = CommandResult.runCommand("pause", operator, "--timeout=5");
+    assertThat(pause.status()).isEqualTo(1);
+    startNodes("region-0-replica-0");
+    runSuccessfully("pause", operator, "--timeout=120");
+
+    restoreNationalGroup();
+    assertThat(readChain()).hasSize(1);
+    assertThat(federation.awaitRoundEnd(0).getPaused()).isTrue();
   }
 
   @Test
@@ -433,16 +480,18 @@ class NationalRestoreTest {
         () -> {
           List<BlobRef> files = new ArrayList<>();
           for (String regionId : regionIds) {
-            files.addAll(
-                callRegion(
-                        federation.directory.loadNode(NATIONAL_ID),
-                        regionId,
-                        WitnessGrpc.getReadChainMethod(),
-                        ChainPageRequest.getDefaultInstance())
-                    .getFilesList());
+            files.addAll(readRegion(regionId).getFilesList());
           }
           return files.containsAll(expectedFiles);
         });
+  }
+
+  private ChainPage readRegion(String regionId) throws InterruptedException {
+    return callRegion(
+        federation.directory.loadNode(NATIONAL_ID),
+        regionId,
+        WitnessGrpc.getReadChainMethod(),
+        ChainPageRequest.getDefaultInstance());
   }
 
   /** Returns every record up to the first latest one that is served. */
