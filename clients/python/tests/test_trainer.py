@@ -207,7 +207,7 @@ def test_read_patients_names_a_missing_id_column(tmp_path: Path) -> None:
     records = tmp_path / "records.csv"
     records.write_text("mrn;value\n1;2\n")
     with pytest.raises(ValueError, match="split at ',', has no column 'mrn'"):
-        nareva.read_patients(records, "mrn")
+        nareva.read_patients(records, "mrn", delimiter=",")
     assert nareva.read_patients(records, "mrn", delimiter=";") == [[{"mrn": "1", "value": "2"}]]
 
 

@@ -1,9 +1,8 @@
 """Trainers for the patient unit: one clipped update for each patient, summed."""
 
 import copy
-import csv
 import os
-import re
+import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
@@ -13,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 from safetensors.numpy import save_file
 
+from nareva._records import read_patient_rows
 from nareva._tensors import convert_tensor
 from nareva.trainer import TrainingTask, get_variable, load_task
 
@@ -26,10 +26,7 @@ _MAX_SUM_NORM = 2**16
 _CLIP_FRACTION = 0.99
 # Adding this many terms in float64 errs by at most 2**-14 clip norms.
 _MAX_PATIENT_COUNT = 2**20
-
-# A missing value, a spreadsheet's error, or a number that a spreadsheet has rounded.
-_INVALID_ID = re.compile(r"[.?]?|#?n/?a|<na>|nan|null|\\n|#+|#.+[!?]|\d([.,]\d+)?e\+\d+")
-_WHOLE_NUMBER = re.compile(r"(\d+)(\.0*)?")
+_MAX_LOGGED_ROW_COUNT = 10
 
 
 def run_patient_trainer(
@@ -65,29 +62,22 @@ def run_patient_trainer(
 
 
 def read_patients(
-    path: str | os.PathLike[str], id_column: str, *, delimiter: str = ","
+    path: str | os.PathLike[str], id_column: str, *, delimiter: str | None = None
 ) -> list[list[dict[str, str]]]:
-    """Return each patient's rows from a UTF-8 CSV file whose first line is the header.
+    """Return each patient's rows from a CSV file, which is read as the built-in trainer reads it.
 
-    Each line is parsed separately, so that a quote cannot affect another patient's rows. Ids are
-    compared without case, surrounding spaces and a number's leading zeros. A line with the wrong
-    number of cells, or whose id is missing or rounded as in 1.23E+11, is omitted.
+    The header is the first row that names id_column. It determines the quoting, and the delimiter
+    if that is None. A row of totals, a malformed row, and a row whose id is missing or rounded as
+    in 1.23E+11 are omitted, and logged to standard error.
     """
     rows_by_id: dict[str, list[dict[str, str]]] = {}
-    with Path(path).open(encoding="utf-8-sig", errors="replace") as file:
-        header = next(csv.reader([file.readline()], delimiter=delimiter))
-        if id_column not in header:
-            raise ValueError(
-                f"line 1 of {path}, split at {delimiter!r}, has no column {id_column!r}"
-            )
-        for line in file:
-            try:
-                cells = next(csv.reader([line], delimiter=delimiter, strict=True))
-                row = dict(zip(header, cells, strict=True))
-            except (csv.Error, ValueError):
-                continue
-            if patient_id := _normalize_id(row[id_column]):
-                rows_by_id.setdefault(patient_id, []).append(row)
+    errors: list[str] = []
+    for patient_id, row in read_patient_rows(Path(path), id_column, delimiter, errors):
+        rows_by_id.setdefault(patient_id, []).append(row)
+    if errors:
+        # A warning could be configured to raise, and no row may make the trainer fail.
+        examples = "; ".join(errors[:_MAX_LOGGED_ROW_COUNT])
+        sys.stderr.write(f"{path}: skipped {len(errors)} rows: {examples}\n")
     return list(rows_by_id.values())
 
 
@@ -115,14 +105,6 @@ def compute_patient_updates(
             for name, parameter in network.named_parameters()
             if parameter.grad is not None
         }
-
-
-def _normalize_id(cell: str) -> str | None:
-    """Return the canonical spelling of a patient id, or None if cell holds no valid id."""
-    text = cell.strip().lower()
-    if number := _WHOLE_NUMBER.fullmatch(text):
-        return number[1].lstrip("0") or "0"
-    return None if _INVALID_ID.fullmatch(text) else text
 
 
 def _merge_tied_tensors(

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.nareva.model.SkippedRow.Kind;
 
 /**
  * Recognizes the rows that reports add to a table: totals, units and notes. Each decision uses one
@@ -17,14 +19,27 @@ final class AnnotationDetector {
   private static final Pattern ALL_CATEGORIES =
       Pattern.compile(TOTALS_WORDS + "|\\(?all\\)?", Pattern.CASE_INSENSITIVE);
 
-  /** Only for a row without categories, since one could be "Average" or "Total hip replacement". */
+  private static final String SUMMARY_WORDS =
+      "(?:" + TOTALS_WORDS + "|average|avg|mean|median|count|overall|all)\\b";
+
+  /** Only for a row without categories, since one could be "Average". */
   private static final Pattern SUMMARY_CAPTION =
       Pattern.compile(
-          "(?:"
-              + TOTALS_WORDS
-              + "|average|avg|mean|median|count|overall|all)\\b\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?"
-              + "|(?:min|minimum|max|maximum|std|stdev)[.:]?",
+          SUMMARY_WORDS
+              + "(?: (?:of|for|per|across|patients|records|rows|"
+              + SUMMARY_WORDS
+              + ")\\b.*| ?[:(.=].*)?|(?:min|minimum|max|maximum|std|stdev)[.:]?",
           Pattern.CASE_INSENSITIVE);
+
+  /** Matches "Total charges" and "North total", but also "Total hip replacement". */
+  private static final Pattern POSSIBLE_CAPTION =
+      Pattern.compile(
+          SUMMARY_WORDS + "\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?", Pattern.CASE_INSENSITIVE);
+
+  private static final String TOTALS = "a row of totals";
+  private static final String POSSIBLE_TOTALS =
+      "the row starts like a row of totals; if it is a record, put an identifier in the first"
+          + " column";
 
   private static final Pattern SENTENCE = Pattern.compile(": | \\S++ ");
   private static final String PLACEHOLDER_CHARACTERS = "-–—=[]() \t";
@@ -38,10 +53,16 @@ final class AnnotationDetector {
   private final int firstNamedField;
   private final Set<Integer> textFields;
   private final Set<Integer> numericFields;
+  private final int labelField;
   private final boolean hasIdentifierColumn;
 
-  /** The sets hold the field indices of the schema's categories and code lists, and numbers. */
-  AnnotationDetector(List<String> header, Set<Integer> textFields, Set<Integer> numericFields) {
+  /**
+   * The sets hold the field indices of the schema's categories and code lists, and numbers. {@code
+   * labelField} is -1 if the header has no label.
+   */
+  AnnotationDetector(
+      List<String> header, Set<Integer> textFields, Set<Integer> numericFields, int labelField) {
+    this.labelField = labelField;
     firstNamedField = (int) header.stream().takeWhile(String::isBlank).count();
     this.textFields = textFields;
     this.numericFields = numericFields;
@@ -49,8 +70,20 @@ final class AnnotationDetector {
         !textFields.contains(firstNamedField) && !numericFields.contains(firstNamedField);
   }
 
+  /** Returns nothing for a record. A row that may be either is invalid, so that it is listed. */
+  Optional<SkippedRow> checkRow(long line, List<String> fields) {
+    return findAnnotation(fields)
+        .map(
+            detail ->
+                new SkippedRow(
+                    line,
+                    detail.equals(POSSIBLE_TOTALS) ? Kind.INVALID : Kind.ANNOTATION,
+                    null,
+                    detail));
+  }
+
   /** Returns what a row is, unless it is a record. */
-  Optional<String> findAnnotation(List<String> fields) {
+  private Optional<String> findAnnotation(List<String> fields) {
     int numberCount = 0;
     int wordCount = 0;
     int firstWordIndex = -1;
@@ -83,15 +116,18 @@ final class AnnotationDetector {
               && firstValueIndex > firstNamedField
               && textFeatureCount == 0
               && !textFields.isEmpty();
-      return isTotals ? Optional.of("a row of totals") : Optional.empty();
+      return isTotals ? Optional.of(TOTALS) : Optional.empty();
     }
     if (firstWordIndex == firstValueIndex) {
       String caption = fields.get(firstWordIndex).strip();
-      if (hasTotalsCaption(fields, firstWordIndex)
-          || (wordCount == 1
-              && textFeatureCount == 0
-              && SUMMARY_CAPTION.matcher(caption).matches())) {
-        return Optional.of("a row of totals");
+      if (hasTotalsCaption(fields, firstWordIndex)) {
+        return Optional.of(TOTALS);
+      }
+      if (wordCount == 1 && textFeatureCount == 0) {
+        Optional<String> summary = findSummary(fields, firstWordIndex);
+        if (summary.isPresent()) {
+          return summary;
+        }
       }
       boolean mayBeCategory = textFields.contains(firstWordIndex);
       if (wordCount == 1
@@ -104,6 +140,27 @@ final class AnnotationDetector {
     return numberCount == 0 && isUnitsRow(fields, wordCount)
         ? Optional.of("a row of units")
         : Optional.empty();
+  }
+
+  /** Classifies a row whose only word is at {@code captionIndex}, and which has no category. */
+  private Optional<String> findSummary(List<String> fields, int captionIndex) {
+    String caption = fields.get(captionIndex).strip();
+    if (SUMMARY_CAPTION.matcher(caption).matches()) {
+      return Optional.of(resemblesRecord(fields, captionIndex) ? POSSIBLE_TOTALS : TOTALS);
+    }
+    return POSSIBLE_CAPTION.matcher(caption).matches() && !resemblesRecord(fields, captionIndex)
+        ? Optional.of(POSSIBLE_TOTALS)
+        : Optional.empty();
+  }
+
+  /**
+   * Returns whether the schema expects no category, and an unused column may hold an identifier.
+   */
+  private boolean resemblesRecord(List<String> fields, int captionIndex) {
+    return textFields.isEmpty()
+        && IntStream.range(captionIndex + 1, fields.size())
+            .filter(index -> index != labelField && !numericFields.contains(index))
+            .anyMatch(index -> isNumber(fields.get(index)));
   }
 
   /** A caption that replaces the identifier may be followed by the categories of its group. */

@@ -98,8 +98,8 @@ public final class CsvRecords implements RecordSource {
   }
 
   /**
-   * Passes each valid line, in order, with its normalized patient id. Each result depends on that
-   * line and the header only.
+   * Passes each valid row, in order, with its normalized patient id. Each result depends on that
+   * row and the header only.
    *
    * @throws InvalidRecordsException only if the header is wrong
    */

@@ -26,7 +26,11 @@ final class PatientGrouper {
 
   private static final long PARTITION_SIZE = 32 << 20;
   private static final int KEY_LENGTH = 4;
-  private static final Pattern ROUNDED_NUMBER = Pattern.compile("\\d(?:[.,]\\d++)?e\\+\\d++");
+
+  /** A placeholder, or a number that a spreadsheet has rounded. Patients would share either. */
+  private static final Pattern INVALID_ID =
+      Pattern.compile("[^\\p{L}\\p{N}]*+|na|none|\\d(?:[.,]\\d++)?e\\+\\d++");
+
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
   /**
@@ -80,7 +84,7 @@ final class PatientGrouper {
   /** Ignores case, surrounding white space and a number's leading zeros. */
   static String normalizeId(String cell) throws InvalidCellException {
     String id = ID_ENCODING.normalizeCategory(cell);
-    if (id.isEmpty() || ROUNDED_NUMBER.matcher(id).matches()) {
+    if (INVALID_ID.matcher(id).matches()) {
       throw new InvalidCellException(
           "the patient id is missing, or a spreadsheet has rounded it as in 1.23E+11");
     }

@@ -279,6 +279,43 @@ class CsvRecordsTest {
     assertThat(summary.getInvalidRowCount()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ':',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id,note,x/1,a,1/2,"b,2/3,c,3/4,d",4/5,e,5       : 2=1 3= 4= 5= 6=5
+          id,note,x/1,a,1/2,"b, c,2/3,d",3                : 2=1 3= 4=
+          id|note|x/1|a|1/2|"b|2/3|c|3/4|d"|4/5|e|5       : 2=1 3= 4=3 5=4 6=5
+          id|note|x/1|"a/b|c"|1/2|d|2                     : 2=1 4=2
+          id,x,note/1,1,"a/b"/2,2,c                       : 2=1 4=2
+          "id",note,x/1,"a,2/3,b",1/2,c,2                 : 2=1 4=2
+          id,x,readmitted/1,1,/9,2,2,                     : 2=1 3=
+          a,id,x/Total hip replacement,1,1/Gastrectomy total,2,2/ALL induction,3,3 : 2=1 3=2 4=3
+          a,id,x/b,1,1/Max,2,2/North total,,3/Total,,3/Mean,,2 : 2=1 3= 4=
+          """)
+  void eachPatientHasItsOwnCellsOrAnError(String text, String expected) throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), text.replace('/', '\n'));
+    RecordSchema schema = RecordSchema.create("readmitted", null, null, null, List.of("x"), null);
+    List<String> valuesByLine = new ArrayList<>();
+
+    CsvRecords.createUnlabelled(file, schema, DIMENSION)
+        .readRows(
+            List.of("id"),
+            row -> {
+              assertThat(row.featureCells()).isEqualTo(row.extraCells());
+              valuesByLine.add(row.record().getPosition() + "=" + row.featureCells().getFirst());
+            },
+            (row, _) -> {
+              if (row.kind() != SkippedRow.Kind.ANNOTATION) {
+                valuesByLine.add(row.line() + "=");
+              }
+            });
+
+    assertThat(String.join(" ", valuesByLine)).isEqualTo(expected);
+  }
+
   @Test
   void encodedRecordsEqualTheFileAndOutliveIt() throws IOException {
     CsvRecords records = writeFile(CLEAN.repeat(2_000));

@@ -1,0 +1,212 @@
+"""The rows of a CSV file, by the rules of the Java classes CsvHeader and CsvRowReader.
+
+The csv module does not suffice: at its field size limit it resumes inside the quoted cell, whose
+remaining lines would become other patients' rows.
+"""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from nareva._cells import normalize_column_name, normalize_id
+
+_SEPARATORS = ",;\t|"
+# UTF-32LE precedes UTF-16LE, whose byte order mark is a prefix of its own.
+_ENCODINGS = ("utf-32-le", "utf-32-be", "utf-16-le", "utf-16-be")
+_MAX_HEADER_ROW = 100
+_MAX_ROW_LENGTH = 2**20
+_MAX_CELL_LENGTH = 2**17
+_LINE_BREAK = re.compile(r"\r\n?|\n")
+_TOTALS_WORDS = r"(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal"
+_TOTALS_CAPTION = re.compile(rf"(?!sum$)(?:{_TOTALS_WORDS})(?: ?[:(.].*)?", re.IGNORECASE)
+_SUMMARY_CAPTION = re.compile(
+    rf"\(?(?:{_TOTALS_WORDS}|average|avg|mean|median|count|overall|all|min|minimum|max|maximum"
+    r"|std|stdev)(?: ?[:().].*)?",
+    re.IGNORECASE,
+)
+
+
+@dataclass(frozen=True)
+class _Row:
+    """A row without a syntax error. end is the offset of its final line break."""
+
+    cells: list[str]
+    end: int
+    has_quoted_cell: bool
+
+    def count_used_cells(self) -> int:
+        """Return the cell count without the empty cells that spreadsheets append."""
+        return max((index for index, cell in enumerate(self.cells, 1) if cell.strip()), default=0)
+
+
+class _Scanner:
+    """Splits text into the rows of RFC 4180. A quote inside an unquoted cell is text."""
+
+    def __init__(self, text: str, separator: str) -> None:
+        self.text = text
+        self.separator = separator
+        delimiters = re.escape(separator) + r"\r\n"
+        padding = rf"[^{delimiters}!-\U0010ffff]*"
+        self._opening_quote = re.compile(rf'{padding}"')
+        self._closing_quote = re.compile(rf'"{padding}(?![^{delimiters}])')
+        self._delimiter = re.compile(f"[{delimiters}]")
+
+    def find_next_line(self, offset: int) -> int:
+        """Return the offset after the first line break from offset on."""
+        line_break = _LINE_BREAK.search(self.text, offset)
+        return line_break.end() if line_break else len(self.text)
+
+    def find_closing_quote(self, offset: int, limit: int) -> re.Match[str] | None:
+        """Match the quote before limit that ends a cell whose text continues at offset."""
+        while (offset := self.text.find('"', offset, limit)) >= 0:
+            if not self.text.startswith('""', offset):
+                return self._closing_quote.match(self.text, offset)
+            offset += 2
+        return None
+
+    def read_row(self, offset: int, multiline_cell_count: int) -> _Row | None:
+        """Return None for a syntax error, or a line break after multiline_cell_count cells."""
+        cells: list[str] = []
+        has_quoted_cell = False
+        limit = len(self.text)
+        while True:
+            if len(cells) == multiline_cell_count:
+                limit = self.find_next_line(offset)
+            if opening := self._opening_quote.match(self.text, offset):
+                closing = self.find_closing_quote(opening.end(), limit)
+                if not closing:
+                    return None
+                cells.append(self.text[opening.end() : closing.start()].replace('""', '"'))
+                has_quoted_cell = True
+                end = closing.end()
+            else:
+                delimiter = self._delimiter.search(self.text, offset)
+                end = delimiter.start() if delimiter else len(self.text)
+                cells.append(self.text[offset:end])
+            if not self.text.startswith(self.separator, end):
+                return _Row(cells, end, has_quoted_cell)
+            offset = end + 1
+
+    def find_headers(self, column_name: str) -> Iterator[_Row]:
+        """Yield the leading rows that have the normalized column_name. Every line is tried."""
+        offset = row_count = 0
+        limit = len(self.text)
+        while offset < limit and row_count < _MAX_HEADER_ROW:
+            row = self.read_row(offset, _MAX_ROW_LENGTH)
+            row_count += not row or row.count_used_cells() > 0
+            if (
+                row
+                and row.end - offset <= _MAX_ROW_LENGTH
+                and column_name in map(normalize_column_name, row.cells)
+            ):
+                limit = min(limit, row.end)
+                yield row
+            offset = self.find_next_line(offset)
+
+
+class _Table:
+    """The rows below a header, which alone determines the dialect."""
+
+    def __init__(self, scanner: _Scanner, header: _Row) -> None:
+        self.header = header
+        self._scanner = scanner
+        self._cell_counts = range(header.count_used_cells(), len(header.cells) + 1)
+        self._has_independent_lines = not header.has_quoted_cell and scanner.separator not in ",;"
+
+    def read_rows(self) -> Iterator[tuple[int, list[str] | str]]:
+        """Yield each row's line number, and its cells or the reason why it is invalid."""
+        scanner = self._scanner
+        offset = scanner.find_next_line(self.header.end)
+        line = 1 + len(_LINE_BREAK.findall(scanner.text, 0, offset))
+        while offset < len(scanner.text):
+            result, end = self._read_row(offset)
+            if isinstance(result, str) or "".join(result).strip():
+                yield line, result
+            line += 1 + len(_LINE_BREAK.findall(scanner.text, offset, end))
+            offset = scanner.find_next_line(end)
+
+    def _read_row(self, offset: int) -> tuple[list[str] | str, int]:
+        """Return the row's cells or error, and an offset in its last line."""
+        scanner = self._scanner
+        if not self._has_independent_lines:
+            row = scanner.read_row(offset, 2 * len(self.header.cells))
+        elif scanner.find_closing_quote(offset, scanner.find_next_line(offset)):
+            row = None  # The last line of a quoted cell would have a part of that cell as its id.
+        else:
+            row = scanner.read_row(offset, 0)
+        if row and self._resembles_separate_rows(scanner.text[offset : row.end]):
+            if len(row.cells) in self._cell_counts:
+                return "it may be one row, or several rows between stray quotes", row.end
+            row = None
+        if not row:
+            return "a quote is unbalanced", offset
+        if row.end - offset > _MAX_ROW_LENGTH:
+            return f"it has more than {_MAX_ROW_LENGTH} characters", row.end
+        if max(map(len, row.cells)) > _MAX_CELL_LENGTH:
+            return f"a cell has more than {_MAX_CELL_LENGTH} characters", row.end
+        if len(row.cells) not in self._cell_counts and row.count_used_cells():
+            expected = len(self.header.cells)
+            return f"it has {len(row.cells)} fields and the header has {expected}", row.end
+        return row.cells, row.end
+
+    def _resembles_separate_rows(self, text: str) -> bool:
+        lines = _LINE_BREAK.split(text)
+        if len(lines) == 1 or self.header.has_quoted_cell:
+            return False
+        counts = [line.count(self._scanner.separator) + 1 for line in lines]
+        return (
+            min(counts[0], counts[-1]) >= self._cell_counts.start
+            or sum(count in self._cell_counts for count in counts) > 1
+        )
+
+
+def read_patient_rows(
+    path: Path, id_column: str, separator: str | None, errors: list[str]
+) -> Iterator[tuple[str, dict[str, str]]]:
+    """Yield each valid row with its normalized id, and append to errors for each other row."""
+    text = _read_text(path)
+    id_name = normalize_column_name(id_column)
+    scanners = [_Scanner(text, character) for character in separator or _SEPARATORS]
+    tables = [_Table(scanner, row) for scanner in scanners for row in scanner.find_headers(id_name)]
+    if not tables:
+        raise ValueError(
+            f"{path}, split at {separator or _SEPARATORS!r}, has no column {id_column!r}"
+            f" in its first {_MAX_HEADER_ROW} rows"
+        )
+    table = min(tables, key=lambda candidate: candidate.header.end)
+    names = [normalize_column_name(name) for name in table.header.cells]
+    if names.count(id_name) > 1:
+        raise ValueError(f"the header of {path} has the column {id_column!r} twice")
+    id_index = names.index(id_name)
+    header_id = normalize_id(table.header.cells[id_index])
+    for line, result in table.read_rows():
+        if isinstance(result, str):
+            errors.append(f"line {line}: {result}")
+        elif _is_summary(result, id_index):
+            errors.append(f"line {line}: a row of totals")
+        elif not (patient_id := normalize_id(result[id_index])):
+            errors.append(f"line {line}: the patient id is missing, or rounded as in 1.23E+11")
+        elif patient_id != header_id:
+            yield patient_id, dict(zip(table.header.cells, result, strict=False))
+
+
+def _read_text(path: Path) -> str:
+    """Decode path by its byte order mark, or as UTF-8. Python's decoders drop no delimiter."""
+    data = path.read_bytes()
+    encodings = (name for name in _ENCODINGS if data.startswith("\ufeff".encode(name)))
+    return data.decode(next(encodings, "utf-8"), errors="replace").removeprefix("\ufeff")
+
+
+def _is_summary(cells: list[str], id_index: int) -> bool:
+    """Return whether the id is a caption of totals, or one starts a row without other words."""
+    first_index = next(index for index, cell in enumerate(cells) if cell.strip())
+    caption = cells[first_index].strip()
+    if first_index == id_index and _TOTALS_CAPTION.fullmatch(caption):
+        return True
+    pattern = _SUMMARY_CAPTION if first_index == id_index else _TOTALS_CAPTION
+    return bool(pattern.fullmatch(caption)) and all(
+        _SUMMARY_CAPTION.fullmatch(cell.strip())
+        or not any(map(str.isalpha, normalize_id(cell) or ""))
+        for cell in cells
+    )

@@ -1,0 +1,86 @@
+"""Step 1 of docs/design/patient-unit-proof.md. PatientRowsTest has the same tests for Java."""
+
+import csv
+import io
+import json
+import random
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import nareva
+
+CASES = json.loads(Path(__file__).with_name("patient-cases.json").read_text())
+ENCODINGS = ["utf-8", "utf-16-le", "utf-16-be", "utf-32-le", "utf-32-be"]
+# Each comma stands for the separator.
+CELL_FRAGMENTS = [*'""\n\r, a\0\ud842\u0a0a\udfff\u2028', "\nn,99,n,n\n", "\nn,98,n", ",n\n"]
+
+
+def format_row(cells: list[str], separator: str, *, quotes_cells: bool) -> str:
+    if not quotes_cells:
+        spaces = dict.fromkeys(map(ord, separator + "\r\n"), " ")
+        return separator.join(cell.translate(spaces) for cell in cells)
+    output = io.StringIO()
+    csv.writer(output, delimiter=separator).writerow(cell.replace(",", separator) for cell in cells)
+    return output.getvalue().removesuffix("\r\n")
+
+
+def read_text(directory: Path, text: str, encoding: str = "utf-8") -> list[list[dict[str, str]]]:
+    path = directory / "records.csv"
+    path.write_bytes(("\ufeff" + text).encode(encoding, "surrogatepass"))
+    return nareva.read_patients(path, "mrn")
+
+
+def test_normalizes_ids_as_the_built_in_trainer_does(tmp_path: Path) -> None:
+    groups = CASES["spellings_by_id"]
+    rows = [
+        format_row([spelling, "A"], ",", quotes_cells=True)
+        for spellings in groups.values()
+        for spelling in spellings
+    ]
+    patients = read_text(tmp_path, "\n".join(["mrn,code", *rows]))
+    assert [[row["mrn"] for row in patient] for patient in patients] == [
+        spellings for patient_id, spellings in groups.items() if patient_id
+    ]
+
+
+@pytest.mark.parametrize("case", CASES["files"], ids=lambda case: case["name"])
+def test_divides_rows_as_the_built_in_trainer_does(tmp_path: Path, case: dict[str, Any]) -> None:
+    patients = read_text(tmp_path, case["text"])
+    assert [row.get("mrn") or row[" MRN "] for rows in patients for row in rows] == case["ids"]
+
+
+@pytest.mark.parametrize("seed", range(120))
+def test_cells_of_one_patient_change_no_other_patient(tmp_path: Path, seed: int) -> None:
+    generator = random.Random(seed)
+    separator = ",;\t|"[seed % 4]
+    quotes_header = seed % 3 == 0
+
+    def create_row(patient_id: str, fragment_count: int) -> str:
+        first, *others = (
+            "".join(generator.choices(CELL_FRAGMENTS, k=fragment_count * generator.randrange(2)))
+            for _ in range(3)
+        )
+        quotes_cells = quotes_header or separator in ",;"
+        return format_row([first, patient_id, *others], separator, quotes_cells=quotes_cells)
+
+    header = separator.join(['"a"' if quotes_header else "a", "mrn", "b", "c"])
+    rows = [header, *(create_row(str(index), index % 3) for index in range(30))]
+    line_break = generator.choice(["\n", "\r\n", "\r"])
+    expected = read_text(tmp_path, line_break.join(rows), ENCODINGS[seed % 5])
+    for index in range(60):
+        fragment_count = 500_000 if index == 0 and seed < 4 else generator.randrange(6)
+        rows.insert(generator.randint(1, len(rows)), create_row("x7", fragment_count))
+
+    patients = read_text(tmp_path, line_break.join(rows), ENCODINGS[seed % 5])
+
+    assert len(expected) >= 10
+    assert [patient for patient in patients if patient[0]["mrn"] != "x7"] == expected
+
+
+def test_logs_a_skipped_row_without_its_cells(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    read_text(tmp_path, 'Export\nmrn,note\n1,"a\r\nb"\n2,secret,\n')
+    assert capsys.readouterr().err.endswith("line 5: it has 3 fields and the header has 2\n")

@@ -1,0 +1,39 @@
+# One patient's cells changed other patients' rows
+
+A model tester found three ways to exceed the sensitivity `B`.
+
+| Trigger | Effect on the published total | Cause |
+| --- | --- | --- |
+| A quoted line break in 468 rows of one patient | 116 `B` | Each line was parsed alone, so a cell's last line became a row with another id |
+| An unpaired surrogate at the end of a UTF-16 line | -120 `B` | The decoder replaced it together with the line break |
+| Ids such as `="00123"` in Python's `read_patients` | 3.85 `B` | Python had fewer rules for ids than Java |
+
+## The fix
+
+`TextFile` and `CsvScanner` find delimiters among code units, and decode each cell alone. The header selects a dialect, and the proof defines neighbors for each:
+RFC 4180 for commas, semicolons or a quoted header, and one row a line for other tabs and bars. `_records.py` and `_cells.py` have the same rules.
+The header is now the row that ends first, since a patient's cell could close a title's stray quote and hide it. An id without a letter or digit, such as `####`, is invalid in both languages.
+
+| Rejected option | Reason |
+| --- | --- |
+| Keep one row a line, and reject unbalanced quotes | A cell's middle line has no quote |
+| Reject a file with a quoted line break | One patient would decide whether the site takes part |
+| Choose the dialect from the rows | One patient would change how all others are read |
+| FastCSV, or Python's `csv` | Both fail at a size limit inside a quoted cell, and cannot find that row's end |
+| RFC 4180 for tabs too | Database tools write tabs without quoting, and two stray quotes would remove every row between them |
+| A configuration key | Its default needs the same rule, and the header already travels with the file to `predict` and to an own trainer |
+
+## What has no fix
+
+No reader serves both dialects; the proof page has the argument. An export that contradicts its header is outside the guarantee. There are two such cases.
+A comma-separated export without quoting loses the rows between a cell that starts with a quote and a later cell of that column that ends with one, if no quote lies between them.
+A tab-separated export that quotes cells but not its header gains a patient if a cell's middle line is a complete valid row. In both, the site's log names the lines and the remedy.
+
+## Cost
+
+Under the patient unit, a tab-separated line whose first quote ends a cell, as in `wound 2"`, no longer trains unless the header is quoted. Comma-separated rows with quoted line breaks now do train.
+
+## Tests
+
+`PatientRowsTest` and `test_patients.py` share the ids and files of `patient-cases.json`. Each also inserts one patient's random cells into a file, for 120 seeds
+over 4 separators, 5 encodings and both kinds of header, and requires the other patients to be unchanged.
