@@ -104,31 +104,34 @@ final class LedgerCommand implements Callable<Integer> {
           spec.commandLine(), "Give at most one of --confirm-current and --accept-max-spend");
     }
     NodeConfig config = options.loadConfig();
-    Export export = readLedger(config);
+    LedgerSnapshot ledger = readLedger(config);
     if (confirmCurrent || acceptMaxSpend) {
       Ledger.resolveDoubt(
           config.getDataDirectory(), confirmCurrent ? Resolution.CONFIRMED : Resolution.ACCEPTED);
-      export = readLedger(config);
+      ledger = readLedger(config);
     }
+    Export export = createExport(config, ledger);
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       Output.printJson(out, export);
     } else if (csv) {
       printCsv(out, export);
     } else {
-      printText(out, export);
+      printText(out, export, ledger.describeSpend(export.budget()));
     }
     return ExitCode.OK;
   }
 
-  private static Export readLedger(NodeConfig config) throws IOException {
-    LedgerSnapshot ledger;
+  private static LedgerSnapshot readLedger(NodeConfig config) throws IOException {
     try {
-      ledger = LedgerSnapshot.read(config);
+      return LedgerSnapshot.read(config);
     } catch (NoSuchFileException e) {
       throw new IllegalArgumentException(
           e.getFile() + " does not exist: the site has never run here, or has lost its ledger", e);
     }
+  }
+
+  private static Export createExport(NodeConfig config, LedgerSnapshot ledger) {
     LedgerContents contents = ledger.contents();
     double delta = config.getPolicy().budget().delta();
     return new Export(
@@ -230,7 +233,7 @@ final class LedgerCommand implements Callable<Integer> {
     }
   }
 
-  private static void printText(PrintWriter out, Export export) {
+  private static void printText(PrintWriter out, Export export, String spend) {
     BudgetStatus budget = export.budget();
     List<Release> releases = export.releases();
     // A recovered total includes releases that have no entry.
@@ -242,7 +245,7 @@ final class LedgerCommand implements Callable<Integer> {
         List.of(
             List.of("Site", export.site() + " in " + export.federation()),
             List.of("Releases", (isComplete ? "" : "at least ") + signedCount),
-            List.of("Spent", Output.formatSpend(budget)),
+            List.of("Spent", spend),
             List.of(
                 "Remaining",
                 String.format(

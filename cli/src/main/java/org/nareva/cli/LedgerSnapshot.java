@@ -9,9 +9,11 @@ import java.util.List;
 import java.util.Locale;
 import org.nareva.privacy.Accountant;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.site.BudgetStatus;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
 import org.nareva.site.LedgerNote;
+import org.nareva.site.LedgerOwner;
 import org.nareva.site.SpendDoubt;
 import org.nareva.site.TrainingOutcome;
 
@@ -31,6 +33,7 @@ record LedgerSnapshot(LedgerContents contents, double delta) {
           "the ledger in %s belongs to site %s, not to %s"
               .formatted(site.getDataDirectory(), contents.siteId(), siteId));
     }
+    LedgerOwner.requireOwnFiles(site);
     return new LedgerSnapshot(contents, site.getPolicy().budget().delta());
   }
 
@@ -39,8 +42,17 @@ record LedgerSnapshot(LedgerContents contents, double delta) {
     return contents.computeState().totalSpent();
   }
 
-  boolean hasPatientRelease() {
-    return contents.entries().stream().anyMatch(entry -> entry.getHeader().getPatientUnit());
+  /** Returns the spend of {@code budget}, or its range while it is in doubt. */
+  String describeSpend(BudgetStatus budget) {
+    SpendDoubt doubt = contents.computeState().getOpenDoubt();
+    return doubt == null
+        ? Output.formatSpend(budget)
+        : "in doubt: up to epsilon %s, and at least %s"
+            .formatted(formatMaxEpsilon(doubt), Output.formatSpend(budget));
+  }
+
+  private String formatMaxEpsilon(SpendDoubt doubt) {
+    return Output.formatEpsilon(Accountant.computeEpsilonForUnits(doubt.maxTotal(), delta));
   }
 
   /** Returns one sentence for each reason why the privacy loss may differ from the total. */
@@ -53,9 +65,7 @@ record LedgerSnapshot(LedgerContents contents, double delta) {
                   + " If this ledger has every release that the site sent, run 'nareva ledger SITE"
                   + " --confirm-current'. Otherwise run it with --accept-max-spend, which raises the"
                   + " spend to epsilon %s.")
-              .formatted(
-                  open.describeRounds(),
-                  Output.formatEpsilon(Accountant.computeEpsilonForUnits(open.maxTotal(), delta))));
+              .formatted(open.describeRounds(), formatMaxEpsilon(open)));
     }
     for (SpendDoubt doubt : contents.doubts()) {
       if (doubt.resolution() == SpendDoubt.Resolution.CONFIRMED) {

@@ -3,6 +3,7 @@ package org.nareva.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.site.BudgetStatus;
 import org.nareva.site.CsvTrainer;
 import org.nareva.site.SiteNode;
 import org.nareva.site.TrainerTrial;
@@ -52,6 +54,7 @@ final class LocalChecks {
     report.accept(checkDisk(config));
     if (self.role() == Role.SITE) {
       report.accept(checkPolicy(config));
+      report.accept(checkLedger(config, now));
       checkTrainer(config).forEach(report);
     } else if (self.role() == Role.NATIONAL) {
       report.accept(checkInitialModel(config));
@@ -154,6 +157,36 @@ final class LocalChecks {
             conflict ->
                 Diagnosis.warn("policy", conflict + "; agree on the terms with the consortium"))
         .orElse(Diagnosis.pass("policy", "accepts the roster's terms"));
+  }
+
+  private static Diagnosis checkLedger(NodeConfig config, Instant now) {
+    String subject = "ledger";
+    try {
+      LedgerSnapshot ledger = LedgerSnapshot.read(config);
+      if (ledger.contents().computeState().getOpenDoubt() != null) {
+        return Diagnosis.fail(
+            subject,
+            "the spend is in doubt, so the site declines every round; run 'nareva ledger'");
+      }
+      BudgetStatus budget =
+          BudgetStatus.create(
+              config.getPolicy(),
+              config.getRoster().getSettings(),
+              ledger.computeTotalSpent(),
+              now);
+      return budget.remainingReleases() == 0
+          ? Diagnosis.warn(subject, budget.describeForecast())
+          : Diagnosis.pass(subject, "verified; spent " + ledger.describeSpend(budget));
+    } catch (NoSuchFileException _) {
+      return Diagnosis.pass(
+          subject, "none yet; the site creates it, and recovers any earlier spend");
+    } catch (IOException | IllegalArgumentException e) {
+      return Diagnosis.fail(
+          subject,
+          e instanceof FileSystemException
+              ? "cannot read it (" + e + "); run as the site's user"
+              : String.valueOf(e.getMessage()));
+    }
   }
 
   private static List<Diagnosis> checkTrainer(NodeConfig config) {

@@ -26,30 +26,28 @@ import org.nareva.protocol.config.SitePolicy;
 import org.nareva.site.BudgetStatus;
 
 /**
- * The page that {@code privacy report} prints. Each epsilon is that of the site's whole budget, at
- * the least favorable floor that the site accepts.
+ * The page that {@code privacy report} prints. Each epsilon is that of the site's {@link
+ * LifetimeSpend}.
  */
 final class PrivacyReport {
   private final Roster roster;
   private final Settings settings;
   private final SitePolicy policy;
   private final Budget budget;
-  private final int minFloor;
-  private final int maxFloor;
-
-  PrivacyReport(Roster roster, SitePolicy policy) {
-    this.roster = roster;
-    this.policy = policy;
-    settings = roster.getSettings();
-    budget = policy.budget();
-    int minSites = Math.max(settings.minSites(), policy.minSites());
-    minFloor = Calibration.computeFloor(minSites, settings.floorFraction(), 0);
-    maxFloor =
-        Calibration.computeFloor(minSites, settings.floorFraction(), roster.getSites().size());
-  }
+  private final Optional<LedgerSnapshot> ledger;
+  private final LifetimeSpend spend;
 
   /** {@code ledger} is empty if the site has none. */
-  String renderPage(Member site, Optional<LedgerSnapshot> ledger, KeyProvenance keys, Instant now) {
+  PrivacyReport(Roster roster, SitePolicy policy, Optional<LedgerSnapshot> ledger) {
+    this.roster = roster;
+    this.policy = policy;
+    this.ledger = ledger;
+    settings = roster.getSettings();
+    budget = policy.budget();
+    spend = new LifetimeSpend(roster, policy, ledger.map(LedgerSnapshot::contents));
+  }
+
+  String renderPage(Member site, KeyProvenance keys, Instant now) {
     BudgetStatus status =
         BudgetStatus.create(
             policy, settings, ledger.map(LedgerSnapshot::computeTotalSpent).orElse(0L), now);
@@ -69,7 +67,7 @@ final class PrivacyReport {
                 LocalDate.ofInstant(now, ZoneOffset.UTC),
                 roster.getVersion(),
                 Hashes.toHex(roster.getHash())),
-        renderGuarantee(status, ledger),
+        renderGuarantee(status),
         renderSharedPatients(),
         renderCollusion(),
         keys.renderSection(),
@@ -78,24 +76,20 @@ final class PrivacyReport {
 
   /** Returns the epsilon left once {@code colluderCount} other sites disclose their noise. */
   double computeEpsilonWithColluders(int colluderCount) {
-    double rhoFactor = 1;
-    for (int floor = minFloor; floor <= maxFloor; floor++) {
-      double honestCount = Calibration.computeHonestCount(floor);
-      rhoFactor = Math.max(rhoFactor, honestCount / Math.max(1, floor - colluderCount));
-    }
-    return computeEpsilon(rhoFactor);
+    return Accountant.computeEpsilon(spend.computeRho(colluderCount), budget.delta());
   }
 
   private double computeEpsilon(double rhoFactor) {
     return Accountant.computeEpsilon(
-        rhoFactor * Accountant.convertUnitsToRho(budget.getCap()), budget.delta());
+        rhoFactor * Accountant.convertUnitsToRho(spend.getTotal()), budget.delta());
   }
 
-  private String renderGuarantee(BudgetStatus status, Optional<LedgerSnapshot> ledger) {
+  private String renderGuarantee(BudgetStatus status) {
+    boolean exceedsCap = spend.getTotal() > budget.getCap();
     return """
     ## The guarantee
 
-    **Epsilon %s at delta %s**, for all training together. No other party can raise this cap.
+    **Epsilon %s at delta %s**, for all training together. %s
     %s
 
     - Records never leave the hospital. A round takes one release: a model update, noised and masked.
@@ -106,13 +100,16 @@ final class PrivacyReport {
     - Remaining: %s.
     """
             .formatted(
-                formatNumber(budget.epsilon()),
+                exceedsCap ? formatEpsilon(computeEpsilon(1)) : formatNumber(budget.epsilon()),
                 formatNumber(budget.delta()),
-                describeUnit(ledger),
-                minFloor,
-                describeTiming(ledger),
+                exceedsCap
+                    ? "That is the most that earlier releases have cost.\nThe lower cap in policy.toml cannot recall them."
+                    : "No other party can raise this cap.",
+                describeUnit(),
+                spend.getMinFloor(),
+                describeTiming(),
                 ledger.isPresent()
-                    ? "Spent: " + Output.formatSpend(status) + "."
+                    ? "Spent: " + ledger.get().describeSpend(status) + "."
                     : "There is no ledger here. The next line assumes that nothing was spent.",
                 status.describeForecast())
         + ledger.stream()
@@ -123,13 +120,12 @@ final class PrivacyReport {
   }
 
   /** One release under the patient unit ends the hospital's guarantee for the ledger's lifetime. */
-  private boolean hasHospitalGuarantee(Optional<LedgerSnapshot> ledger) {
-    return policy.unit() == PrivacyUnit.HOSPITAL
-        && ledger.filter(LedgerSnapshot::hasPatientRelease).isEmpty();
+  private boolean hasHospitalGuarantee() {
+    return policy.unit() == PrivacyUnit.HOSPITAL && !spend.hasPatientRelease();
   }
 
-  private String describeUnit(Optional<LedgerSnapshot> ledger) {
-    if (hasHospitalGuarantee(ledger)) {
+  private String describeUnit() {
+    if (hasHospitalGuarantee()) {
       return "It covers any change to this hospital's records, from one patient to all of them.";
     }
     return """
@@ -137,20 +133,27 @@ final class PrivacyReport {
         It does **not** cover facts about the hospital as a whole, such as its size or its outcome
         rate. Only the sum with the other hospitals hides those. A patient with two ids counts as
         one at two hospitals."""
-        + (policy.trustsTrainerClipping()
-            ? " The guarantee holds only if the hospital's own trainer clips\neach patient, which the site cannot check."
+        + (policy.trustsTrainerClipping() || spend.mayHaveUsedOwnTrainer()
+            ? " The guarantee holds only if the hospital's own trainer clips\neach patient in any release that it makes or made, which the site cannot check."
             : "");
   }
 
-  private String describeTiming(Optional<LedgerSnapshot> ledger) {
+  private String describeTiming() {
     String schedule =
-        hasHospitalGuarantee(ledger)
+        hasHospitalGuarantee()
             ? "each release leaves after a fixed training duration, even if training fails.\n  "
             : """
             the region sees when training overruns or fails, which is outside the guarantee.
               Otherwise each release leaves after a fixed training duration.
              \s""";
     Duration duration = policy.trainingDuration();
+    if (duration != null && spend.mayHaveUsedAutomaticDuration()) {
+      return schedule
+          + """
+        policy.toml now sets it to %s s. Earlier releases may have used a duration from a local trial,
+          which revealed the training time within a factor of 4, outside the guarantee."""
+              .formatted(formatNumber(duration.toMillis() / 1000.0));
+    }
     return duration != null
         ? schedule
             + "policy.toml sets it to %s s, so it reveals nothing of the records."
@@ -166,7 +169,7 @@ final class PrivacyReport {
     return """
     ## A patient with records at several hospitals
 
-    If each of them has this cap, the patient is covered at the same delta and this epsilon:
+    If each of them has this epsilon, the patient is covered at the same delta and this epsilon:
 
     | Hospitals | 1 | 2 | 3 | 5 | 10 |
     | --- | --- | --- | --- | --- | --- |
@@ -179,6 +182,7 @@ final class PrivacyReport {
   }
 
   private String renderCollusion() {
+    int minFloor = spend.getMinFloor();
     int toleratedCount = minFloor - Calibration.computeHonestCount(minFloor);
     int halfCount = minFloor / 2;
     return """
@@ -201,7 +205,7 @@ final class PrivacyReport {
             formatEpsilon(computeEpsilonWithColluders(toleratedCount)),
             halfCount,
             formatEpsilon(computeEpsilonWithColluders(halfCount)),
-            formatEpsilon(computeEpsilonWithColluders(maxFloor)));
+            formatEpsilon(computeEpsilonWithColluders(Integer.MAX_VALUE)));
   }
 
   private String renderResources() {
@@ -209,7 +213,8 @@ final class PrivacyReport {
     long allowance = settings.budget().getAllowance();
     int rosterSize = roster.getSites().size();
     Calibration widest =
-        IntStream.rangeClosed(minFloor, maxFloor)
+        LifetimeSpend.FloorRange.create(roster, policy.minSites())
+            .streamFloors()
             .boxed()
             .flatMap(
                 floor ->

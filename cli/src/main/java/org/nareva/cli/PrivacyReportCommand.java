@@ -29,11 +29,10 @@ final class PrivacyReportCommand implements Callable<Integer> {
     } catch (NoSuchFileException _) {
       ledger = Optional.empty();
     }
-    PrivacyReport report = new PrivacyReport(config.getRoster(), config.getPolicy());
+    PrivacyReport report = new PrivacyReport(config.getRoster(), config.getPolicy(), ledger);
     spec.commandLine()
         .getOut()
-        .println(
-            report.renderPage(config.getSelf(), ledger, new KeyProvenance(config), Instant.now()));
+        .println(report.renderPage(config.getSelf(), new KeyProvenance(config), Instant.now()));
     return ExitCode.OK;
   }
 }

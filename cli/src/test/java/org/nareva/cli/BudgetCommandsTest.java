@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,7 +81,7 @@ class BudgetCommandsTest {
   @ParameterizedTest
   @CsvSource({"2, 1", "3, 1.0588235294", "10, 1.8", "19, 18", "44, 27"})
   void collusionUsesTheLeastFavorableFloor(int colluderCount, double rhoFactor) {
-    var report = new PrivacyReport(federation.loadOperator().getRoster(), POLICY);
+    var report = new PrivacyReport(federation.loadOperator().getRoster(), POLICY, Optional.empty());
     double expected = Accountant.computeEpsilon(rhoFactor * Accountant.computeRho(3, 1e-6), 1e-6);
 
     assertThat(report.computeEpsilonWithColluders(colluderCount)).isCloseTo(expected, within(1e-6));

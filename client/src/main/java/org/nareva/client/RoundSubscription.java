@@ -61,6 +61,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
             .compare(view.getPhaseValue(), previous.getPhaseValue())
             .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
             .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
+            .compare(view.getLastLostRound(), previous.getLastLostRound())
             .result()
         > 0;
   }

@@ -53,7 +53,7 @@ final class RegionalLeader extends Leader {
   @Override
   CompletableFuture<?> performAction(Action action, Task task) {
     return switch ((Action.Regional) action) {
-      case Action.CopyVersionFiles _ ->
+      case Action.CopyVersionFiles _, Action.CheckReceipts _ ->
           throw new IllegalStateException("RegionalPolicy does not return " + action);
       case Action.FetchModelAndOpen _ ->
           commitCommand(addBaseVersion(RegionalPolicy.createOpening(state.getRound(), inputs)));

@@ -258,7 +258,7 @@ final class SpendSchedule {
       case null, default -> {}
     }
     SpendRecord merged = SpendRecords.mergeRegional(witness.build(), site.id, record.build());
-    var reconciler = new SpendReconciler(site.id, federation.roster, CAP, COST);
+    var reconciler = new SpendReconciler(site.id, federation.roster, COST);
     LedgerState ledger = site.ledger.getState();
     SpendReconciler.Result result = reconciler.reconcileLedger(ledger, false, merged, "");
     for (LedgerEntry entry : result.adoptedEntries()) {

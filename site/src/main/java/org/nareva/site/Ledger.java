@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.SiteHeader;
@@ -34,6 +35,9 @@ public final class Ledger implements AutoCloseable {
   private @Nullable LedgerState state;
 
   private boolean reconciled;
+  private long reconciledLostRound;
+  private boolean hasDrawnRelease;
+  private long deliveredRound;
 
   private Ledger(Path dataDirectory) throws IOException {
     this.dataDirectory = dataDirectory;
@@ -49,12 +53,18 @@ public final class Ledger implements AutoCloseable {
     }
     // Verified first, because a connection that can write also discards a corrupt log.
     LedgerContents contents = new LedgerLoader(file).loadContents();
-    requireOwner(file, contents.siteId(), siteId);
+    LedgerOwner.requireSiteId(file, contents.siteId(), siteId);
     var ledger = new Ledger(dataDirectory);
     try {
       int formatVersion = ledger.loader.selectFormatVersion(ledger.database);
       if (formatVersion < FORMAT_VERSION) {
         LedgerSchema.migrateTables(ledger.database, formatVersion, siteId, contents.entries());
+      }
+      // The mark precedes every delivery, so this database was restored without it.
+      if (formatVersion > 1
+          && contents.computeDeliveredRound() > 0
+          && HighWaterMark.readEntry(dataDirectory).isEmpty()) {
+        LedgerSchema.clearReconciledAt(ledger.database);
       }
       ledger.synchronizeMark(contents);
       // SQLite recovers a commit that a killed process wrote but never fsynced, and does not fsync
@@ -82,7 +92,13 @@ public final class Ledger implements AutoCloseable {
     LedgerContents contents =
         mark.isPresent() && Files.notExists(file)
             ? new LedgerContents(
-                mark.get().getHeader().getSiteId(), List.of(), List.of(), List.of(), null, 0)
+                mark.get().getHeader().getSiteId(),
+                List.of(),
+                Map.of(),
+                List.of(),
+                List.of(),
+                null,
+                0)
             : new LedgerLoader(file).loadContents();
     return mark.isPresent() && isBehindMark(dataDirectory, contents, mark.get())
         ? contents.withEntry(mark.get())
@@ -151,7 +167,8 @@ public final class Ledger implements AutoCloseable {
   }
 
   /** Commits a new release and its spend. Refuses one that {@link LedgerState#canRecord} does. */
-  synchronized void recordRelease(Signed signedHeader, long cap, TrainingOutcome training)
+  synchronized void recordRelease(
+      Signed signedHeader, long cap, TrainingOutcome training, ReleaseTerms terms)
       throws IOException {
     Header header = SiteHeader.parse(signedHeader);
     LedgerState current = getState();
@@ -166,17 +183,21 @@ public final class Ledger implements AutoCloseable {
                   cap));
     }
     appendEntry(
-        new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training));
+        new LedgerEntry(Origin.DRAWN, signedHeader, Instant.now().toString(), null, training),
+        terms);
+    hasDrawnRelease = true;
   }
 
   /** Commits a header that this site signed earlier. The caller has verified the signature. */
   synchronized void adoptHeader(Signed signedHeader) throws IOException {
     reconciled = false;
-    appendEntry(new LedgerEntry(Origin.ADOPTED, signedHeader, Instant.now().toString(), null));
+    appendEntry(
+        new LedgerEntry(Origin.ADOPTED, signedHeader, Instant.now().toString(), null), null);
   }
 
   /** Commits {@code result} atomically, because a ledger that has adopted looks current. */
-  synchronized void recordReconciliation(SpendReconciler.Result result) throws IOException {
+  synchronized void recordReconciliation(SpendReconciler.Result result, long lostRound)
+      throws IOException {
     if (result.doubt() != null || !result.adoptedEntries().isEmpty()) {
       state = null;
     }
@@ -193,19 +214,33 @@ public final class Ledger implements AutoCloseable {
     database.checkpointLog(/* waitForReaders= */ false);
     state = getState();
     reconciled = true;
+    reconciledLostRound = lostRound;
   }
 
-  /** Returns whether the newest entry was adopted after the last reconciliation. */
+  /**
+   * Returns whether the ledger has adopted an entry, or lost its mark, since the last
+   * reconciliation.
+   */
   synchronized boolean hasLostEntries() throws IOException {
     LedgerEntry lastEntry = getState().lastEntry();
+    // Format 1 recorded neither reconciliations nor training outcomes.
     return lastEntry != null
-        && lastEntry.origin() == Origin.ADOPTED
+        && !(lastEntry.origin() == Origin.DRAWN && lastEntry.training() == TrainingOutcome.UNKNOWN)
         && database.selectValue("SELECT reconciled_at IS NULL FROM site").equals("1");
   }
 
-  /** Returns whether {@link #recordReconciliation} has succeeded since the ledger was opened. */
-  synchronized boolean isReconciled() {
-    return reconciled;
+  /**
+   * Returns whether {@link #recordReconciliation} has succeeded since the ledger was opened. Until
+   * its first release, a site that may have been restored with its aggregators also needs one for
+   * their {@code lostRound}.
+   */
+  synchronized boolean isReconciled(long lostRound) {
+    return reconciled && (hasDrawnRelease || lostRound == reconciledLostRound);
+  }
+
+  /** Returns the last round with a receipt, or 0. */
+  synchronized long getDeliveredRound() {
+    return deliveredRound;
   }
 
   /**
@@ -228,6 +263,7 @@ public final class Ledger implements AutoCloseable {
     LedgerState nextState = getState().withEntry(entry.withReceipt(receipt));
     state = null;
     LedgerSchema.updateReceipt(database, entry, receipt);
+    deliveredRound = entry.getHeader().getRound();
     state = nextState;
     database.checkpointLog(/* waitForReaders= */ false);
   }
@@ -243,12 +279,18 @@ public final class Ledger implements AutoCloseable {
     database.close();
   }
 
-  private void appendEntry(LedgerEntry entry) throws IOException {
+  private void appendEntry(LedgerEntry entry, @Nullable ReleaseTerms terms) throws IOException {
     LedgerState previous = getState();
     // The log holds at most one entry. It is normally empty here, so a release is not delayed.
     database.checkpointLog(/* waitForReaders= */ false);
     state = null;
-    LedgerSchema.insertEntry(database, entry);
+    database.runTransaction(
+        () -> {
+          LedgerSchema.insertRow(database, entry);
+          if (terms != null) {
+            LedgerSchema.insertTerms(database, entry.getHeader().getRound(), terms);
+          }
+        });
     if (getTotalSpent(entry) >= previous.totalSpent()) {
       HighWaterMark.writeEntry(dataDirectory, entry);
     }
@@ -270,6 +312,7 @@ public final class Ledger implements AutoCloseable {
     if (highestSigned.isPresent()) {
       HighWaterMark.writeEntry(dataDirectory, highestSigned.get());
     }
+    deliveredRound = contents.computeDeliveredRound();
     state = contents.computeState();
     return state;
   }
@@ -281,15 +324,9 @@ public final class Ledger implements AutoCloseable {
   private static boolean isBehindMark(Path dataDirectory, LedgerContents contents, LedgerEntry mark)
       throws IOException {
     Header header = mark.getHeader();
-    requireOwner(
+    LedgerOwner.requireSiteId(
         dataDirectory.resolve(HighWaterMark.FILE_NAME), header.getSiteId(), contents.siteId());
     return contents.computeState().isBehind(header);
-  }
-
-  private static void requireOwner(Path file, String ownerId, String siteId) throws IOException {
-    if (!ownerId.equals(siteId)) {
-      throw new IOException("%s belongs to site %s, not to %s".formatted(file, ownerId, siteId));
-    }
   }
 
   /** Creates {@code file} atomically, so that a database without tables is always corrupt. */

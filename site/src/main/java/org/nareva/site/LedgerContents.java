@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.site.LedgerEntry.Origin;
@@ -8,12 +9,14 @@ import org.nareva.site.LedgerEntry.Origin;
 /**
  * A verified ledger at one time. The lists are in order of insertion.
  *
+ * @param termsByRound the terms of the releases that were drawn against this ledger, from format 4
  * @param reconciledAt the ISO 8601 instant of the last comparison with the aggregators' records
  * @param closedRound as in {@link LedgerState}
  */
 public record LedgerContents(
     String siteId,
     List<LedgerEntry> entries,
+    Map<Long, ReleaseTerms> termsByRound,
     List<LedgerNote> notes,
     List<SpendDoubt> doubts,
     @Nullable String reconciledAt,
@@ -35,10 +38,20 @@ public record LedgerContents(
         .sum();
   }
 
+  /** Returns the last round with a receipt, or 0. */
+  long computeDeliveredRound() {
+    return entries.stream()
+        .filter(entry -> entry.receipt() != null)
+        .mapToLong(entry -> entry.getHeader().getRound())
+        .max()
+        .orElse(0);
+  }
+
   LedgerContents withEntry(LedgerEntry entry) {
     return new LedgerContents(
         siteId,
         Stream.concat(entries.stream(), Stream.of(entry)).toList(),
+        termsByRound,
         notes,
         doubts,
         reconciledAt,

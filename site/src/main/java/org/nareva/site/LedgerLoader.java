@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Receipt;
@@ -82,7 +84,7 @@ record LedgerLoader(Path file) {
                   + " FROM releases ORDER BY id",
               this::parseEntry);
       if (formatVersion == 1) {
-        return new LedgerContents(siteId, entries, List.of(), List.of(), null, 0);
+        return new LedgerContents(siteId, entries, Map.of(), List.of(), List.of(), null, 0);
       }
       String digest = "";
       for (LedgerEntry entry : entries) {
@@ -95,6 +97,9 @@ record LedgerLoader(Path file) {
       return new LedgerContents(
           siteId,
           entries,
+          formatVersion < 4
+              ? Map.of()
+              : ImmutableMap.copyOf(database.selectRows("SELECT * FROM terms", this::parseTerms)),
           database.selectRows(
               "SELECT round, kind, recorded_at FROM notes ORDER BY rowid", LedgerLoader::parseNote),
           formatVersion == 2
@@ -123,6 +128,19 @@ record LedgerLoader(Path file) {
             && header.getTotalSpent() == row.getLong("total_spent"),
         "a row differs from its header");
     return entry;
+  }
+
+  private Map.Entry<Long, ReleaseTerms> parseTerms(ResultSet row) throws SQLException, IOException {
+    long round = row.getLong("round");
+    var terms =
+        new ReleaseTerms(
+            row.getInt("floor"),
+            row.getBoolean("has_own_trainer"),
+            row.getBoolean("has_automatic_duration"));
+    require(
+        LedgerSchema.computeChecksum(round, terms).equals(row.getString("checksum")),
+        "the terms of a release do not match their checksum");
+    return Map.entry(round, terms);
   }
 
   private static LedgerNote parseNote(ResultSet row) throws SQLException {

@@ -13,7 +13,7 @@ import org.nareva.protocol.v1.Receipt;
  * them.
  */
 final class LedgerSchema {
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
 
   private static final List<String> FORMAT_2_STATEMENTS =
       List.of(
@@ -58,6 +58,16 @@ final class LedgerSchema {
         resolution TEXT CHECK (resolution IN ('CONFIRMED', 'ACCEPTED'))
       ) STRICT""";
 
+  private static final String FORMAT_4_STATEMENT =
+      """
+      CREATE TABLE terms (
+        round INTEGER PRIMARY KEY,
+        floor INTEGER NOT NULL,
+        has_own_trainer INTEGER NOT NULL,
+        has_automatic_duration INTEGER NOT NULL,
+        checksum TEXT NOT NULL
+      ) STRICT""";
+
   private LedgerSchema() {}
 
   /**
@@ -79,7 +89,10 @@ final class LedgerSchema {
               insertRow(database, entry);
             }
           }
-          database.executeUpdate(FORMAT_3_STATEMENT);
+          if (formatVersion < 3) {
+            database.executeUpdate(FORMAT_3_STATEMENT);
+          }
+          database.executeUpdate(FORMAT_4_STATEMENT);
           database.executeUpdate("PRAGMA user_version = " + FORMAT_VERSION);
         });
   }
@@ -129,6 +142,33 @@ final class LedgerSchema {
     database.executeUpdate("UPDATE site SET reconciled_at = ?", instant);
   }
 
+  static void clearReconciledAt(SqlConnection database) throws IOException {
+    database.executeUpdate("UPDATE site SET reconciled_at = NULL");
+  }
+
+  static void insertTerms(SqlConnection database, long round, ReleaseTerms terms)
+      throws IOException {
+    database.executeUpdate(
+        "INSERT INTO terms VALUES (?, ?, ?, ?, ?)",
+        round,
+        terms.floor(),
+        terms.hasOwnTrainer(),
+        terms.hasAutomaticDuration(),
+        computeChecksum(round, terms));
+  }
+
+  static String computeChecksum(long round, ReleaseTerms terms) {
+    String fields =
+        round
+            + ","
+            + terms.floor()
+            + ","
+            + terms.hasOwnTrainer()
+            + ","
+            + terms.hasAutomaticDuration();
+    return Hashes.toHex(Hashes.compute(ByteString.copyFromUtf8(fields)));
+  }
+
   static void updateClosedRound(SqlConnection database, long round) throws IOException {
     database.executeUpdate("UPDATE site SET closed_round = ?", round);
   }
@@ -158,7 +198,7 @@ final class LedgerSchema {
         entry.recordedAt(),
         entry.training().getCode());
     if (entry.origin() == LedgerEntry.Origin.ADOPTED) {
-      database.executeUpdate("UPDATE site SET reconciled_at = NULL");
+      clearReconciledAt(database);
     }
     if (entry.receipt() != null) {
       updateReceipt(database, entry, entry.receipt());

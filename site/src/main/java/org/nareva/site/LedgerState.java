@@ -45,6 +45,12 @@ public record LedgerState(
     return lastDoubt == null || lastDoubt.resolution() != null ? null : lastDoubt;
   }
 
+  /** Returns the most that the site can have spent, which exceeds the total during a doubt. */
+  public long getMaxTotal() {
+    SpendDoubt doubt = getOpenDoubt();
+    return doubt == null ? totalSpent : Math.max(totalSpent, doubt.maxTotal());
+  }
+
   /** Returns whether {@code header} shows a spend or a round beyond this ledger. */
   public boolean isBehind(Header header) {
     return header.getTotalSpent() > totalSpent || header.getRound() > getLastRound();

@@ -83,6 +83,7 @@ final class RoundWorker implements Runnable {
     while (true) {
       checkInterrupt();
       RoundView view = site.subscription().getView();
+      SpendRecovery.reconcileLedger(site, round);
       progress = progress.withRecords(site.getRecordsState());
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
@@ -133,7 +134,7 @@ final class RoundWorker implements Runnable {
     var release = new ScheduledRelease(site, draw, schedule, startNanos);
     try {
       Signed header = release.buildPayload();
-      recordRelease(header, release.getOutcome());
+      recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
     } catch (IOException | RuntimeException failure) {
       release.awaitEnd();
       throw failure;
@@ -141,14 +142,19 @@ final class RoundWorker implements Runnable {
     release.awaitEnd();
   }
 
-  private void recordRelease(Signed header, TrainingOutcome outcome)
+  private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms)
       throws IOException, InterruptedException {
     PlatformTask.run(() -> site.outbox().syncPayload(round));
     checkInterrupt();
     if (isRoundClosed()) {
       return;
     }
-    PlatformTask.run(() -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome));
+    if (!site.isLedgerReconciled()) {
+      throw new RefusedException(
+          Reason.SPEND_IN_DOUBT, "the aggregators have lost rounds that the ledger may lack");
+    }
+    PlatformTask.run(
+        () -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome, terms));
     site.unpaidTrainingLimit().recordPayment();
     payloadVerified = true;
     emitEvent(new SiteEvent.Recorded(round, header));

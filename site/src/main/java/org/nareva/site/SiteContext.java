@@ -45,10 +45,16 @@ record SiteContext(
   /** Tells the region whether the site would draw a release for the next spec. */
   void updateCheckIn() throws IOException {
     CheckIn checkIn =
-        ledger.isReconciled()
+        isLedgerReconciled()
             ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
             : CheckIn.getDefaultInstance();
-    subscription.updateReport(report -> report.setCheckIn(checkIn));
+    long deliveredRound = ledger.getDeliveredRound();
+    subscription.updateReport(
+        report -> report.setCheckIn(checkIn).setDeliveredRound(deliveredRound));
+  }
+
+  boolean isLedgerReconciled() {
+    return ledger.isReconciled(subscription.getView().getLastLostRound());
   }
 
   private TrainerState getTrainerState() {

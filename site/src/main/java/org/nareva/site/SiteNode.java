@@ -78,6 +78,7 @@ public final class SiteNode implements AutoCloseable {
     Path directory = config.getDataDirectory();
     DirectoryLock lock = DirectoryLock.acquire(directory);
     try {
+      LedgerOwner.requireOwnFiles(config);
       var outbox = new Outbox(directory);
       ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
       var models = new ModelCache(directory);
@@ -218,6 +219,7 @@ public final class SiteNode implements AutoCloseable {
   private void awaitRoundAfter(long closedRound) throws InterruptedException {
     do {
       try {
+        SpendRecovery.reconcileLedger(site, closedRound);
         site.updateCheckIn();
       } catch (IOException | RuntimeException _) {
         // The next round's worker reports the failure.

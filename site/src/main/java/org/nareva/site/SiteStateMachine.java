@@ -97,7 +97,9 @@ public final class SiteStateMachine {
       return new SiteAction.Finish();
     }
     LedgerEntry lastEntry = ledger.lastEntry();
-    if (lastEntry != null && ledger.getLastRound() == progress.round()) {
+    if (lastEntry != null
+        && lastEntry.origin() != LedgerEntry.Origin.ASSUMED
+        && ledger.getLastRound() == progress.round()) {
       return lastEntry.receipt() == null
           ? new SiteAction.Deliver(lastEntry)
           : new SiteAction.Finish();

@@ -23,7 +23,7 @@ import org.nareva.site.LedgerEntry.Origin;
  *
  * @param allowance the most that the site's own policy lets a release cost
  */
-public record SpendReconciler(String siteId, Roster roster, long cap, long allowance) {
+public record SpendReconciler(String siteId, Roster roster, long allowance) {
   /** What the ledger must commit in one transaction. {@code doubt} includes any unresolved one. */
   public record Result(List<LedgerEntry> adoptedEntries, @Nullable SpendDoubt doubt) {}
 
@@ -44,7 +44,7 @@ public record SpendReconciler(String siteId, Roster roster, long cap, long allow
         throw new RefusedException(
             Reason.INVALID_HEADER, "the spend record has a header that is not from " + siteId);
       }
-      if (state.isBehind(header) && hasOwnSignature(signed)) {
+      if (state.isBehind(header) && LedgerOwner.hasKnownSignature(signed, roster)) {
         adopted.add(new LedgerEntry(Origin.ADOPTED, signed, now, null));
         state = state.withEntry(adopted.getLast());
       } else if (header.getTotalSpent() > unverified.getTotalSpent()) {
@@ -53,39 +53,42 @@ public record SpendReconciler(String siteId, Roster roster, long cap, long allow
     }
 
     SpendDoubt open = state.getOpenDoubt();
-    long knownTotal = Math.max(state.totalSpent(), open == null ? 0 : open.maxTotal());
+    long knownTotal = state.getMaxTotal();
     long maxTotal = knownTotal;
     long firstRound = open == null ? Long.MAX_VALUE : open.firstRound();
-    long lastRound = state.getReconciledRound();
+    // A round that the site saw close may have been the second with its number.
+    long lastRound = state.withClosedRound(0).getReconciledRound();
     if (unverified.getTotalSpent() > knownTotal) {
       maxTotal = unverified.getTotalSpent();
       firstRound = Longs.min(firstRound, state.getLastRound() + 1, unverified.getRound());
-      lastRound = Math.max(lastRound, unverified.getRound());
+      lastRound = Math.max(state.getReconciledRound(), unverified.getRound());
     }
     // An interrupted round is an ordinary restart, unless this ledger has demonstrably lost data.
     boolean isOutdated = hasLostEntries || !adopted.isEmpty() || maxTotal > knownTotal;
     for (UnrecordedRounds rounds : record.getUnrecordedList()) {
-      if (rounds.getLastRound() > lastRound && (isOutdated || !rounds.getIsInterrupted())) {
-        long first = Math.clamp(rounds.getFirstRound(), lastRound + 1, rounds.getLastRound());
-        long cost = Math.max(rounds.getMaxCost(), record.getLacksRosters() ? allowance : 0);
+      long coveredRound =
+          rounds.getMayBeReused() ? lastRound : Math.max(lastRound, state.closedRound());
+      if (rounds.getLastRound() > coveredRound && (isOutdated || !rounds.getIsInterrupted())) {
+        long first = Math.clamp(rounds.getFirstRound(), coveredRound + 1, rounds.getLastRound());
+        boolean mayLackRoster = record.getLacksRosters() || rounds.getMayBeReused();
+        long cost = Math.max(rounds.getMaxCost(), mayLackRoster ? computeMaxCost(state) : 0);
         firstRound = Math.min(firstRound, first);
         lastRound = rounds.getLastRound();
         maxTotal = saturatedAdd(maxTotal, saturatedMultiply(lastRound - first + 1, cost));
       }
     }
-    maxTotal = Math.min(maxTotal, cap); // The site never spent past its cap.
+    // The present cap is no bound: it may have been higher in those rounds, and may be raised
+    // again.
     return new Result(
         adopted,
         maxTotal > knownTotal ? new SpendDoubt(firstRound, lastRound, maxTotal, now, null) : null);
   }
 
-  /** A site that was removed and enrolled again has no earlier keys in the roster. */
-  private boolean hasOwnSignature(Signed header) {
-    try {
-      SiteHeader.verifyEarlierSignature(header, roster);
-      return true;
-    } catch (RefusedException _) {
-      return false;
-    }
+  /** Returns the highest cost that the site knows of, since its policy may have been lowered. */
+  private long computeMaxCost(LedgerState state) {
+    LedgerEntry entry = state.lastEntry();
+    long lastCost =
+        entry == null || entry.origin() == Origin.ASSUMED ? 0 : entry.getHeader().getCost();
+    return Longs.max(allowance, roster.getSettings().budget().getAllowance(), lastCost);
   }
 }

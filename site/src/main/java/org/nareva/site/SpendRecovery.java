@@ -14,18 +14,18 @@ final class SpendRecovery {
   static void reconcileLedger(SiteContext site, long round)
       throws IOException, InterruptedException {
     Ledger ledger = site.ledger();
-    if (ledger.isReconciled()) {
+    long lostRound = site.subscription().getView().getLastLostRound();
+    if (ledger.isReconciled(lostRound)) {
       return;
     }
     SpendRecord record = site.upstream().getSpend();
     NodeConfig config = site.config();
     Budget budget = config.getPolicy().budget();
     SpendReconciler.Result result =
-        new SpendReconciler(
-                config.getSelf().id(), config.getRoster(), budget.getCap(), budget.getAllowance())
+        new SpendReconciler(config.getSelf().id(), config.getRoster(), budget.getAllowance())
             .reconcileLedger(
                 ledger.getState(), ledger.hasLostEntries(), record, Instant.now().toString());
-    PlatformTask.run(() -> ledger.recordReconciliation(result));
+    PlatformTask.run(() -> ledger.recordReconciliation(result, lostRound));
     for (LedgerEntry entry : result.adoptedEntries()) {
       long total = entry.getHeader().getTotalSpent();
       site.listener().accept(new SiteEvent.TotalAdopted(round, total, entry.signedHeader()));

@@ -112,7 +112,7 @@ class LedgerCorruptionTest {
   @Test
   void storesTrainingOutcomesAndEachNoteOnce() throws IOException {
     try (Ledger ledger = Ledger.open(directory, SITE_ID)) {
-      ledger.recordRelease(createHeader(1), TOTAL, TrainingOutcome.OVERRAN);
+      ledger.recordRelease(createHeader(1), TOTAL, TrainingOutcome.OVERRAN, TestFederation.TERMS);
       ledger.recordReceipt(ledger.getState().lastEntry(), RECEIPT);
       ledger.recordNote(2, LedgerNote.Kind.RECORDS_INVALID);
       ledger.recordNote(2, LedgerNote.Kind.RECORDS_INVALID);
@@ -175,7 +175,8 @@ class LedgerCorruptionTest {
     Path dataDirectory = writeFiles(Map.of());
     try (Ledger ledger = Ledger.open(dataDirectory, SITE_ID)) {
       for (int round = 1; round <= releaseCount; round++) {
-        ledger.recordRelease(createHeader(round), TOTAL, TrainingOutcome.SUCCEEDED);
+        ledger.recordRelease(
+            createHeader(round), TOTAL, TrainingOutcome.SUCCEEDED, TestFederation.TERMS);
       }
       return readFiles(dataDirectory);
     }

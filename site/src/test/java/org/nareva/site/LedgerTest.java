@@ -26,7 +26,8 @@ class LedgerTest {
       ledger.recordRelease(
           Signed.newBuilder().setBody(header.toByteString()).build(),
           10,
-          TrainingOutcome.SUCCEEDED);
+          TrainingOutcome.SUCCEEDED,
+          TestFederation.TERMS);
       afterKill = copyFiles(directory, Ledger.FILE_NAME, LOG_FILE_NAME);
     }
 

@@ -231,16 +231,22 @@ class SiteStateMachineTest {
   @Test
   void ledgerRefusesReleaseThatDoesNotContinueIt(@TempDir Path directory) throws IOException {
     try (Ledger stored = Ledger.open(directory, SITE_ID)) {
-      stored.recordRelease(createHeader(SITE_ID, 2, 100), 200, TrainingOutcome.SUCCEEDED);
+      stored.recordRelease(
+          createHeader(SITE_ID, 2, 100), 200, TrainingOutcome.SUCCEEDED, TestFederation.TERMS);
       for (Signed invalid :
           new Signed[] {createHeader(SITE_ID, 2, 200), createHeader(SITE_ID, 3, 100)}) {
-        assertThatThrownBy(() -> stored.recordRelease(invalid, 200, TrainingOutcome.SUCCEEDED))
+        assertThatThrownBy(
+                () ->
+                    stored.recordRelease(
+                        invalid, 200, TrainingOutcome.SUCCEEDED, TestFederation.TERMS))
             .isInstanceOf(IllegalStateException.class);
       }
       Signed next = createHeader(SITE_ID, 3, 200);
-      assertThatThrownBy(() -> stored.recordRelease(next, 199, TrainingOutcome.SUCCEEDED))
+      assertThatThrownBy(
+              () ->
+                  stored.recordRelease(next, 199, TrainingOutcome.SUCCEEDED, TestFederation.TERMS))
           .hasMessageContaining("cap 199");
-      stored.recordRelease(next, 200, TrainingOutcome.SUCCEEDED);
+      stored.recordRelease(next, 200, TrainingOutcome.SUCCEEDED, TestFederation.TERMS);
 
       assertThat(Ledger.readState(directory)).isEqualTo(stored.getState());
       assertThat(Ledger.readEntries(directory)).hasSize(2);
@@ -256,10 +262,10 @@ class SiteStateMachineTest {
     try (var connection =
             DriverManager.getConnection("jdbc:sqlite:" + directory.resolve(Ledger.FILE_NAME));
         var statement = connection.createStatement()) {
-      statement.execute("PRAGMA user_version = 4");
+      statement.execute("PRAGMA user_version = 5");
     }
     assertThatThrownBy(() -> Ledger.open(directory, SITE_ID))
-        .hasMessageContaining("format version 4");
+        .hasMessageContaining("format version 5");
   }
 
   private SiteAction decideAction() {

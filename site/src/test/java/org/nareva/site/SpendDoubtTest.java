@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,7 @@ class SpendDoubtTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ledger.*", "'{ledger,spend}.*'"})
+  @CsvSource({"ledger.*", "'{ledger,spend}.*'", "spend.*"})
   void doubtOfALostLedgerSurvivesAdoptionAndRestart(String lostFiles) throws Exception {
     site.region.setUnrecordedRounds(createSecondRound().setIsInterrupted(true));
     deleteFiles(lostFiles);
@@ -94,6 +95,7 @@ class SpendDoubtTest {
         new SqlConnection(data.resolve(Ledger.FILE_NAME), SqlConnection.Mode.READ_WRITE)) {
       LedgerSchema.insertEntry(database, assumed);
       database.executeUpdate("DROP TABLE doubts");
+      database.executeUpdate("DROP TABLE terms");
       database.executeUpdate("PRAGMA user_version = 2");
     }
     HighWaterMark.writeEntry(data, assumed);
@@ -109,6 +111,69 @@ class SpendDoubtTest {
 
     assertThat(readTotal()).isEqualTo(2 * cost);
     assertThat(Ledger.readContents(data).computeAssumedSpend()).isZero();
+  }
+
+  @Test
+  void acceptedSpendIsNotLimitedByThePresentCap() throws Exception {
+    site.region.setUnrecordedRounds(createSecondRound().setLastRound(10));
+    site.startSite();
+    assertDeclines(11);
+
+    Ledger.resolveDoubt(site.dataDirectory, Resolution.ACCEPTED);
+
+    assertThat(readTotal()).isEqualTo(10 * cost);
+  }
+
+  @Test
+  void doubtsALossThatIsFoundAfterItsRoundHasClosedAgain() throws Exception {
+    site.publishView(2, Phase.PHASE_ENDED);
+    site.startSite();
+    site.region.awaitAcknowledgement();
+    site.publishView(3, Phase.PHASE_OPEN);
+    site.awaitEvent(SiteEvent.ModelDownloaded.class);
+
+    site.region.setUnrecordedRounds(createSecondRound().setMayBeReused(true));
+    site.region.publishView(
+        site.federation.createView(3, Phase.PHASE_COLLECTING).toBuilder()
+            .setLastLostRound(2)
+            .build(),
+        site.federation.model);
+
+    assertThat(site.region.awaitDecline(3)).isEqualTo(Reason.SPEND_IN_DOUBT);
+    assertThat(site.region.reports.getLast().getDeliveredRound()).isOne();
+    assertThat(Ledger.readState(site.dataDirectory).getMaxTotal()).isGreaterThanOrEqualTo(2 * cost);
+  }
+
+  @Test
+  void format3LedgerKeepsItsReleasesAndRecordsTheTermsOfNewOnes() throws Exception {
+    try (var database =
+        new SqlConnection(
+            site.dataDirectory.resolve(Ledger.FILE_NAME), SqlConnection.Mode.READ_WRITE)) {
+      database.executeUpdate("DROP TABLE terms");
+      database.executeUpdate("PRAGMA user_version = 3");
+    }
+    LedgerEntry expected = site.readLedger().getFirst();
+
+    site.startSite();
+    site.completeRound(2);
+
+    assertThat(site.readLedger()).hasSize(2).startsWith(expected);
+    assertThat(Ledger.readContents(site.dataDirectory).termsByRound())
+        .isEqualTo(Map.of(2L, TestFederation.TERMS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({Ledger.FILE_NAME, HighWaterMark.FILE_NAME})
+  void federationWithTheSameNamesAndOtherKeysRefusesTheFile(
+      String fileName, @TempDir Path directory) throws Exception {
+    try (var other = new SiteFixture(directory, 3000, Duration.ofMinutes(5))) {
+      Path file = Files.createDirectories(other.dataDirectory).resolve(fileName);
+      Files.copy(site.dataDirectory.resolve(fileName), file);
+
+      assertThatThrownBy(other::startSite)
+          .hasMessageContaining(file + " belongs to another federation");
+      assertThat(file).hasSameBinaryContentAs(site.dataDirectory.resolve(fileName));
+    }
   }
 
   private UnrecordedRounds.Builder createSecondRound() {

@@ -86,11 +86,11 @@ class SpendReconcilerTest {
   }
 
   @Test
-  void doubtsAtMostTheCapWithoutOverflow() {
+  void doubtsBeyondAnyCapWithoutOverflow() {
     addUnrecorded(1, 2, -5);
     addUnrecorded(Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
 
-    assertThat(reconcileLedger()).isEqualTo(createDoubt(1, Long.MAX_VALUE, CAP));
+    assertThat(reconcileLedger()).isEqualTo(createDoubt(1, Long.MAX_VALUE, Long.MAX_VALUE));
     assertThat(reconcileLedger()).isNull();
   }
 
@@ -111,7 +111,7 @@ class SpendReconcilerTest {
 
   private @Nullable SpendDoubt reconcileLedger() {
     SpendReconciler.Result result =
-        new SpendReconciler(SITE_ID, federation.roster, CAP, ALLOWANCE)
+        new SpendReconciler(SITE_ID, federation.roster, ALLOWANCE)
             .reconcileLedger(ledger, /* hasLostEntries= */ false, record.build(), "");
     result.adoptedEntries().forEach(entry -> ledger = ledger.withEntry(entry));
     ledger = result.doubt() == null ? ledger : ledger.withDoubt(result.doubt());

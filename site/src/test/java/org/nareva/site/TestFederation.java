@@ -37,6 +37,8 @@ import org.nareva.protocol.v1.Version;
 final class TestFederation {
   static final String SITE_ID = "region-0-site-0";
   static final int PLANNED_ROUNDS = 3;
+  static final ReleaseTerms TERMS =
+      new ReleaseTerms(8, /* hasOwnTrainer= */ false, /* hasAutomaticDuration= */ true);
 
   final FederationDirectory nodes;
   final NodeConfig site;

@@ -4,8 +4,10 @@ import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.group.AppliedState;
@@ -18,6 +20,7 @@ import org.nareva.aggregator.serving.FileSource;
 import org.nareva.aggregator.spend.HeaderForwarder;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.SpendRecords;
@@ -129,9 +132,26 @@ public final class RegionalRole implements TierRole {
 
   /** Returns what both tiers know of the site's spend. Both reads are linearizable. */
   private SpendRecord getSpend(String siteId) throws InterruptedException {
+    SpendRecord record = fetchNationalSpend(siteId);
+    return SpendRecords.mergeRegional(replica.readLinearizable(), siteId, record);
+  }
+
+  private void checkReceipts(Action.CheckReceipts check) throws InterruptedException {
+    List<String> siteIds = replica.getRoster().getSites(regionId).stream().map(Member::id).toList();
+    Map<String, SpendRecord> records = new HashMap<>();
+    for (String siteId : check.siteIds()) {
+      records.put(siteId, fetchNationalSpend(siteId));
+    }
+    Optional<Command> command =
+        LostReceipts.createCommand(replica.readLinearizable(), check.round(), records, siteIds);
+    if (command.isPresent()) {
+      replica.commit(command.get());
+    }
+  }
+
+  private SpendRecord fetchNationalSpend(String siteId) throws InterruptedException {
     try {
-      SpendRecord record = national.getSpend(siteId, SPEND_TIMEOUT);
-      return SpendRecords.mergeRegional(replica.readLinearizable(), siteId, record);
+      return national.getSpend(siteId, SPEND_TIMEOUT);
     } catch (UnavailableException e) {
       throw new RefusedException(Reason.BUSY, "the national tier did not return the spend");
     }
@@ -166,7 +186,11 @@ public final class RegionalRole implements TierRole {
     RegionalPolicy.Inputs inputs = getInputs();
     ChildReport report = RegionalPolicy.createReport(round, inputs);
     subscription.updateReport(_ -> report.toBuilder());
-    return Sets.union(RegionalPolicy.decide(round, inputs), Set.of(new Action.CopyVersionFiles()));
+    Set<Action> actions =
+        Sets.union(
+            RegionalPolicy.decide(round, inputs),
+            LostReceipts.decideActions(timed.state(), liveness));
+    return Sets.union(actions, Set.of(new Action.CopyVersionFiles()));
   }
 
   @Override
@@ -178,6 +202,7 @@ public final class RegionalRole implements TierRole {
   public void perform(Action action) throws IOException, InterruptedException {
     switch ((Action.Regional) action) {
       case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch);
+      case Action.CheckReceipts check -> checkReceipts(check);
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
       case Action.CopyVersionFiles _ ->

@@ -12,6 +12,7 @@ import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Round;
@@ -96,6 +97,7 @@ public final class Subscriptions {
     private long sentRound = -1;
     private Phase sentPhase = Phase.PHASE_IDLE;
     private long sentSpecRound;
+    private long sentLostRound;
     private boolean ended;
 
     Stream(String memberId, String childId, ServerCallStreamObserver<RoundView> response) {
@@ -137,8 +139,12 @@ public final class Subscriptions {
               && !round.getSpec().isEmpty()
               && (round.getPhase() != Phase.PHASE_COLLECTING
                   || role.mayOfferSpec(round, openedAtNanos));
+      long lostRound = LostReceipts.getLastLostRound(timed.state());
       boolean isSent =
-          !sendsSpec && sentRound == round.getNumber() && sentPhase == round.getPhase();
+          !sendsSpec
+              && sentLostRound == lostRound
+              && sentRound == round.getNumber()
+              && sentPhase == round.getPhase();
       if (isSent || ended || !response.isReady()) {
         return;
       }
@@ -146,6 +152,7 @@ public final class Subscriptions {
       view.setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timed.openedAtNanos()));
       response.onNext((sendsSpec ? view : view.clearSpec()).build());
       sentRound = round.getNumber();
+      sentLostRound = lostRound;
       sentPhase = round.getPhase();
       sentSpecRound = sendsSpec ? sentRound : sentSpecRound;
     }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import java.util.Set;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.protocol.v1.BlobRef;
 
@@ -32,6 +33,9 @@ public sealed interface Action {
 
   /** Keeps copying the files of the versions that are assigned to the region. */
   record CopyVersionFiles() implements Regional {}
+
+  /** Asks the national tier for these sites' headers, and commits a loss if it lacks one too. */
+  record CheckReceipts(long round, Set<String> siteIds) implements Regional {}
 
   /** Recovers what the regions know and the group does not, then confirms the term. */
   record Recover(long term) implements National {}

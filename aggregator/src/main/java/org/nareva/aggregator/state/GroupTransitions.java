@@ -61,6 +61,8 @@ public final class GroupTransitions {
           ChildTransitions.recordCheckIns(setSpec(state, round, command.getSetSpec()), command);
       case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
       case RECORD_HEADERS -> SpendTransitions.recordHeaders(state, command.getRecordHeaders());
+      case RECORD_LOST_ROUNDS ->
+          LostReceipts.recordLostRounds(state, command.getRecordLostRounds());
       case ACCEPT -> ChildTransitions.acceptPayload(state, command);
       case REJECT -> ChildTransitions.rejectChild(state, command);
       case ANNOUNCE_DEADLINE -> announceDeadline(state, round);

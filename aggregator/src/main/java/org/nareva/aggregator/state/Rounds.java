@@ -52,6 +52,7 @@ public final class Rounds {
   /** Returns {@code view} with what {@code state} holds for the child {@code childId}. */
   public static RoundView addChildFields(RoundView view, GroupState state, String childId) {
     RoundView.Builder result = view.toBuilder().setResumedRound(state.getRetryAfterRound());
+    result.setLastLostRound(LostReceipts.getLastLostRound(state));
     Optional.ofNullable(state.getHighestHeadersMap().get(childId))
         .ifPresent(result::setHighestHeader);
     for (Child child : state.getRound().getChildrenList()) {

@@ -8,6 +8,7 @@ import com.google.common.collect.TreeRangeSet;
 import java.util.Comparator;
 import java.util.function.LongUnaryOperator;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.LostRounds;
 import org.nareva.aggregator.v1.MissedRounds;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
@@ -93,6 +94,18 @@ public final class SpendRecords {
       recorded.remove(createRange(missed.getFirstRound(), missed.getLastRound()));
     }
     recorded.asRanges().forEach(gaps::remove);
+    for (LostRounds lost : state.getLostRoundsList()) {
+      if (lost.getSiteIdsList().contains(siteId)) {
+        Range<Long> range = createRange(lost.getFirstRound(), lost.getLastRound());
+        long maxCost =
+            gaps.subRangeMap(range).asMapOfRanges().values().stream()
+                .mapToLong(UnrecordedRounds::getMaxCost)
+                .max()
+                .orElse(0);
+        gaps.put(
+            range, UnrecordedRounds.newBuilder().setMaxCost(maxCost).setMayBeReused(true).build());
+      }
+    }
     return buildRecord(national.toBuilder().clearUnrecorded(), state, siteId, gaps);
   }
 

@@ -235,6 +235,11 @@ public final class Roster {
     return Math.max(highestEarlierCap, settings.budget().getCap());
   }
 
+  /** Returns an upper bound on the sites of this or any earlier roster, from format 2. */
+  public int getMaxSiteCount() {
+    return getSites().size() + removedSiteIds.size();
+  }
+
   /** Returns whether this or an earlier roster removed the site, which may have returned since. */
   public boolean wasSiteRemoved(String siteId) {
     return removedSiteIds.contains(siteId);
