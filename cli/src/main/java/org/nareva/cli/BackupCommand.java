@@ -8,10 +8,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Role;
 import org.nareva.site.Ledger;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
@@ -34,6 +37,8 @@ final class BackupCommand implements Callable<Integer> {
   /** Longer than a round, after which the log is idle. */
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern NAME_PATTERN = Pattern.compile("\\d{8}T\\d{6}\\.\\d{3}Z");
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
 
@@ -49,7 +54,7 @@ final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "Also read the earlier copies. Exits with 1 if any was damaged.")
+      description = "Also read the earlier snapshots. Exits with 1 if any is damaged.")
   boolean verify;
 
   @Override
@@ -62,14 +67,24 @@ final class BackupCommand implements Callable<Integer> {
     var repository =
         BackupRepository.openOrCreate(options.directory, BackupOptions.getOwner(config));
     try (var _ = DirectoryLock.acquire(options.directory)) {
-      int damagedCount = verify ? repository.deleteDamagedObjects() : 0;
-      Map<String, BlobId> files =
-          config.getSelf().role() == Role.SITE
-              ? copyLedger(config, repository)
-              : new ReplicaBackup(config.getDataDirectory(), repository).copyFiles(TIMEOUT);
-      String name = NAME_FORMAT.format(Instant.now());
+      Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
+      pruneExcess(repository, replica);
+      ReplicaBackup.Content content =
+          replica.isPresent()
+              ? replica.get().copyFiles(TIMEOUT, CATCH_UP_TIMEOUT)
+              : new ReplicaBackup.Content(copyLedger(config, repository), List.of());
+      Map<String, BlobId> files = content.files();
+      String name = createName(repository.listSnapshots());
       repository.writeSnapshot(name, files);
-      repository.pruneSnapshots(keptCount);
+      if (!content.missingIds().isEmpty()) {
+        throw new IOException(
+            ("snapshot %s is incomplete, so nothing was pruned. %s has no intact copy of %s."
+                    + " Delete any damaged one, and try again once the replica has fetched them")
+                .formatted(
+                    name,
+                    config.getDataDirectory(),
+                    BackupOptions.describePayloads(content.missingIds())));
+      }
       out.printf(
           "Saved snapshot %s of %s: %d %s, %d bytes.%n",
           name,
@@ -77,18 +92,67 @@ final class BackupCommand implements Callable<Integer> {
           files.size(),
           files.size() == 1 ? "file" : "files",
           files.values().stream().mapToLong(BlobId::size).sum());
-      if (damagedCount > 0) {
-        throw new IOException(
-            "damaged copies: %d. The new snapshot is complete, but earlier ones may not be; check the disk of %s"
-                .formatted(damagedCount, options.directory));
-      }
+      repository.pruneSnapshots(keptCount, name);
+      requireIntactCopies(repository);
     }
     return ExitCode.OK;
   }
 
+  /**
+   * Frees space on a full disk after a lower {@code --keep}, if the newest snapshot is complete.
+   */
+  private void pruneExcess(BackupRepository repository, Optional<ReplicaBackup> replica)
+      throws IOException {
+    List<String> names = repository.listSnapshots();
+    try {
+      if (names.size() > keptCount
+          && (replica.isPresent()
+              ? replica.get().isComplete(names.getLast())
+              : repository.verifySnapshot(names.getLast()))) {
+        repository.pruneSnapshots(keptCount, names.getLast());
+      }
+    } catch (IOException e) {
+      spec.commandLine().getErr().println("Not pruning before the copy: " + e.getMessage());
+    }
+  }
+
+  /**
+   * Returns the current time, or the first that sorts after the name from a clock that was ahead.
+   */
+  private static String createName(List<String> names) {
+    Instant time = Instant.now();
+    for (String name : names) {
+      if (NAME_PATTERN.matcher(name).matches() && name.compareTo(NAME_FORMAT.format(time)) >= 0) {
+        time = NAME_FORMAT.parse(name, Instant::from).plusMillis(1);
+      }
+    }
+    return NAME_FORMAT.format(time);
+  }
+
+  private void requireIntactCopies(BackupRepository repository) throws IOException {
+    List<String> incompleteNames = new ArrayList<>();
+    for (String name : verify ? repository.listSnapshots() : List.<String>of()) {
+      if (!repository.verifySnapshot(name)) {
+        incompleteNames.add(name);
+      }
+    }
+    if (repository.countDamagedCopies() > 0 || !incompleteNames.isEmpty()) {
+      throw new IOException(
+          "damaged copies: %d. The new snapshot is complete. %s; check the disk of %s"
+              .formatted(
+                  repository.countDamagedCopies(),
+                  verify
+                      ? "Earlier snapshots that lack files: " + incompleteNames
+                      : "Add --verify to check the earlier ones",
+                  options.directory));
+    }
+  }
+
   private Map<String, BlobId> copyLedger(NodeConfig config, BackupRepository repository)
       throws IOException {
-    Path temporary = Files.createTempDirectory(options.directory, ".ledger");
+    Path temporary = options.directory.resolve(".ledger");
+    DurableFiles.deleteRecursively(temporary); // An interrupted run leaves it.
+    Files.move(Files.createTempDirectory(options.directory, ".ledger"), temporary);
     try {
       Ledger.copyDatabase(config.getDataDirectory(), temporary);
       return Map.of(Ledger.FILE_NAME, repository.addObject(temporary.resolve(Ledger.FILE_NAME)));

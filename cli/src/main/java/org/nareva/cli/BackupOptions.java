@@ -1,9 +1,16 @@
 package org.nareva.cli;
 
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.nareva.aggregator.group.StoredReplica;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
+import org.nareva.storage.BackupRepository;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.ReplicaBackup;
 import picocli.CommandLine.Parameters;
 
 /** The arguments of {@code backup} and {@code restore}. */
@@ -25,6 +32,22 @@ final class BackupOptions {
       throw new ConfigException(config.getSelf().id() + " has no data; only replicas and sites do");
     }
     return config;
+  }
+
+  /** Returns nothing for a site. */
+  static Optional<ReplicaBackup> createReplicaBackup(
+      NodeConfig config, BackupRepository repository) {
+    Role role = config.getSelf().role();
+    var format = new StoredReplica(role == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL);
+    return role.isAggregator()
+        ? Optional.of(new ReplicaBackup(config.getDataDirectory(), repository, format))
+        : Optional.empty();
+  }
+
+  static String describePayloads(List<BlobId> ids) {
+    List<String> names = ids.stream().map(BlobId::toFileName).sorted().limit(10).toList();
+    return "%d of its payloads: %s%s"
+        .formatted(ids.size(), String.join(", ", names), ids.size() > names.size() ? ", ..." : "");
   }
 
   static String getOwner(NodeConfig config) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.recovery.DataLossMarker;
@@ -12,8 +13,10 @@ import org.nareva.protocol.config.Role;
 import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.site.Ledger;
 import org.nareva.storage.BackupRepository;
+import org.nareva.storage.BlobId;
 import org.nareva.storage.DirectoryLock;
 import org.nareva.storage.DurableFiles;
+import org.nareva.storage.ReplicaBackup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -46,15 +49,34 @@ final class RestoreCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "no such snapshot; " + options.directory + " has " + names);
     }
-    String name = snapshotName == null ? names.getLast() : snapshotName;
+    Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
+    String name = snapshotName == null ? selectSnapshot(names, replica) : snapshotName;
     Path data = config.getDataDirectory();
+    List<BlobId> missingIds;
     try (var _ = DirectoryLock.acquire(data)) {
       DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
       requireNoData(config);
-      restoreFiles(repository, name, data, config.getSelf().role());
+      missingIds = restoreFiles(repository, name, data, replica);
+    }
+    if (!missingIds.isEmpty()) {
+      throw new IOException(
+          ("restored snapshot %s to %s, but the backup has no intact copy of %s. Start the node,"
+                  + " which derives or fetches those that it can")
+              .formatted(name, data, BackupOptions.describePayloads(missingIds)));
     }
     spec.commandLine().getOut().printf("Restored snapshot %s to %s. Start the node.%n", name, data);
     return ExitCode.OK;
+  }
+
+  /** Prefers a snapshot of a replica that had caught up, since another may lack log entries. */
+  private static String selectSnapshot(List<String> names, Optional<ReplicaBackup> replica)
+      throws IOException {
+    for (String name : names.reversed()) {
+      if (replica.isEmpty() || !replica.get().isStale(name)) {
+        return name;
+      }
+    }
+    return names.getLast();
   }
 
   /** A site keeps its other files, above all its high-water mark. */
@@ -75,12 +97,16 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static void restoreFiles(BackupRepository repository, String name, Path data, Role role)
+  private static List<BlobId> restoreFiles(
+      BackupRepository repository, String name, Path data, Optional<ReplicaBackup> replica)
       throws IOException {
     Path staging = data.resolve(STAGING_NAME);
     try {
-      repository.extractSnapshot(name, staging);
-      if (role.isAggregator()) {
+      List<BlobId> missingIds = List.of();
+      if (replica.isEmpty()) {
+        repository.extractSnapshot(name, staging);
+      } else {
+        missingIds = replica.get().extractSnapshot(name, staging);
         DataLossMarker.writeMarker(staging);
         new StaleMarker(staging).writeCause("was restored from a backup");
       }
@@ -89,6 +115,7 @@ final class RestoreCommand implements Callable<Integer> {
       for (String entry : BackupRepository.listNames(staging).stream().sorted(logLast).toList()) {
         DurableFiles.move(staging.resolve(entry), data.resolve(entry));
       }
+      return missingIds;
     } finally {
       DurableFiles.deleteRecursively(staging);
     }

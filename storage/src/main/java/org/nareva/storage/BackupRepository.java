@@ -9,22 +9,32 @@ import java.security.MessageDigest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
  * The backups of one node, as docs/reference/recovery.md describes them. A snapshot maps relative
- * paths to objects, which are named by their content and shared between snapshots.
+ * paths to objects, which are named by their content and shared between snapshots. A restore needs
+ * every file that is not a payload, so each of those has a second copy. Not thread-safe.
  */
 public final class BackupRepository {
+  static final String PAYLOAD_PREFIX = "payloads/";
   private static final String FORMAT_FILE_NAME = "backup-format";
 
   private final Path objectDirectory;
+  private final Path duplicateDirectory;
   private final Path snapshotDirectory;
+
+  /** Each copy is hashed once. */
+  private final Set<Path> intactCopies = new HashSet<>();
+
+  private final Set<Path> damagedCopies = new HashSet<>();
 
   private BackupRepository(Path directory) {
     objectDirectory = directory.resolve("objects");
+    duplicateDirectory = directory.resolve("duplicates");
     snapshotDirectory = directory.resolve("snapshots");
   }
 
@@ -48,13 +58,14 @@ public final class BackupRepository {
    */
   public static BackupRepository openOrCreate(Path directory, String owner) throws IOException {
     DurableFiles.createDirectories(directory);
-    if (listNames(directory).isEmpty()) {
+    if (listNames(directory).stream().allMatch(BackupRepository::isTemporary)) {
       DurableFiles.write(
           directory.resolve(FORMAT_FILE_NAME),
           formatMarker(owner).getBytes(StandardCharsets.UTF_8));
     }
     BackupRepository repository = open(directory, owner);
     DurableFiles.createDirectories(repository.objectDirectory);
+    DurableFiles.createDirectories(repository.duplicateDirectory);
     DurableFiles.createDirectories(repository.snapshotDirectory);
     return repository;
   }
@@ -66,6 +77,9 @@ public final class BackupRepository {
 
   /** The first line identifies the rest of the file. */
   public void writeSnapshot(String name, Map<String, BlobId> files) throws IOException {
+    for (BlobId id : selectMutableFiles(files).values()) {
+      repairCopies(id);
+    }
     StringBuilder body = new StringBuilder();
     files.forEach((path, id) -> body.append(id.toFileName() + " " + path + "\n"));
     String text = computeChecksum(body.toString()) + "\n" + body;
@@ -74,51 +88,68 @@ public final class BackupRepository {
 
   /** Writes and verifies the snapshot's files under {@code target}. */
   public void extractSnapshot(String name, Path target) throws IOException {
+    extractFiles(readSnapshot(name), target);
+  }
+
+  void extractFiles(Map<String, BlobId> files, Path target) throws IOException {
     Path root = target.toAbsolutePath().normalize();
-    for (Map.Entry<String, BlobId> entry : readSnapshot(name).entrySet()) {
+    for (Map.Entry<String, BlobId> entry : files.entrySet()) {
       Path file = root.resolve(entry.getKey()).normalize();
       if (!file.startsWith(root)) {
-        throw new IOException("snapshot " + name + " has a path outside the data directory");
+        throw new IOException("the path " + entry.getKey() + " is outside the data directory");
       }
-      Path object = getObjectPath(entry.getValue());
+      Optional<Path> copy = findIntactCopy(entry.getValue());
       DurableFiles.createDirectories(file.resolveSibling(""));
-      if (!copyFile(object, file).equals(entry.getValue())) {
-        throw new IOException(object + " is damaged");
+      if (copy.isEmpty() || !copyFile(copy.get(), file).equals(entry.getValue())) {
+        throw new IOException(
+            "%s, the copy of %s, is damaged or missing"
+                .formatted(getObjectPath(entry.getValue()), entry.getKey()));
       }
     }
   }
 
-  /** Deletes all but the newest {@code keptCount} snapshots, and the objects that those lack. */
-  public void pruneSnapshots(int keptCount) throws IOException {
-    List<String> names = listSnapshots().reversed();
-    Set<String> unusedObjects = new HashSet<>(listNames(objectDirectory));
+  /**
+   * Keeps {@code keptCount} snapshots: {@code completeName} and the newest others. Deletes the
+   * rest, and the objects that only they use.
+   */
+  public void pruneSnapshots(int keptCount, String completeName) throws IOException {
+    List<String> names =
+        Stream.concat(Stream.of(completeName), listSnapshots().reversed().stream())
+            .distinct()
+            .toList();
+    Set<String> usedNames = new HashSet<>();
     for (String name : names.stream().limit(keptCount).toList()) {
-      readSnapshot(name).values().forEach(id -> unusedObjects.remove(id.toFileName()));
+      readSnapshot(name).values().forEach(id -> usedNames.add(id.toFileName()));
     }
     for (String name : names.stream().skip(keptCount).toList()) {
       DurableFiles.deleteRecursively(snapshotDirectory.resolve(name));
     }
-    for (String name : unusedObjects) {
-      Files.delete(objectDirectory.resolve(name));
+    for (Path directory : List.of(objectDirectory, duplicateDirectory)) {
+      for (String name : listNames(directory)) {
+        if (!usedNames.contains(name)) {
+          Files.delete(directory.resolve(name));
+          intactCopies.remove(directory.resolve(name));
+        }
+      }
     }
   }
 
-  /** Reads every object. Deletes the damaged ones, and returns their number. */
-  public int deleteDamagedObjects() throws IOException {
-    int damagedCount = 0;
-    for (String name : listNames(objectDirectory)) {
-      Path object = objectDirectory.resolve(name);
-      if (!name.startsWith(".") && !BlobId.compute(object).toFileName().equals(name)) {
-        Files.delete(object);
-        damagedCount++;
-      }
+  /** Reads the snapshot's objects, repairs those with a second copy, and returns if it is whole. */
+  public boolean verifySnapshot(String name) throws IOException {
+    Map<String, BlobId> files = readSnapshot(name);
+    for (BlobId id : selectMutableFiles(files).values()) {
+      repairCopies(id);
     }
-    return damagedCount;
+    return files.values().stream().filter(this::hasObject).count() == files.size();
+  }
+
+  /** Returns how many copies were found damaged or unreadable, including those replaced since. */
+  public int countDamagedCopies() {
+    return damagedCopies.size();
   }
 
   boolean hasObject(BlobId id) {
-    Path object = getObjectPath(id);
-    return Files.exists(object) && object.toFile().length() == id.size();
+    return findIntactCopy(id).isPresent();
   }
 
   /** Copies {@code source}, and returns the id of the bytes that were copied. */
@@ -126,10 +157,54 @@ public final class BackupRepository {
     Path temporary = objectDirectory.resolve(".new");
     BlobId id = copyFile(source, temporary);
     DurableFiles.move(temporary, getObjectPath(id));
+    intactCopies.add(getObjectPath(id));
     return id;
   }
 
-  private Map<String, BlobId> readSnapshot(String name) throws IOException {
+  static Map<String, BlobId> selectMutableFiles(Map<String, BlobId> files) {
+    Map<String, BlobId> selected = new TreeMap<>(files);
+    selected.keySet().removeIf(path -> path.startsWith(PAYLOAD_PREFIX));
+    return selected;
+  }
+
+  private void repairCopies(BlobId id) throws IOException {
+    Optional<Path> source = findIntactCopy(id);
+    for (Path copy : listCopies(id)) {
+      if (source.isPresent() && !isIntact(copy, id) && !copyFile(source.get(), copy).equals(id)) {
+        throw new IOException(source.get() + " changed while it was copied");
+      }
+    }
+  }
+
+  private List<Path> listCopies(BlobId id) {
+    return List.of(getObjectPath(id), duplicateDirectory.resolve(id.toFileName()));
+  }
+
+  private Optional<Path> findIntactCopy(BlobId id) {
+    return listCopies(id).stream().filter(copy -> isIntact(copy, id)).findFirst();
+  }
+
+  /** A damaged or unreadable copy stays until an intact one replaces it. */
+  private boolean isIntact(Path copy, BlobId id) {
+    try {
+      if (intactCopies.contains(copy) || BlobId.compute(copy).equals(id)) {
+        intactCopies.add(copy);
+        return true;
+      }
+    } catch (IOException _) {
+      if (Files.notExists(copy)) {
+        return false;
+      }
+    }
+    damagedCopies.add(copy);
+    return false;
+  }
+
+  private static boolean isTemporary(String name) {
+    return name.startsWith(".") && name.endsWith(DurableFiles.TEMPORARY_SUFFIX);
+  }
+
+  Map<String, BlobId> readSnapshot(String name) throws IOException {
     Path file = snapshotDirectory.resolve(name);
     String[] parts = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).split("\n", 2);
     if (parts.length < 2 || !computeChecksum(parts[1]).equals(parts[0])) {

@@ -1,5 +1,7 @@
 package org.nareva.storage;
 
+import static org.nareva.storage.BackupRepository.PAYLOAD_PREFIX;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
@@ -9,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,35 +25,152 @@ import java.util.stream.Stream;
  *
  * <p>If two consecutive reads of the mutable files are equal, all of them had that content at every
  * instant between the reads. The payloads are listed at such an instant. They are immutable, so
- * they can be copied afterwards, unless the replica has deleted one.
+ * they can be copied afterwards, unless the replica has deleted one. The copied log is replayed,
+ * which verifies it and shows which payloads the snapshot needs.
  */
 public final class ReplicaBackup {
+  /** What a backup must know of a data directory's content. */
+  public interface Format {
+    /** Returns the names of the files that exist while a replica may be behind what it served. */
+    List<String> listStaleMarkers();
+
+    /** Returns the payloads that the log retains, each with whether a replica must have it. */
+    Map<BlobId, Boolean> readPayloads(Path dataDirectory) throws IOException;
+  }
+
+  /**
+   * A snapshot's content.
+   *
+   * @param files by their relative path
+   * @param missingIds the required payloads that have no intact copy, and are not in {@code files}
+   */
+  public record Content(Map<String, BlobId> files, List<BlobId> missingIds) {}
+
   private record FileStamp(Path file, long size, Instant modifiedAt) {}
 
-  private static final List<String> MUTABLE_PATHS = List.of("format", "stale", "roster", "raft");
-  private static final String PAYLOAD_DIRECTORY = "payloads";
+  private static final List<String> MUTABLE_PATHS = List.of("format", "roster", "raft");
 
   /** A file that is older than this cannot change without a new modification time. */
   private static final Duration TIMESTAMP_RESOLUTION = Duration.ofSeconds(3);
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration PAYLOAD_RETRY_DELAY = Duration.ofMillis(500);
 
   private final Path dataDirectory;
   private final BackupRepository repository;
+  private final Format format;
   private final Map<FileStamp, BlobId> idCache = new HashMap<>();
-  private final Set<BlobId> storedIds = new HashSet<>();
+  private final Set<BlobId> damagedIds = new HashSet<>();
 
-  public ReplicaBackup(Path dataDirectory, BackupRepository repository) {
+  public ReplicaBackup(Path dataDirectory, BackupRepository repository, Format format) {
     this.dataDirectory = dataDirectory;
     this.repository = repository;
+    this.format = format;
   }
 
-  /** Stores the files that the repository lacks, and returns all by their relative path. */
-  public Map<String, BlobId> copyFiles(Duration timeout) throws IOException, InterruptedException {
+  /**
+   * Stores the files that the repository lacks.
+   *
+   * @param logTimeout the wait for an instant at which the log does not change
+   * @param catchUpTimeout each wait for the replica to catch up, and to obtain a missing payload
+   */
+  public Content copyFiles(Duration logTimeout, Duration catchUpTimeout)
+      throws IOException, InterruptedException {
     if (Files.notExists(dataDirectory.resolve("format"))) {
       throw new IllegalArgumentException(dataDirectory + " has no replica's data");
     }
+    awaitCatchUp(catchUpTimeout);
     var _ = storeFiles(listPayloads()); // Can take hours, so it precedes the timeout.
+    Map<String, BlobId> files = copyConsistentFiles(logTimeout);
+    awaitCatchUp(Duration.ZERO); // The disk may have been replaced during the copy.
+    Content content = completeContent(files);
+    // A follower applies a version before it has fetched the version's files.
+    long endNanos = System.nanoTime() + catchUpTimeout.toNanos();
+    while (!content.missingIds.isEmpty() && System.nanoTime() - endNanos < 0) {
+      Thread.sleep(PAYLOAD_RETRY_DELAY);
+      for (BlobId id : List.copyOf(content.missingIds)) {
+        if (storeFile(getPayloadPath(id), id)) {
+          content.files.put(getPayloadPath(id), id);
+          content.missingIds.remove(id);
+        }
+      }
+    }
+    return content;
+  }
+
+  /** Returns whether 0.3.0 or earlier took the snapshot from a replica that had not caught up. */
+  public boolean isStale(String snapshotName) throws IOException {
+    return format.listStaleMarkers().stream()
+        .anyMatch(repository.readSnapshot(snapshotName)::containsKey);
+  }
+
+  /** Returns whether the snapshot restores every version without the other snapshots' objects. */
+  public boolean isComplete(String snapshotName) throws IOException {
+    Map<String, BlobId> files = repository.readSnapshot(snapshotName);
+    return !isStale(snapshotName) && completeContent(files).equals(new Content(files, List.of()));
+  }
+
+  /** Writes the snapshot under {@code target}, and returns the required payloads that it lacks. */
+  public List<BlobId> extractSnapshot(String snapshotName, Path target) throws IOException {
+    Content content = completeContent(repository.readSnapshot(snapshotName));
+    repository.extractFiles(content.files, target);
+    return content.missingIds;
+  }
+
+  /**
+   * Omits the payloads without an intact copy. Adds those that the log retains and that only the
+   * repository has, so that pruning never deletes the last copy of a version's file.
+   */
+  private Content completeContent(Map<String, BlobId> files) throws IOException {
+    var content = new Content(BackupRepository.selectMutableFiles(files), new ArrayList<>());
+    Map<BlobId, Boolean> requiredById = new HashMap<>(readPayloads(content.files));
+    files.forEach(
+        (path, id) -> {
+          if (path.startsWith(PAYLOAD_PREFIX)) {
+            requiredById.putIfAbsent(id, false);
+          }
+        });
+    requiredById.forEach(
+        (id, isRequired) -> {
+          if (repository.hasObject(id)) {
+            content.files.put(getPayloadPath(id), id);
+          } else if (isRequired) {
+            content.missingIds.add(id);
+          }
+        });
+    return content;
+  }
+
+  private Map<BlobId, Boolean> readPayloads(Map<String, BlobId> mutableFiles) throws IOException {
+    Path temporary = Files.createTempDirectory("nareva-log");
+    try {
+      repository.extractFiles(mutableFiles, temporary);
+      return format.readPayloads(temporary);
+    } catch (IOException e) {
+      String cause = String.valueOf(e.getMessage()).replace(temporary + "/", "");
+      throw new IOException("cannot replay the replica's log: " + cause, e);
+    } finally {
+      DurableFiles.deleteRecursively(temporary);
+    }
+  }
+
+  private void awaitCatchUp(Duration timeout) throws IOException, InterruptedException {
+    long endNanos = System.nanoTime() + timeout.toNanos();
+    for (Path marker : format.listStaleMarkers().stream().map(dataDirectory::resolve).toList()) {
+      while (Files.exists(marker)) {
+        if (System.nanoTime() - endNanos >= 0) {
+          throw new IOException(
+              marker
+                  + " shows that the replica has not caught up, so no snapshot was saved; try again"
+                  + " once nareva status shows it as a leader or follower");
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  private Map<String, BlobId> copyConsistentFiles(Duration timeout)
+      throws IOException, InterruptedException {
     long endNanos = System.nanoTime() + timeout.toNanos();
     while (System.nanoTime() - endNanos < 0) {
       try {
@@ -100,38 +220,56 @@ public final class ReplicaBackup {
 
   private Map<String, BlobId> listPayloads() throws IOException {
     Map<String, BlobId> payloads = new HashMap<>();
-    Path directory = dataDirectory.resolve(PAYLOAD_DIRECTORY);
+    Path directory = dataDirectory.resolve(PAYLOAD_PREFIX);
     for (String name :
         Files.notExists(directory) ? List.<String>of() : BackupRepository.listNames(directory)) {
-      BlobId.parseFileName(name).ifPresent(id -> payloads.put(PAYLOAD_DIRECTORY + "/" + name, id));
+      BlobId.parseFileName(name).ifPresent(id -> payloads.put(getPayloadPath(id), id));
     }
+    payloads.values().removeAll(damagedIds);
     return payloads;
   }
 
-  /** Returns false if a file has changed or disappeared. */
+  private static String getPayloadPath(BlobId id) {
+    return PAYLOAD_PREFIX + id.toFileName();
+  }
+
+  /** Returns false if a file has changed or disappeared, or is a damaged payload. */
   private boolean storeFiles(Map<String, BlobId> files) throws IOException {
+    boolean isStored = true;
     for (Map.Entry<String, BlobId> entry : files.entrySet()) {
-      BlobId id = entry.getValue();
-      if (!storedIds.contains(id) && (repository.hasObject(id) || storeFile(entry.getKey(), id))) {
-        storedIds.add(id);
+      if (!repository.hasObject(entry.getValue()) && !storeFile(entry.getKey(), entry.getValue())) {
+        isStored = false;
       }
     }
-    return storedIds.containsAll(files.values());
+    return isStored;
   }
 
   private boolean storeFile(String path, BlobId expectedId) throws IOException {
     Path file = dataDirectory.resolve(path);
+    boolean isPayload = path.startsWith(PAYLOAD_PREFIX);
     try {
       if (repository.addObject(file).equals(expectedId)) {
         return true;
       }
     } catch (NoSuchFileException _) {
       return false;
+    } catch (IOException e) {
+      if (!isPayload || isReadable(file)) {
+        throw e;
+      }
     }
-    if (path.startsWith(PAYLOAD_DIRECTORY) && Files.exists(file)) {
-      throw new IOException(
-          file + " is damaged; delete it, and the replica fetches it from a peer");
+    if (isPayload) {
+      damagedIds.add(expectedId);
     }
     return false;
+  }
+
+  private static boolean isReadable(Path file) {
+    try {
+      var _ = BlobId.compute(file);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 }

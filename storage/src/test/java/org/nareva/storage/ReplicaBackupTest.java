@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -16,6 +17,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaBackupTest {
+  /** The log is one number, and requires the payload of that number. */
+  private static final ReplicaBackup.Format FORMAT =
+      new ReplicaBackup.Format() {
+        @Override
+        public List<String> listStaleMarkers() {
+          return List.of("stale");
+        }
+
+        @Override
+        public Map<BlobId, Boolean> readPayloads(Path dataDirectory) throws IOException {
+          String index = Files.readString(dataDirectory.resolve("raft/log"));
+          return Map.of(BlobId.compute(("payload " + index).getBytes(UTF_8)), true);
+        }
+      };
+
   @TempDir Path data;
   @TempDir Path backups;
   @TempDir Path restored;
@@ -64,9 +80,9 @@ class ReplicaBackupTest {
     commitEntry(1);
     saveSnapshot("3");
 
-    repository.pruneSnapshots(2);
+    repository.pruneSnapshots(2, "3");
     assertThat(getObject(0)).exists();
-    repository.pruneSnapshots(1);
+    repository.pruneSnapshots(1, "3");
 
     assertThat(repository.listSnapshots()).containsExactly("3");
     assertThat(getObject(0)).doesNotExist();
@@ -80,17 +96,39 @@ class ReplicaBackupTest {
     assertThatThrownBy(() -> repository.extractSnapshot("1", restored))
         .hasMessageContaining("is damaged");
 
-    assertThat(repository.deleteDamagedObjects()).isOne();
     saveSnapshot("2");
 
+    assertThat(repository.countDamagedCopies()).isOne();
     repository.extractSnapshot("1", restored);
   }
 
   @Test
-  void refusesDamagedInput() throws Exception {
-    Files.writeString(data.resolve("payloads").resolve(getPayloadName(7)), "payload X");
-    assertThatThrownBy(() -> saveSnapshot("1")).hasMessageContaining("is damaged");
+  void staleReplicaIsRefused() throws Exception {
+    Files.createFile(data.resolve("stale"));
 
+    assertThatThrownBy(() -> saveSnapshot("1")).hasMessageContaining("has not caught up");
+  }
+
+  @Test
+  void missingOrDamagedPayloadOfReplicaIsReportedAndCostsOnlyItself() throws Exception {
+    Path payload = data.resolve("payloads").resolve(getPayloadName(0));
+    Files.writeString(payload, "payload X");
+    assertThat(copyFiles().missingIds()).map(BlobId::toFileName).containsExactly(getPayloadName(0));
+
+    Files.delete(payload);
+    assertThat(copyFiles().missingIds()).hasSize(1);
+    assertThat(copyFiles().files()).containsOnlyKeys("format", "raft/log", "raft/term");
+  }
+
+  @Test
+  void interruptedCreationIsContinued() throws Exception {
+    Files.createFile(restored.resolve(".123.tmp"));
+
+    assertThat(BackupRepository.openOrCreate(restored, "node").listSnapshots()).isEmpty();
+  }
+
+  @Test
+  void refusesDamagedInput() throws Exception {
     repository.writeSnapshot("1", Map.of("../file", BlobId.compute(new byte[0])));
     assertThatThrownBy(() -> repository.extractSnapshot("1", restored))
         .hasMessageContaining("outside");
@@ -114,8 +152,15 @@ class ReplicaBackupTest {
   }
 
   private void saveSnapshot(String name) throws Exception {
-    repository.writeSnapshot(
-        name, new ReplicaBackup(data, repository).copyFiles(Duration.ofMinutes(1)));
+    ReplicaBackup.Content content = copyFiles();
+    assertThat(content.missingIds()).isEmpty();
+    repository.writeSnapshot(name, content.files());
+  }
+
+  private ReplicaBackup.Content copyFiles() throws Exception {
+    repository = BackupRepository.openOrCreate(backups, "node");
+    return new ReplicaBackup(data, repository, FORMAT)
+        .copyFiles(Duration.ofMinutes(1), Duration.ZERO);
   }
 
   private Path getObject(int index) {

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataLossMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataLossMarker.class);
-  private static final String FILE_NAME = "chain-unconfirmed";
+  public static final String FILE_NAME = "chain-unconfirmed";
 
   private final Path dataDirectory;
   private volatile boolean isPresent;

@@ -81,13 +81,13 @@ final class LogRecovery {
   }
 
   /** Ratis preallocates a segment with zeros. */
-  private static boolean hasDataAfter(Path segment, long offset) throws IOException {
+  static boolean hasDataAfter(Path segment, long offset) throws IOException {
     byte[] content = Files.readAllBytes(segment);
     return IntStream.range((int) offset, content.length).anyMatch(index -> content[index] != 0);
   }
 
   /** An entry is stored as a variable-length size, the message and a 4-byte checksum. */
-  private static int computeStoredSize(LogEntryProto entry) {
+  static int computeStoredSize(LogEntryProto entry) {
     return CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES;
   }
 

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -75,17 +77,23 @@ final class MetadataRecovery {
             entry -> term.accumulateAndGet(entry.getTerm(), Math::max));
       }
     }
-    // An interrupted installation leaves the snapshots in a renamed directory.
-    for (Path directory : LogRecovery.listFiles(group, "sm*")) {
-      for (Path file : LogRecovery.listFiles(directory, "*")) {
-        Matcher name =
-            SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString());
-        if (name.matches()) {
-          term.accumulateAndGet(Long.parseLong(name.group(1)), Math::max);
-        }
+    for (Path file : listSnapshotFiles(group)) {
+      Matcher name =
+          SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString());
+      if (name.matches()) {
+        term.accumulateAndGet(Long.parseLong(name.group(1)), Math::max);
       }
     }
     return term.get();
+  }
+
+  /** An interrupted installation leaves the snapshots in a renamed directory. */
+  static List<Path> listSnapshotFiles(Path group) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path directory : LogRecovery.listFiles(group, "sm*")) {
+      files.addAll(LogRecovery.listFiles(directory, "*"));
+    }
+    return files;
   }
 
   private static boolean isEmptyFile(Path file) throws IOException {

@@ -183,7 +183,12 @@ public final class RaftNode implements AutoCloseable {
     while (!hasAppliedMark()) {
       prober.runStep(findLeaderId().isPresent(), ownReport);
       changeSignals.release();
-      Thread.sleep(findRefusal().isPresent() ? REFUSED_PROBE_INTERVAL : FENCE_PROBE_INTERVAL);
+      if (findRefusal().isPresent()) {
+        staleMarker.writeCause("was refused by its group");
+        Thread.sleep(REFUSED_PROBE_INTERVAL);
+      } else {
+        Thread.sleep(FENCE_PROBE_INTERVAL);
+      }
     }
     // Only a leader of at least the mark's term makes this replica store that term.
     while (!ready || findLeaderId().isEmpty()) {

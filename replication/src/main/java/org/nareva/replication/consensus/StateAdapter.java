@@ -184,12 +184,8 @@ public final class StateAdapter extends BaseStateMachine {
   }
 
   private static byte[] readSnapshot(SingleFileSnapshotInfo snapshot) throws IOException {
-    Path file = snapshot.getFile().getPath();
-    byte[] content = Files.readAllBytes(file);
-    if (!computeChecksum(content).equals(snapshot.getFile().getFileDigest())) {
-      throw new IOException("snapshot " + file + " does not match its checksum");
-    }
-    return content;
+    return SnapshotFormat.readFile(
+        snapshot.getFile().getPath(), snapshot.getFile().getFileDigest());
   }
 
   /** Ratis calls this before it moves a received snapshot into place and purges the log. */
@@ -216,7 +212,7 @@ public final class StateAdapter extends BaseStateMachine {
       TermIndex last = getLastAppliedTermIndex();
       byte[] content = SnapshotFormat.encode(copyAppliedHistory(), state.createSnapshot());
       File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
-      MD5Hash checksum = computeChecksum(content);
+      MD5Hash checksum = SnapshotFormat.computeChecksum(content);
       // The checksum is written first, so that no snapshot exists without one.
       MD5FileUtil.saveMD5File(file, checksum);
       DurableFiles.write(file.toPath(), content);
@@ -224,10 +220,6 @@ public final class StateAdapter extends BaseStateMachine {
           new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), last));
       return last.getIndex();
     }
-  }
-
-  private static MD5Hash computeChecksum(byte[] content) {
-    return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
   }
 
   /** Ratis calls this under the lock that keeps the term from changing until the append. */

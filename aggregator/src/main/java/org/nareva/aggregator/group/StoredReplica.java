@@ -1,0 +1,34 @@
+package org.nareva.aggregator.group;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.nareva.aggregator.recovery.DataLossMarker;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.replication.PayloadArchive;
+import org.nareva.replication.consensus.LogReplay;
+import org.nareva.replication.consensus.StaleMarker;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.ReplicaBackup;
+
+/** Interprets the data directory of a replica of {@code tier} for a backup. */
+public record StoredReplica(Tier tier) implements ReplicaBackup.Format {
+  @Override
+  public List<String> listStaleMarkers() {
+    return tier == Tier.NATIONAL
+        ? List.of(StaleMarker.FILE_NAME, DataLossMarker.FILE_NAME)
+        : List.of(StaleMarker.FILE_NAME);
+  }
+
+  @Override
+  public Map<BlobId, Boolean> readPayloads(Path dataDirectory) throws IOException {
+    var state = new AppliedState(tier, _ -> {}, () -> false);
+    LogReplay.replayLog(dataDirectory, state);
+    PayloadArchive archive = state.getArchive();
+    Map<BlobId, Boolean> requiredById = new HashMap<>();
+    archive.iterateIds().forEachRemaining(id -> requiredById.put(id, archive.isRequired(id)));
+    return requiredById;
+  }
+}

@@ -1,0 +1,165 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.nareva.cli.CommandResult;
+import org.nareva.client.Blobs;
+import org.nareva.storage.BackupRepository;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+
+/** Each test starts with a stopped replica that has served version 1, and with one snapshot. */
+@Execution(ExecutionMode.SAME_THREAD)
+@SuppressWarnings("NullAway.Init")
+class BackupFaultsTest {
+  @TempDir static Path directory;
+  private static Path node;
+  private static Path data;
+  private static String payloadName;
+
+  @TempDir Path backups;
+
+  @BeforeAll
+  static void trainVersion() throws Exception {
+    node = directory.resolve("federation/nodes/national-0");
+    data = node.resolve("data");
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startNodes();
+      federation.resumeTraining();
+      waitUntil(() -> federation.getLatestVersion().getNumber() == 1);
+      payloadName = Blobs.toId(federation.getLatestVersion().getKeySum()).toFileName();
+    }
+    InProcessFederation.copyDirectory(data, directory.resolve("original"));
+  }
+
+  @BeforeEach
+  void saveSnapshot() throws IOException {
+    DurableFiles.deleteRecursively(data);
+    InProcessFederation.copyDirectory(directory.resolve("original"), data);
+    runSuccessfully("backup", node, backups);
+  }
+
+  @Test
+  void pruningKeepsFileThatOnlyTheBackupHas() throws IOException {
+    Files.delete(data.resolve("payloads").resolve(payloadName));
+
+    runSuccessfully("backup", node, backups, "--keep=1");
+
+    assertThat(runRestore().status()).isZero();
+    assertThat(data.resolve("payloads").resolve(payloadName)).exists();
+  }
+
+  @Test
+  void snapshotWithDamagedPayloadIsRestoredWithoutIt() throws IOException {
+    int payloadCount = BackupRepository.listNames(data.resolve("payloads")).size();
+    flipBit(backups.resolve("objects").resolve(payloadName));
+
+    assertFailure(runRestore(), payloadName);
+
+    assertThat(data.resolve("raft")).exists();
+    assertThat(BackupRepository.listNames(data.resolve("payloads"))).hasSize(payloadCount - 1);
+  }
+
+  @Test
+  void damagedCopyOfLogIsRestoredFromItsDuplicate() throws IOException {
+    BlobId id = BlobId.compute(findSegment());
+    flipBit(backups.resolve("objects").resolve(id.toFileName()));
+
+    assertThat(runRestore().status()).isZero();
+    assertThat(BlobId.compute(findSegment())).isEqualTo(id);
+  }
+
+  @Test
+  void damagedLogIsNotSaved() throws IOException {
+    List<String> names = listSnapshots();
+    flipBit(findSegment());
+
+    assertFailure(runCommand("backup", node, backups, "--keep=1"), "cannot replay");
+
+    assertThat(listSnapshots()).isEqualTo(names);
+  }
+
+  @Test
+  void verificationNamesEarlierSnapshotThatLacksAnObject() throws IOException {
+    byte[] content = {1};
+    String name = BlobId.compute(content).toFileName();
+    Path payload = Files.write(data.resolve("payloads").resolve(name), content);
+    runSuccessfully("backup", node, backups);
+    String snapshotName = listSnapshots().getLast();
+    Files.delete(payload);
+    Files.delete(backups.resolve("objects").resolve(name));
+
+    assertFailure(runCommand("backup", node, backups, "--verify"), snapshotName);
+  }
+
+  @Test
+  void newSnapshotSortsAfterOneFromTheFuture() throws IOException {
+    Path snapshots = backups.resolve("snapshots");
+    Files.move(
+        snapshots.resolve(listSnapshots().getFirst()), snapshots.resolve("29990101T000000.000Z"));
+
+    runSuccessfully("backup", node, backups, "--keep=1");
+
+    assertThat(listSnapshots()).containsExactly("29990101T000000.001Z");
+  }
+
+  @Test
+  void lowerLimitFreesSpaceAlthoughTheCopyFails() throws IOException {
+    runSuccessfully("backup", node, backups);
+    String newestName = listSnapshots().getLast();
+    DurableFiles.deleteRecursively(data);
+
+    assertThat(runCommand("backup", node, backups, "--keep=1").status()).isNotZero();
+
+    assertThat(listSnapshots()).containsExactly(newestName);
+  }
+
+  @Test
+  void restoredReplicaIsStale() throws IOException {
+    assertThat(runRestore().status()).isZero();
+    assertThat(data.resolve("stale")).content().contains("restored");
+  }
+
+  private CommandResult runRestore() throws IOException {
+    DurableFiles.deleteRecursively(data);
+    return runCommand("restore", node, backups);
+  }
+
+  private List<String> listSnapshots() throws IOException {
+    return BackupRepository.listNames(backups.resolve("snapshots"));
+  }
+
+  private static void assertFailure(CommandResult result, String expectedText) {
+    assertThat(result.status()).as("%s", result).isOne();
+    assertThat(result.err()).contains(expectedText);
+  }
+
+  private static Path findSegment() throws IOException {
+    try (Stream<Path> files = Files.walk(data.resolve("raft"))) {
+      return files
+          .filter(file -> file.getFileName().toString().startsWith("log_"))
+          .findFirst()
+          .orElseThrow();
+    }
+  }
+
+  private static void flipBit(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 2] ^= 1;
+    Files.write(file, content);
+  }
+}

@@ -1,0 +1,95 @@
+package org.nareva.replication.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.SizeInBytes;
+import org.nareva.replication.ReplicatedState;
+
+/** Reads the Raft files of a data directory that no replica uses, and verifies their checksums. */
+public final class LogReplay {
+  private LogReplay() {}
+
+  /** Gives {@code state} the newest snapshot and every later entry, committed or not. */
+  public static void replayLog(Path dataDirectory, ReplicatedState state) throws IOException {
+    List<Path> groups = LogRecovery.listFiles(dataDirectory.resolve("raft"), "*-*");
+    if (groups.size() != 1) {
+      throw new IOException("raft/ has " + groups.size() + " logs, expected 1");
+    }
+    try {
+      long appliedIndex = restoreSnapshot(groups.getFirst(), state);
+      for (LogSegmentPath segment : listSegments(groups.getFirst())) {
+        for (LogEntryProto entry : readEntries(segment)) {
+          if (entry.getIndex() > appliedIndex + 1) {
+            throw new IOException("log entry " + (appliedIndex + 1) + " is missing");
+          }
+          if (entry.getIndex() > appliedIndex) {
+            EntryFormat.readCommand(entry).ifPresent(state::apply);
+            appliedIndex++;
+          }
+        }
+      }
+    } catch (IllegalStateException e) {
+      throw new IOException(e.getMessage(), e); // Ratis reports some damage by an assertion.
+    }
+  }
+
+  /** Returns the snapshot's index, or -1 without one. */
+  private static long restoreSnapshot(Path group, ReplicatedState state) throws IOException {
+    long index = RaftLog.INVALID_LOG_INDEX;
+    Path newest = null;
+    for (Path file : MetadataRecovery.listSnapshotFiles(group)) {
+      Matcher name =
+          SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString());
+      if (name.matches() && Long.parseLong(name.group(2)) > index) {
+        index = Long.parseLong(name.group(2));
+        newest = file;
+      }
+    }
+    if (newest != null) {
+      byte[] content =
+          SnapshotFormat.readFile(newest, MD5FileUtil.readStoredMd5ForFile(newest.toFile()));
+      state.restoreSnapshot(SnapshotFormat.readState(content));
+    }
+    return index;
+  }
+
+  private static List<LogSegmentPath> listSegments(Path group) throws IOException {
+    return LogRecovery.listFiles(group.resolve("current"), "log_*").stream()
+        .map(LogSegmentPath::matchLogSegment)
+        .filter(Objects::nonNull)
+        .sorted()
+        .toList();
+  }
+
+  private static List<LogEntryProto> readEntries(LogSegmentPath segment) throws IOException {
+    Path file = segment.getPath();
+    List<LogEntryProto> entries = new ArrayList<>();
+    LogSegment.readSegmentFile(
+        file.toFile(),
+        segment.getStartEnd(),
+        SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
+        Log.CorruptionPolicy.EXCEPTION,
+        null,
+        entries::add);
+    // Ratis takes an entry whose size passes the file's end for the end of the segment.
+    long validSize =
+        SegmentedRaftLogFormat.getHeaderLength()
+            + entries.stream().mapToLong(LogRecovery::computeStoredSize).sum();
+    if (LogRecovery.hasDataAfter(file, validSize)) {
+      throw new IOException(file.getFileName() + " is damaged at offset " + validSize);
+    }
+    return entries;
+  }
+}
