@@ -24,7 +24,6 @@ import org.nareva.monitoring.CertificateWarnings;
 import org.nareva.monitoring.PrometheusMonitor;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Address;
-import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
@@ -168,11 +167,11 @@ class MonitoringTest {
   }
 
   @Test
-  void portInUseIsConfigurationError() throws IOException {
+  void portInUseIsAFailureThatMayBeRetried() throws IOException {
     String port = String.valueOf(FreePorts.allocateAddress().port());
     try (var _ = new PrometheusMonitor(port)) {
       assertThatThrownBy(() -> new PrometheusMonitor(port))
-          .isInstanceOf(ConfigException.class)
+          .isInstanceOf(IOException.class)
           .hasMessageContaining("127.0.0.1:" + port);
     }
   }

@@ -22,7 +22,6 @@ import org.nareva.aggregator.AggregatorNode;
 import org.nareva.keyholder.KeyHolderEvent;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.config.Address;
-import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
@@ -45,7 +44,8 @@ public final class PrometheusMonitor implements Monitor, AutoCloseable {
     try {
       server = HttpServer.create(address.toSocketAddress(), 0);
     } catch (BindException e) {
-      throw new ConfigException("--metrics cannot listen on " + address + ": " + e.getMessage(), e);
+      // The address may be assigned or freed later, so a supervisor must be able to retry.
+      throw new IOException("--metrics cannot listen on " + address + ": " + e.getMessage(), e);
     }
     new UptimeMetrics().bindTo(registry);
     server.setExecutor(Thread::startVirtualThread);
