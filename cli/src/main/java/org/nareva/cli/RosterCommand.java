@@ -142,6 +142,9 @@ final class RosterCommand {
     @Override
     public Integer call() throws IOException {
       RosterDraft draft = new RosterDraft(RootKey.load(rootKeyFile), previousFile);
+      if (newRootKeyFile != null) {
+        draft.rotateRootKey(RootKey.load(newRootKeyFile));
+      }
       List<EnrolmentRequest> added = readRequests(additions);
       List<EnrolmentRequest> replaced = readRequests(replacements);
       // First, so that a site can leave a region that the same roster removes.
@@ -149,15 +152,13 @@ final class RosterCommand {
       removedIds.forEach(draft::removeMember);
       removedRegionIds.forEach(draft::removeRegion);
       added.forEach(draft::addMember);
-      replaced.forEach(draft::replaceMember);
       revokedIds.forEach(draft::revokeMember);
+      replaced.forEach(draft::replaceMember);
       if (settingsFile != null) {
         draft.setSettingsFile(settingsFile);
       }
-      if (newRootKeyFile != null) {
-        draft.rotateRootKey(RootKey.load(newRootKeyFile));
-      }
       Roster roster = draft.signRoster(output);
+      DurableFiles.syncCreated(output);
       PrintWriter out = spec.commandLine().getOut();
       if (!added.isEmpty() || !replaced.isEmpty()) {
         printRequests(out, Stream.concat(added.stream(), replaced.stream()).toList());

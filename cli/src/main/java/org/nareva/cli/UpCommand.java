@@ -17,6 +17,7 @@ import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FreePorts;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ReplicaStatus;
@@ -57,6 +58,7 @@ final class UpCommand implements Callable<Integer> {
         roster.getMembers().stream()
             .filter(member -> member.role() != Role.OPERATOR)
             .filter(member -> Files.exists(federation.getNodeFile(member.id())))
+            .filter(member -> hasListedKeys(federation, member.id()))
             .map(member -> federation.loadNode(member.id()))
             .toList();
     nodes.forEach(UpCommand::requireFreePorts);
@@ -96,6 +98,16 @@ final class UpCommand implements Callable<Integer> {
       }
     }
     return ExitCode.SOFTWARE;
+  }
+
+  private boolean hasListedKeys(FederationDirectory federation, String id) {
+    if (NodeDirectory.open(federation.getNodeFile(id)).isUnlisted()) {
+      spec.commandLine()
+          .getErr()
+          .println(id + " is not started: the roster does not list its keys");
+      return false;
+    }
+    return true;
   }
 
   private static void requireFreePorts(NodeConfig node) {

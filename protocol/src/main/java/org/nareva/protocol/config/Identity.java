@@ -89,6 +89,16 @@ public final class Identity {
         PemFiles.readSigningKey(directory.resolve(SIGNING_KEY_FILE)));
   }
 
+  static boolean hasCertificateOf(Path directory, Member member) {
+    try {
+      return Member.computeCertificateHash(
+              PemFiles.read(directory.resolve(CERTIFICATE_FILE), Identity::parseCertificate))
+          .equals(member.certificateHash());
+    } catch (ConfigException _) {
+      return false;
+    }
+  }
+
   void save(Path directory) throws IOException {
     PemFiles.writePrivateKey(directory.resolve(TLS_KEY_FILE), tlsKey.getEncoded());
     PemFiles.writeCertificate(directory.resolve(CERTIFICATE_FILE), certificate);

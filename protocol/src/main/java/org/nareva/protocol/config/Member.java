@@ -94,6 +94,10 @@ public record Member(
         && Objects.equals(raftAddress, previous.raftAddress);
   }
 
+  public boolean isRevoked() {
+    return keyMetadata.origin() == KeyOrigin.REVOCATION;
+  }
+
   /** Returns the hash by which a roster pins {@code certificate}. */
   public static ByteString computeCertificateHash(X509Certificate certificate) {
     try {

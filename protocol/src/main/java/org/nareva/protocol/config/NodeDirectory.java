@@ -2,6 +2,7 @@ package org.nareva.protocol.config;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -10,6 +11,9 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -71,10 +75,14 @@ public final class NodeDirectory {
   /** Writes further keys and returns their signing request. The current keys stay in use. */
   public Path renewKeys(Instant expiry) throws IOException {
     Member self = loadRoster().requireMember(id);
-    int number = 2;
-    while (Files.exists(path.resolve(KEY_DIRECTORY_PREFIX + number))) {
-      number++;
-    }
+    // The highest number is always the newest, since administrators delete the older ones.
+    int number =
+        1
+            + listKeyDirectories().stream()
+                .map(each -> String.valueOf(each.getFileName()))
+                .map(name -> Ints.tryParse(name.substring(KEY_DIRECTORY_PREFIX.length())))
+                .filter(Objects::nonNull)
+                .reduce(1, Math::max);
     Identity identity = Identity.generate(id, expiry);
     return saveKeys(
         path.resolve(KEY_DIRECTORY_PREFIX + number),
@@ -116,7 +124,8 @@ public final class NodeDirectory {
 
   private static boolean hasEntries(Path directory) throws IOException {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
-      return entries.iterator().hasNext();
+      // A new ext4 volume has this directory.
+      return Streams.stream(entries).anyMatch(entry -> !entry.endsWith("lost+found"));
     }
   }
 
@@ -132,12 +141,14 @@ public final class NodeDirectory {
     return dataDirectory;
   }
 
-  /** Returns the higher of the configured roster and the one that the running node stored. */
+  /** Returns the roster that the running node stored, unless the configured one may follow it. */
   Roster loadRoster() {
     Roster configured = RosterFiles.load(rosterFile, rootPublicKey);
     try {
       Roster stored = RosterFiles.load(dataDirectory.resolve(ROSTER_FILE_NAME), rootPublicKey);
-      RosterRules.requireCompatible(configured, stored);
+      if (!stored.hasReplacedRootKeyOf(configured)) {
+        RosterRules.requireCompatible(configured, stored);
+      }
       return stored;
     } catch (ConfigException _) {
       // Absent, older, damaged or from an earlier run. The node fetches a higher one again.
@@ -164,30 +175,41 @@ public final class NodeDirectory {
   }
 
   private List<Path> listRenewalDirectories() {
-    try (DirectoryStream<Path> renewals =
+    return listKeyDirectories().stream()
+        .filter(renewal -> Files.exists(EnrolmentRequest.getFile(renewal, id)))
+        .toList();
+  }
+
+  private List<Path> listKeyDirectories() {
+    try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(path, KEY_DIRECTORY_PREFIX + "*")) {
-      return Streams.stream(renewals)
-          .filter(renewal -> Files.exists(EnrolmentRequest.getFile(renewal, id)))
-          .toList();
+      return Streams.stream(directories).sorted().toList();
     } catch (IOException e) {
       throw new ConfigException("cannot list " + path + ": " + e.getMessage(), e);
     }
   }
 
+  /** Returns whether the roster has revoked this node, or lists another machine's keys for it. */
+  public boolean isUnlisted() {
+    return findKeyDirectory(loadRoster().requireMember(id)).isEmpty()
+        && !listIdentities().isEmpty();
+  }
+
   /** Returns the keys that the roster lists for {@code self}. */
   Identity loadIdentity(Member self) {
-    for (Path renewal : listRenewalDirectories()) {
-      Identity identity = Identity.load(id, renewal);
-      if (self.hasKeysOf(identity)) {
-        return identity;
-      }
-    }
-    Identity identity = Identity.load(id, path);
+    Identity identity = Identity.load(id, findKeyDirectory(self).orElse(path));
     ConfigException.require(
         self.hasKeysOf(identity),
         "the keys in this directory are not those that the roster lists for %s",
         id);
     return identity;
+  }
+
+  /** Reads only certificates, because administrators delete former private keys. */
+  private Optional<Path> findKeyDirectory(Member self) {
+    return Stream.concat(listRenewalDirectories().stream(), Stream.of(path))
+        .filter(directory -> Identity.hasCertificateOf(directory, self))
+        .findFirst();
   }
 
   /** The request is written last, so keys without one are incomplete and were never listed. */

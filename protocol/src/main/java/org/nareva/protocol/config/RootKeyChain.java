@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.nareva.protocol.v1.RootKeyRotation;
 import org.nareva.protocol.v1.RosterDocument;
 import org.nareva.protocol.v1.Signed;
@@ -59,13 +60,18 @@ record RootKeyChain(
 
   /** Requires that {@code other}, of roster {@code version}, omits no rotation that precedes it. */
   void requireRotationsIn(RootKeyChain other, long version) {
-    for (int index = 0; index < rotations.size(); index++) {
-      RootKeyRotation rotation = rotations.get(index);
-      ConfigException.require(
-          version < rotation.getFirstRosterVersion() || other.rotations.indexOf(rotation) == index,
-          "roster %d is signed with a root key that roster %d replaced",
-          version,
-          rotation.getFirstRosterVersion());
+    Optional<RootKeyRotation> omitted = findOmittedRotation(other, version);
+    if (omitted.isPresent()) {
+      throw new ConfigException(
+          "roster %d is signed with a root key that roster %d replaced"
+              .formatted(version, omitted.get().getFirstRosterVersion()));
     }
+  }
+
+  Optional<RootKeyRotation> findOmittedRotation(RootKeyChain other, long version) {
+    return rotations.stream()
+        .filter(rotation -> version >= rotation.getFirstRosterVersion())
+        .filter(rotation -> other.rotations.indexOf(rotation) != rotations.indexOf(rotation))
+        .findFirst();
   }
 }

@@ -49,6 +49,7 @@ public final class Roster {
   private final Settings settings;
   private final long highestEarlierCap;
   private final Set<String> removedSiteIds;
+  private final List<ByteString> ancestorHashes;
   private final KeyOrigin rootKeyOrigin;
   private final RootKeyChain rootKeys;
   private final List<Member> members;
@@ -73,6 +74,7 @@ public final class Roster {
     version = document.getVersion();
     highestEarlierCap = document.getHighestEarlierCap();
     removedSiteIds = Set.copyOf(document.getRemovedSiteIdsList());
+    ancestorHashes = document.getAncestorHashesList();
     rootKeyOrigin = KeyOrigin.parseField(document.getRootKeyOrigin());
     settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
     members = document.getMembersList().stream().map(Member::fromMessage).toList();
@@ -154,6 +156,8 @@ public final class Roster {
             .setVersion(version + 1)
             .setRootKeyOrigin(origin.toField())
             .addAllRemovedSiteIds(removedIds)
+            .addAllAncestorHashes(ancestorHashes)
+            .addAncestorHashes(hash)
             .setHighestEarlierCap(getHighestCap())
             .addAllRootKeyRotations(rootKeys.documents())
             .addAllRootKeyRotations(rotation.stream().toList());
@@ -202,6 +206,19 @@ public final class Roster {
 
   void requireRootKeyOf(Roster other) {
     rootKeys.requireRotationsIn(other.rootKeys, other.version);
+  }
+
+  /** Returns whether {@code other} uses a root key after a rotation that this roster records. */
+  boolean hasReplacedRootKeyOf(Roster other) {
+    return rootKeys.findOmittedRotation(other.rootKeys, other.version).isPresent();
+  }
+
+  /** Returns whether this roster descends from another file with the version of {@code earlier}. */
+  boolean hasOtherAncestorThan(Roster earlier) {
+    long distance = version - earlier.version;
+    return distance >= 1
+        && distance <= ancestorHashes.size()
+        && !ancestorHashes.get(ancestorHashes.size() - (int) distance).equals(earlier.hash);
   }
 
   /** Returns the root's public keys, oldest first. The last one signed this roster. */

@@ -47,6 +47,7 @@ public final class RosterRules {
         countEligibleSites(next),
         Roster.MIN_REGION_SITES,
         next.getSettings().minSites());
+    requireDescendant(previous, next);
   }
 
   /** Applies the rules of signing, as far as a node can that may have missed versions. */
@@ -56,7 +57,16 @@ public final class RosterRules {
     } else {
       requireCompatible(current, next);
       requirePublishable(next);
+      requireDescendant(current, next);
     }
+  }
+
+  private static void requireDescendant(Roster previous, Roster next) {
+    ConfigException.require(
+        !next.hasOtherAncestorThan(previous),
+        "roster %d was signed from another roster %d than the current one, whose changes it would undo; sign it from the last published roster",
+        next.getVersion(),
+        previous.getVersion());
   }
 
   /** Requires that no id changes its role, and that only sites change their group. */
@@ -91,7 +101,8 @@ public final class RosterRules {
 
   static void requirePublishable(Roster roster) {
     ConfigException.require(
-        roster.getMembers().stream().anyMatch(member -> member.role() == Role.OPERATOR),
+        roster.getMembers().stream()
+            .anyMatch(member -> member.role() == Role.OPERATOR && !member.isRevoked()),
         "a roster needs an operator, who publishes the next one");
     int size = roster.toBytes().size();
     ConfigException.require(
@@ -120,13 +131,14 @@ public final class RosterRules {
     // A renewed replica keeps running, with its disk.
     long changedCount =
         after.stream()
-            .filter(replica -> !before.contains(replica))
+            .filter(replica -> !before.contains(replica) || replica.isRevoked())
             .filter(replica -> !replica.isRenewalOf(previous.requireMember(replica.id())))
             .count();
     int limit = Math.max(1, (before.size() - 1) / 2);
     ConfigException.require(
-        changedCount <= limit,
-        "%d replicas of group %s change; change at most %d in one roster, so that a majority runs",
+        // An earlier release may have revoked more, and those must stay replaceable.
+        changedCount <= Math.max(limit, before.stream().filter(Member::isRevoked).count()),
+        "%d replicas of group %s change or stay revoked; change at most %d in one roster, so that a majority runs",
         changedCount,
         groupId,
         limit);
