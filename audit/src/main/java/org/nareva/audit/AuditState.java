@@ -2,6 +2,7 @@ package org.nareva.audit;
 
 import static org.nareva.audit.ViolationException.require;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Version;
 
@@ -56,11 +58,16 @@ public final class AuditState {
   /** The newest roster whose national keys any audit has counted. */
   private long signingRosterVersion;
 
+  /** The file of that roster. Empty if a release before 0.4.0 wrote the state. */
+  private ByteString signingRoster;
+
   AuditState(
       List<VersionEntry> versions,
       Map<String, SiteEntry> sites,
       List<Restore> restores,
-      long signingRosterVersion) {
+      long signingRosterVersion,
+      ByteString signingRoster) {
+    this.signingRoster = signingRoster;
     this.restores = new ArrayList<>(restores);
     this.signingRosterVersion = signingRosterVersion;
     this.versions = new ArrayList<>(versions);
@@ -85,11 +92,16 @@ public final class AuditState {
     return signingRosterVersion;
   }
 
+  ByteString getSigningRoster() {
+    return signingRoster;
+  }
+
   /**
-   * Returns whether {@code rosterVersion} is newer than before. An older one may have revoked keys,
+   * Returns whether {@code roster} differs from the stored one. An older one may have revoked keys,
    * but is no violation: an honest replica can lag.
    */
-  boolean raiseSigningRoster(long rosterVersion) {
+  boolean raiseSigningRoster(Roster roster) {
+    long rosterVersion = roster.getVersion();
     long previous = signingRosterVersion;
     if (rosterVersion < previous) {
       throw new IllegalArgumentException(
@@ -97,7 +109,9 @@ public final class AuditState {
               .formatted(rosterVersion, previous));
     }
     signingRosterVersion = rosterVersion;
-    return rosterVersion > previous;
+    ByteString previousFile = signingRoster;
+    signingRoster = roster.toBytes();
+    return !signingRoster.equals(previousFile);
   }
 
   /**

@@ -80,9 +80,13 @@ public final class Auditor {
   public static Result verifyHistory(ModelReader reader, Options options)
       throws IOException, InterruptedException {
     Auditor auditor = new Auditor(reader, options);
+    // The stored roster comes first, so that its revocations and root key rotations stay in force.
+    if (!auditor.state.getSigningRoster().isEmpty()) {
+      reader.adoptRoster(auditor.state.getSigningRoster());
+    }
     reader.adoptRoster(options.roster().toBytes());
     PublishedVersion latest = auditor.history.getLatestVersion();
-    if (auditor.state.raiseSigningRoster(reader.getRosterVersion())
+    if (auditor.state.raiseSigningRoster(auditor.history.getNewestRoster())
         && !auditor.state.getVersions().isEmpty()) {
       auditor.stateFile.write(auditor.state);
     }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ModelReader.PublishedVersion;
@@ -24,6 +25,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
@@ -72,6 +74,7 @@ final class PublishedHistory {
   private final ModelReader reader;
   private final Path directory;
   private final long maxTensorFileSize;
+  private final Set<BlobRef> servedRosters = ConcurrentHashMap.newKeySet();
   private final Set<Long> lostNumbers = new HashSet<>();
   private long lowestScannedNumber = Long.MAX_VALUE;
 
@@ -140,6 +143,10 @@ final class PublishedHistory {
         number, Rule.SIGNATURE, () -> reader.getUnlinkedVersion(OptionalLong.of(number)));
   }
 
+  Roster getNewestRoster() {
+    return reader.findNewestRoster().orElseThrow();
+  }
+
   ByteString getRosterFile(long number) throws InterruptedException {
     return runRead(number, Rule.ROSTER, () -> reader.getRosterFile(number));
   }
@@ -148,7 +155,7 @@ final class PublishedHistory {
       PublishedVersion published, JsonNode description, Set<Artifact> artifacts)
       throws IOException, InterruptedException {
     Version version = published.version();
-    boolean isLost = false;
+    boolean isLost = artifacts.contains(Artifact.MANIFEST) && isRosterLost(version);
     for (Artifact artifact : artifacts) {
       if (!artifact.getBlob(version).equals(BlobRef.getDefaultInstance())) {
         isLost |=
@@ -162,6 +169,19 @@ final class PublishedHistory {
         isLost,
         artifacts.equals(INPUT_ARTIFACTS),
         new CompletableFuture<>());
+  }
+
+  /** A republished version shares its other files with an earlier one, so only this may be lost. */
+  private boolean isRosterLost(Version version) throws InterruptedException {
+    try {
+      if (version.hasRoster() && !servedRosters.contains(version.getRoster())) {
+        var _ = reader.getRosterFile(version.getNumber());
+        servedRosters.add(version.getRoster());
+      }
+      return false;
+    } catch (RefusedException e) {
+      return e.getReason() == Reason.NOT_FOUND && isRecordedAsLost(version.getNumber());
+    }
   }
 
   /** Returns whether a later signed record lists the version as lost. Reads each record once. */
@@ -233,7 +253,8 @@ final class PublishedHistory {
   }
 
   private static RuntimeException convertFailure(UnavailableException failure) {
-    if (failure.getCause() instanceof VerificationException cause) {
+    if (failure.getCause() instanceof VerificationException cause
+        && cause.getKind() != VerificationException.Kind.OLDER_ROSTER) {
       Rule rule = cause.getKind() == VerificationException.Kind.HASH ? Rule.FILE : Rule.SIGNATURE;
       return new ViolationException(
           cause.getVersionNumber(), rule, String.valueOf(cause.getMessage()));

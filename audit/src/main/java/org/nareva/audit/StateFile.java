@@ -1,6 +1,7 @@
 package org.nareva.audit;
 
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Stores an {@link AuditState} as JSON. A write is atomic, and an unusable file is left intact. */
 record StateFile(Path path, String federation, String rootPublicKey) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 4;
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -35,7 +36,8 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       List<VersionEntry> versions,
       Map<String, Site> sites,
       List<Restore> restores,
-      long signingRosterVersion) {}
+      long signingRosterVersion,
+      String signingRoster) {}
 
   /** {@code versions} is a little-endian bit set in Base64. */
   private record Site(long totalSpent, String versions) {
@@ -52,15 +54,18 @@ record StateFile(Path path, String federation, String rootPublicKey) {
   /** Returns the empty state if the file does not exist. */
   AuditState read() {
     if (Files.notExists(path)) {
-      return new AuditState(List.of(), Map.of(), List.of(), 0);
+      return new AuditState(List.of(), Map.of(), List.of(), 0, ByteString.EMPTY);
     }
     try {
       JsonNode tree = MAPPER.readTree(path);
       int formatVersion = tree.path("format_version").asInt(0);
       if (formatVersion == 1) {
         ((ObjectNode) tree).put("signing_roster_version", 0).putArray("restores");
+      }
+      if (formatVersion == 1 || formatVersion == 2) {
+        ((ObjectNode) tree).put("signing_roster", "");
       } else if (formatVersion != FORMAT_VERSION) {
-        throw new IllegalArgumentException("format_version is not 1 or " + FORMAT_VERSION);
+        throw new IllegalArgumentException("format_version is not 1, 2 or " + FORMAT_VERSION);
       }
       Content content = MAPPER.treeToValue(tree, Content.class);
       if (!federation.equals(content.federation())
@@ -71,7 +76,8 @@ record StateFile(Path path, String federation, String rootPublicKey) {
           content.versions(),
           Maps.transformValues(content.sites(), Site::decodeEntry),
           content.restores(),
-          content.signingRosterVersion());
+          content.signingRosterVersion(),
+          ByteString.copyFrom(Base64.getDecoder().decode(content.signingRoster())));
     } catch (JacksonException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "%s is not a state file of this audit (%s); name another file with --state to start from version 0"
@@ -89,7 +95,8 @@ record StateFile(Path path, String federation, String rootPublicKey) {
             state.getVersions(),
             Maps.transformValues(state.getSites(), Site::encodeEntry),
             state.getRestores(),
-            state.getSigningRosterVersion());
+            state.getSigningRosterVersion(),
+            Base64.getEncoder().encodeToString(state.getSigningRoster().toByteArray()));
     DurableFiles.createDirectories(path.toAbsolutePath().resolveSibling(""));
     DurableFiles.write(path, MAPPER.writeValueAsBytes(content));
   }

@@ -69,7 +69,7 @@ final class TrustedRosters {
 
   private Roster verifyFile(long number, ByteString content) {
     try {
-      return suppliedRoster.verifyOtherVersion(content);
+      return history.getNewestRoster().verifyOtherVersion(content);
     } catch (ConfigException e) {
       throw new ViolationException(number, Rule.ROSTER, String.valueOf(e.getMessage()));
     }

@@ -17,6 +17,7 @@ import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterSigner;
 import org.nareva.protocol.testing.TestFederation;
 
@@ -57,6 +58,10 @@ abstract class AuditFixture {
   }
 
   Auditor.Result runAudit() throws IOException, InterruptedException {
+    return runAuditWith(federation.getRoster());
+  }
+
+  Auditor.Result runAuditWith(Roster roster) throws IOException, InterruptedException {
     try (var reader =
         new ModelReader(
             new ReadEndpoints(List.of(api.getUri()), Duration.ofMinutes(1)),
@@ -64,7 +69,7 @@ abstract class AuditFixture {
       return Auditor.verifyHistory(
           reader,
           new Auditor.Options(
-              federation.getRoster(),
+              roster,
               RosterSigner.getRootPublicKey(federationDirectory),
               getStateFile(),
               Files.createTempDirectory(directory, "downloads"),

@@ -234,7 +234,7 @@ class AuditorTest extends AuditFixture {
             "",
             "{\"format_version\":1}",
             valid.substring(0, valid.length() / 2),
-            valid.replace("\"format_version\":2", "\"format_version\":3"),
+            valid.replace("\"format_version\":4", "\"format_version\":5"),
             valid.replace("\"root_public_key\":\"", "\"root_public_key\":\"00"))) {
       Files.writeString(getStateFile(), content);
       assertThatIllegalArgumentException()

@@ -2,6 +2,7 @@ package org.nareva.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,15 +13,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.audit.ViolationException.Rule;
+import org.nareva.client.UnavailableException;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.RosterSigner;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.Version.Origin;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The national majority's and the operator's signatures, and the record of a restore. */
 class SignatureAuditTest extends AuditFixture {
@@ -86,6 +93,10 @@ class SignatureAuditTest extends AuditFixture {
     editSignedRecord("latest", signed -> signed.setRosterVersion(2));
     assertThat(runAudit().newVersionCount()).isEqualTo(2);
 
+    // A state file of format 2 has only the roster's version.
+    var state = (ObjectNode) JsonMapper.shared().readTree(getStateFile());
+    state.put("format_version", 2).remove("signing_roster");
+    JsonMapper.shared().writeValue(getStateFile(), state);
     publishSupplied(_ -> {});
     assertThatIllegalArgumentException()
         .isThrownBy(this::runAudit)
@@ -112,6 +123,49 @@ class SignatureAuditTest extends AuditFixture {
     assertThat(runAudit().state().getVersions()).hasSize(6);
     assertThat(runAudit().state().getRestores())
         .containsExactly(new AuditState.Restore(4, 2, List.of(1L, 3L)));
+  }
+
+  @Test
+  void pendingRevocationGivesNoVerdict() throws Exception {
+    Roster pending = signNextRoster(draft -> draft.revokeMember("national-0"));
+    editSignedRecord("latest", signed -> signed.setRosterVersion(1));
+
+    assertThatThrownBy(() -> runAuditWith(pending))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("not yet roster 2");
+  }
+
+  @Test
+  void laterAuditRefusesARotatedRootKey() throws Exception {
+    RootKey newKey = RootKey.create(directory.resolve("new.key"));
+    Roster rotated = signNextRoster(draft -> draft.rotateRootKey(newKey));
+    assertThat(runAuditWith(rotated).newVersionCount()).isEqualTo(2);
+
+    Roster forged = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 3);
+    Files.write(history.getFile("roster"), forged.toBytes().toByteArray());
+    editSignedRecord("latest", signed -> signed.setRosterVersion(3));
+
+    assertViolation(1, Rule.SIGNATURE, "a root key that roster 2 replaced");
+  }
+
+  @Test
+  void acceptsAMissingRosterOnlyIfARestoreListsItsVersion() throws Exception {
+    publishSupplied(_ -> {});
+    Files.delete(history.getFile("2.roster"));
+    assertViolation(2, Rule.ROSTER, "does not exist");
+
+    publishRestored(1, List.of(2L));
+    Files.delete(history.getFile("3.roster"));
+    assertThat(runAudit().state().getVersions()).hasSize(4);
+  }
+
+  private Roster signNextRoster(Consumer<RosterDraft> edit) throws IOException {
+    var draft =
+        new RosterDraft(
+            RootKey.load(federationDirectory.getRootKeyFile()),
+            federationDirectory.getRosterFile());
+    edit.accept(draft);
+    return draft.signRoster(directory.resolve("roster-2"));
   }
 
   @Test

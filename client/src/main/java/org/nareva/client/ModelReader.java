@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,10 @@ public final class ModelReader implements AutoCloseable {
     Roster newest = roster.getVersion() > known.getVersion() ? roster : known;
     newestRoster = newest;
     return newest;
+  }
+
+  public Optional<Roster> findNewestRoster() {
+    return Optional.ofNullable(newestRoster);
   }
 
   /** Returns the version of the newest roster seen, or 0. */
@@ -199,6 +204,15 @@ public final class ModelReader implements AutoCloseable {
       return new PublishedVersion(
           VersionSignatures.verify(signed, roster), Hashes.compute(signed.getRecord()));
     } catch (RefusedException | ConfigException e) {
+      if (known != null
+          && signed.getRosterVersion() > 0
+          && signed.getRosterVersion() < known.getVersion()) {
+        throw new VerificationException(
+            Kind.OLDER_ROSTER,
+            number,
+            "the server uses roster %d, and not yet roster %d: %s"
+                .formatted(signed.getRosterVersion(), known.getVersion(), e.getMessage()));
+      }
       throw new VerificationException(Kind.SIGNATURE, number, String.valueOf(e.getMessage()));
     }
   }

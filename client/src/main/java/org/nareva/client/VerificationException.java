@@ -10,6 +10,8 @@ public final class VerificationException extends IOException {
   public enum Kind {
     HASH,
     SIGNATURE,
+    /** The signatures fail, but the server states an older roster than the reader knows. */
+    OLDER_ROSTER,
     /** A signed version is not in one hash chain with a version seen before. */
     FORK
   }
