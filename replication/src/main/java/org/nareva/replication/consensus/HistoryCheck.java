@@ -40,15 +40,18 @@ record HistoryCheck(Map<String, Report> reports, int majority) {
       return new Report(newPosition, mark, history);
     }
 
-    private boolean conflictsWith(Report other) {
-      return history.conflictsWith(other.history);
+    /** In one history, this is never true of a majority that has its marks. */
+    private boolean lacksElectionOf(Report other) {
+      return getBound().term() < other.position.lastEntry().getTerm();
     }
 
-    /** In one history, a majority is never behind a commit or an election that a log shows. */
-    private boolean isBehind(Report other) {
-      LogPosition bound = mark == null ? position : position.merge(mark);
-      return bound.term() < other.position.lastEntry().getTerm()
-          || bound.lastEntry().compareTo(other.history.getCommittedEntry()) < 0;
+    /** In one history, this is never true of a majority that has its marks. */
+    private boolean lacksCommitOf(Report other) {
+      return getBound().lastEntry().compareTo(other.history.getCommittedEntry()) < 0;
+    }
+
+    private LogPosition getBound() {
+      return mark == null ? position : position.merge(mark);
     }
   }
 
@@ -87,10 +90,12 @@ record HistoryCheck(Map<String, Report> reports, int majority) {
     if (disk.mark != null) {
       return false;
     }
-    List<Report> conflicts = reports.values().stream().filter(disk::conflictsWith).toList();
+    List<Report> conflicts =
+        reports.values().stream().filter(peer -> haveConflict(disk, peer)).toList();
     long writeMillis = disk.history.getLastProposalMillis();
     return conflicts.stream().anyMatch(peer -> peer.mark != null)
-        || isMajority(peer -> peer.mark != null && peer.isBehind(disk))
+        || isMajority(peer -> peer.mark != null && peer.lacksElectionOf(disk))
+        || isMajority(peer -> peer.mark != null && peer.lacksCommitOf(disk))
         || (conflicts.size() >= majority
             && conflicts.stream()
                 .anyMatch(peer -> peer.history.getLastProposalMillis() >= writeMillis));
@@ -99,9 +104,23 @@ record HistoryCheck(Map<String, Report> reports, int majority) {
   /** Without a common term, a disk that is ahead of a majority may be foreign or the last copy. */
   private boolean isDisputed(Report disk) {
     return !isForeign(disk)
-        && (!findIds(peer -> disk.conflictsWith(peer) && !isForeign(peer)).isEmpty()
+        && (!findIds(peer -> haveConflict(disk, peer) && !isForeign(peer)).isEmpty()
             || isMajority(
-                peer -> peer.isBehind(disk) && peer.history.endsBeforeKnownTerms(disk.history)));
+                peer ->
+                    peer.lacksCommitOf(disk) && peer.history.endsBeforeKnownTerms(disk.history)));
+  }
+
+  private boolean haveConflict(Report first, Report second) {
+    return first.history.conflictsWith(second.history)
+        || wouldReplaceCommit(first.history, second.history)
+        || wouldReplaceCommit(second.history, first.history);
+  }
+
+  /** A log with the group's highest term has every committed entry. */
+  private boolean wouldReplaceCommit(LogHistory log, LogHistory other) {
+    return log.replacesCommitOf(other)
+        && reports.values().stream()
+            .allMatch(peer -> peer.history.getLastTerm() <= log.getLastTerm());
   }
 
   private boolean isMajority(Predicate<Report> condition) {

@@ -138,6 +138,18 @@ final class LogHistory {
         || other.skipsEstablishedTerm(this);
   }
 
+  long getLastTerm() {
+    return terms.isEmpty() ? 0 : terms.lastKey();
+  }
+
+  /** Returns whether a later term of this log begins at or before a commit of {@code other}. */
+  boolean replacesCommitOf(LogHistory other) {
+    TermIndex committed = other.getCommittedEntry();
+    return findEntry(committed.getIndex())
+        .filter(entry -> entry.getTerm() > committed.getTerm())
+        .isPresent();
+  }
+
   /** Returns whether this log has proposals, but ends before the known terms of {@code other}. */
   boolean endsBeforeKnownTerms(LogHistory other) {
     return establishedTerm > 0

@@ -31,6 +31,7 @@ class HistoryCheckTest {
     "1:a:0:9 2:b:10:50, 1:a:0:9 2:c:10:20", // Two restores of one backup.
     "1:a:0:9 3:b:10:10, 1:a:0:9 2:c:10:20",
     "1:a:0:50, 1:a:0:9 2:c:10:20", // The disk that the backup was taken from.
+    "1:a:0:50, 1:a:0:9 2:c:10:10",
     "1:A:0:50 2:B:51:51, 1:A:0:9 2:c:10:20",
     "1:A:0:5, 1:B:0:20 2:c:21:30", // A rebuild before the upgrade.
     "1:A:2048:2100, 1:B:0:20",
@@ -84,6 +85,18 @@ class HistoryCheckTest {
 
     assertThat(createCheck(survivor, starting).computeMark("first")).isEqualTo(survivor.position());
     assertThat(createCheck(survivor, running).findRefusal("single")).isPresent();
+  }
+
+  @Test
+  void electionAndCommitMayHaveDifferentMajorities() {
+    var voted = new LogPosition(2, TermIndex.INITIAL_VALUE);
+    Map<String, Report> reports =
+        Map.of(
+            "restarted", createReport("1:a:0:5 2:b:6:6", false),
+            "follower", createReport("1:a:0:5", true),
+            "voter", new Report(voted, LogPosition.EMPTY, new LogHistory()));
+
+    assertThat(new HistoryCheck(reports, 2).findRefusal("restarted")).isEmpty();
   }
 
   private static HistoryCheck createCheck(Report single, Report majority) {
