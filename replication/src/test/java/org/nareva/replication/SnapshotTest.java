@@ -104,6 +104,40 @@ class SnapshotTest {
   }
 
   @Test
+  void wipedReplicaRejoinsAlthoughLeaderSnapshotIsDamaged() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      commitUntilPurged(cluster);
+      assertRejoinAfterDamage(cluster, "snapshot\\.[0-9_]+");
+    }
+  }
+
+  @Test
+  void wipedReplicaRejoinsAlthoughLeaderLogIsDamaged() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      // Evicts the first segment from Ratis's cache.
+      for (int count = 0; count < 20; count++) {
+        cluster.commit("x".repeat(400_000));
+      }
+      assertRejoinAfterDamage(cluster, "log_0-.*");
+    }
+  }
+
+  private static void assertRejoinAfterDamage(TestCluster cluster, String namePattern)
+      throws Exception {
+    Node wiped = cluster.getOthers(cluster.awaitLeader()).getFirst();
+    for (Node node : cluster.getOthers(wiped)) {
+      Path file = TestLogs.findFiles(node.getDirectory(), namePattern).getFirst();
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+    }
+    wiped.wipeDisk();
+    wiped.start();
+
+    assertSameState(cluster, wiped, "rejoined");
+  }
+
+  @Test
   void snapshotReplacesLongerUncommittedLog() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       cluster.nodes.forEach(Node::stop);

@@ -26,6 +26,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.function.CheckedRunnable;
@@ -217,13 +218,21 @@ final class FollowerAppender extends LogAppenderBase {
     long nextIndex = getFollower().getNextIndex();
     TermIndex previous = getPrevious(nextIndex);
     if (nextIndex < log.getStartIndex() || (previous == null && nextIndex > 0)) {
-      snapshotTransfer = stepOnCompletion(Futures.startTask(this::sendSnapshot));
+      startSnapshotTransfer(NO_INDEX);
       return;
     }
     List<LogEntryProto> entries = new ArrayList<>();
     long batchSize = 0;
     while (batchSize < MAX_BATCH_SIZE) {
-      LogEntryProto entry = log.get(nextIndex + entries.size());
+      long index = nextIndex + entries.size();
+      LogEntryProto entry;
+      try {
+        entry = log.get(index);
+      } catch (RaftLogIOException e) {
+        LOGGER.warn("{}: sending a snapshot instead of entry {}: {}", this, index, e.toString());
+        startSnapshotTransfer(index);
+        return;
+      }
       if (entry == null) {
         break;
       }
@@ -231,6 +240,10 @@ final class FollowerAppender extends LogAppenderBase {
       batchSize += entry.getSerializedSize();
     }
     append = startCall(previous, entries, APPEND_TIMEOUT);
+  }
+
+  private void startSnapshotTransfer(long minIndex) {
+    snapshotTransfer = stepOnCompletion(Futures.startTask(() -> sendSnapshot(minIndex)));
   }
 
   private Call startCall(
@@ -314,11 +327,9 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   /** Returns the snapshot's index once the follower has everything up to it. */
-  private long sendSnapshot() throws IOException {
-    SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
-    if (snapshot == null) {
-      throw new IOException("no snapshot can be sent to " + peer.getId());
-    }
+  private long sendSnapshot(long minIndex) throws IOException {
+    SnapshotInfo snapshot =
+        ((StateAdapter) getServer().getStateMachine()).prepareSnapshot(minIndex);
     // Ratis closes the snapshot file only at the end of the iteration, so it always runs through.
     IOException failure = null;
     for (InstallSnapshotRequestProto request :

@@ -216,6 +216,9 @@ final class RaftReceiver {
           .setResult(InstallSnapshotResult.ALREADY_INSTALLED)
           .build();
     }
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      state.deletePartialSnapshots();
+    }
     if (!request.getSnapshotChunk().getDone()) {
       return server.installSnapshot(request);
     }

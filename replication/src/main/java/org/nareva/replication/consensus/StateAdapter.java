@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -42,6 +43,8 @@ import org.nareva.replication.Monitors;
 import org.nareva.replication.ReplicatedState;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link ReplicatedState} under Ratis, and adds the fsyncs that Ratis leaves out. */
 public final class StateAdapter extends BaseStateMachine {
@@ -50,6 +53,8 @@ public final class StateAdapter extends BaseStateMachine {
 
   /** An entry that may be appended only in {@code term}. */
   record Proposal(ByteString getContent, long term) implements Message {}
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(StateAdapter.class);
 
   private final ReplicatedState state;
   private final StaleMarker staleMarker;
@@ -205,9 +210,30 @@ public final class StateAdapter extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
+    return writeSnapshot().map(SingleFileSnapshotInfo::getIndex).orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  /** Returns a verified snapshot that includes {@code minIndex}, and writes one if necessary. */
+  SingleFileSnapshotInfo prepareSnapshot(long minIndex) throws IOException {
+    SingleFileSnapshotInfo latest = snapshots.getLatestSnapshot();
+    if (latest != null && latest.getIndex() >= minIndex) {
+      try {
+        var _ = readSnapshot(latest);
+        return latest;
+      } catch (IOException e) {
+        LOGGER.warn("{}: writing a new snapshot: {}", getId(), e.toString());
+      }
+    }
+    if (getAppliedIndex() < minIndex) {
+      throw new IOException("entry " + minIndex + " is not applied");
+    }
+    return writeSnapshot().orElseThrow(() -> new IOException("the state machine is not running"));
+  }
+
+  private Optional<SingleFileSnapshotInfo> writeSnapshot() throws IOException {
     synchronized (stateLock) {
       if (applyFailed || getLifeCycleState() != LifeCycle.State.RUNNING) {
-        return RaftLog.INVALID_LOG_INDEX;
+        return Optional.empty();
       }
       TermIndex last = getLastAppliedTermIndex();
       byte[] content = SnapshotFormat.encode(copyAppliedHistory(), state.createSnapshot());
@@ -216,10 +242,15 @@ public final class StateAdapter extends BaseStateMachine {
       // The checksum is written first, so that no snapshot exists without one.
       MD5FileUtil.saveMD5File(file, checksum);
       DurableFiles.write(file.toPath(), content);
-      snapshots.updateLatestSnapshot(
-          new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), last));
-      return last.getIndex();
+      var snapshot = new SingleFileSnapshotInfo(new FileInfo(file.toPath(), checksum), last);
+      snapshots.updateLatestSnapshot(snapshot);
+      return Optional.of(snapshot);
     }
+  }
+
+  /** Ratis keeps the files of every transfer that has failed. */
+  void deletePartialSnapshots() throws IOException {
+    DurableFiles.deleteRecursively(getDirectory().getTmpDir().toPath());
   }
 
   /** Ratis calls this under the lock that keeps the term from changing until the append. */
