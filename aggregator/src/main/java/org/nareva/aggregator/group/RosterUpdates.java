@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -14,6 +15,7 @@ import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.client.Blobs;
@@ -129,8 +131,12 @@ public final class RosterUpdates implements AutoCloseable {
         && current.getVersion() > Rosters.getLast(state).getVersion()) {
       // The first roster, or one that an administrator installed while the group had no leader.
       commitRoster(state, current);
+    } else if (replica.group.isLeader() && replica.confirmation.isConfirmed()) {
+      for (Command decline : Rosters.declineExpiredRegions(state, current, Instant.now())) {
+        replica.commit(decline);
+      }
     }
-    change.await(IDLE_INTERVAL);
+    change.await(Rosters.hasPendingRoster(state) ? INTERVAL : IDLE_INTERVAL);
   }
 
   private void commitRoster(GroupState state, Roster roster)
