@@ -172,7 +172,8 @@ final class RestoreSchedule {
     } else if (random.nextInt(4) > 0) {
       sendUpdate(regionId);
     } else {
-      WitnessPolicy.decideWitnessed(national, roster, leadership.acknowledgements)
+      WitnessPolicy.decideWitnessed(
+              national, roster, leadership.acknowledgements, national.getVersionsCount())
           .ifPresent(this::commitNational);
     }
     readLatest();

@@ -14,6 +14,7 @@ import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.WitnessTransitions;
 import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.aggregator.v1.WitnessState;
+import org.nareva.aggregator.versions.VersionFileCopier;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Role;
@@ -22,6 +23,8 @@ import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.CopyVersionReply;
+import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.GenerationClaim;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SignedVersion;
@@ -38,11 +41,13 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
 
   private final LocalReplica replica;
   private final GroupClient national;
+  private final VersionFileCopier copier;
 
   /** The last term in which this process, as the leader, stored the whole national chain. */
   private volatile long confirmedTerm = -1;
 
-  public WitnessService(LocalReplica replica, GroupClient national) {
+  public WitnessService(LocalReplica replica, GroupClient national, VersionFileCopier copier) {
+    this.copier = copier;
     this.replica = replica;
     this.national = national;
   }
@@ -97,6 +102,21 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
             confirmedTerm = term;
           }
           return reply;
+        });
+  }
+
+  @Override
+  public void copyVersion(CopyVersionRequest request, StreamObserver<CopyVersionReply> response) {
+    requireNationalAtLeader();
+    if (!RecordChains.containsRecord(
+        replica.getState().getWitness().getRecordsList(), request.getRecord())) {
+      throw new RefusedException(Reason.NOT_FOUND, "this region's chain does not have the record");
+    }
+    sendReply(
+        response,
+        () -> {
+          copier.copyVersion(request.getRecord());
+          return CopyVersionReply.getDefaultInstance();
         });
   }
 

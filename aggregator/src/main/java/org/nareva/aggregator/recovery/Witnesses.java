@@ -51,6 +51,7 @@ public final class Witnesses {
   private final LocalReplica replica;
   private final RegionClients regions;
   private final SignatureCollector signatures;
+  private final CopyRequests copies;
   private final Map<String, Acknowledgement> acknowledgements = new ConcurrentHashMap<>();
 
   /** Every region gets the same update. */
@@ -66,6 +67,7 @@ public final class Witnesses {
     this.replica = replica;
     this.regions = regions;
     this.signatures = signatures;
+    copies = new CopyRequests(replica, regions, this::storesRecord);
   }
 
   /** Returns the actions that keep the regions and the witnessed prefix current. */
@@ -73,7 +75,11 @@ public final class Witnesses {
     Set<Action> actions = new HashSet<>();
     if (state.getVersionsCount() > 0) {
       replica.getRoster().getRegionIds().forEach(id -> actions.add(new Action.UpdateWitness(id)));
-      WitnessPolicy.decideWitnessed(state, replica.getRoster(), Map.copyOf(acknowledgements))
+      WitnessPolicy.decideWitnessed(
+              state,
+              replica.getRoster(),
+              Map.copyOf(acknowledgements),
+              copies.countCopiedVersions(state))
           .ifPresent(command -> actions.add(new Action.Propose(attachHead(command))));
       long witnessedCount = state.getRecovery().getWitnessed().getCount();
       heads.keySet().removeIf(acknowledgement -> acknowledgement.recordCount() < witnessedCount);
@@ -90,8 +96,25 @@ public final class Witnesses {
     return command.build();
   }
 
-  /** Keeps one region's chain current, until the thread is interrupted. */
+  private boolean storesRecord(String regionId, int number) {
+    Acknowledgement acknowledgement = acknowledgements.get(regionId);
+    return acknowledgement != null
+        && acknowledgement.generation() == replica.getState().getRecovery().getGeneration()
+        && acknowledgement.recordCount() > number;
+  }
+
+  /** Keeps one region's chain and files current, until the thread is interrupted. */
   public void updateWitness(String regionId) throws IOException, InterruptedException {
+    Thread copyThread =
+        Thread.ofVirtual().name("CopyVersion").start(() -> copies.requestCopies(regionId));
+    try {
+      repeatUpdates(regionId);
+    } finally {
+      copyThread.interrupt();
+    }
+  }
+
+  private void repeatUpdates(String regionId) throws IOException, InterruptedException {
     Duration interval = MIN_REFRESH_INTERVAL;
     while (true) {
       Revision sent = getRevision();

@@ -66,6 +66,7 @@ public final class RegionalRole implements TierRole {
 
   private final SummarySender summaries;
   private final RegionalVersions versions;
+  private final VersionFileCopier copier;
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
@@ -82,6 +83,7 @@ public final class RegionalRole implements TierRole {
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     subscription = new RoundSubscription(replica.config, national, () -> {});
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
+    copier = new VersionFileCopier(replica, national, () -> subscription.getView());
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
   }
@@ -195,7 +197,7 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public BindableService getService() {
-    return new WitnessService(replica, national);
+    return new WitnessService(replica, national, copier);
   }
 
   @Override
@@ -205,8 +207,7 @@ public final class RegionalRole implements TierRole {
       case Action.CheckReceipts check -> checkReceipts(check);
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
-      case Action.CopyVersionFiles _ ->
-          new VersionFileCopier(replica, national, subscription::getView).copyFiles();
+      case Action.CopyVersionFiles _ -> copier.copyFiles();
       case Action.DeliverSummary delivery -> summaries.deliverSummary(delivery.round());
     }
   }

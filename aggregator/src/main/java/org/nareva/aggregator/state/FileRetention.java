@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.nareva.protocol.v1.BlobRef;
@@ -9,10 +10,15 @@ import org.nareva.protocol.v1.BlobRef;
 /** Decides which versions' files a region keeps for a restore of the national group. */
 public final class FileRetention {
   /** The regions take turns, so the national tier sends each version only this many times. */
-  private static final int COPY_COUNT = 2;
+  public static final int COPY_COUNT = 2;
 
-  static final int MAX_VERSION_COUNT = 64;
-  static final long MAX_TOTAL_SIZE = 512L << 20;
+  /** Two days at the default period, so that one daily backup may fail. */
+  static final int MAX_VERSION_COUNT = 144;
+
+  /** Holds that many versions of the default dimension. */
+  private static final long MAX_REPLAY_SIZE = 2L << 30;
+
+  private static final long MAX_MODEL_SIZE = 512L << 20;
 
   /**
    * The files of one version. With {@code modelFiles}, it survives the loss of earlier versions.
@@ -21,36 +27,52 @@ public final class FileRetention {
 
   private FileRetention() {}
 
+  /** Returns {@code regionIds}, starting with those that are assigned version {@code number}. */
+  public static List<String> orderRegions(List<String> regionIds, int number) {
+    List<String> orderedIds = new ArrayList<>(regionIds);
+    Collections.rotate(orderedIds, -number * COPY_COUNT);
+    return orderedIds;
+  }
+
   /**
-   * Returns the files of each of the newest versions that are assigned to {@code regionId}, newest
-   * first. One version is kept whatever its size. Its derived model files are included only for the
-   * newest one, or if they are among {@code storedFiles}.
+   * Returns the files of each of the newest versions that are assigned to {@code regionId}, or that
+   * it has copied for another region, newest first. One version is kept whatever its size. Derived
+   * model files are included only for the newest one, or if they are among {@code storedFiles}.
+   * They never displace replay files.
    */
   public static List<Selection> selectVersions(
       List<ByteString> records, List<String> regionIds, String regionId, Set<BlobRef> storedFiles) {
     List<Selection> versions = new ArrayList<>();
-    int regionIndex = regionIds.indexOf(regionId);
-    long totalSize = 0;
+    long replaySize = 0;
+    long modelSize = 0;
     for (int number = records.size() - 1;
         number >= 0 && versions.size() < MAX_VERSION_COUNT;
         number--) {
-      if (Math.floorMod(regionIndex - (long) number * COPY_COUNT, regionIds.size()) < COPY_COUNT) {
-        List<BlobRef> files = StoredFiles.listReplayFiles(records.get(number));
-        int replayCount = files.size();
-        for (BlobRef file :
-            Derivations.getDerivedModelFiles(Rounds.parseVersion(records.get(number)))) {
-          if ((versions.isEmpty() || storedFiles.contains(file)) && !files.contains(file)) {
-            files.add(file);
-          }
-        }
-        totalSize += files.stream().mapToLong(BlobRef::getSize).sum();
-        if (totalSize > MAX_TOTAL_SIZE && !versions.isEmpty()) {
-          break;
-        }
-        versions.add(
-            new Selection(files.subList(0, replayCount), files.subList(replayCount, files.size())));
+      List<BlobRef> replayFiles = StoredFiles.listReplayFiles(records.get(number));
+      if (orderRegions(regionIds, number).indexOf(regionId) >= COPY_COUNT
+          && !storedFiles.containsAll(replayFiles)) {
+        continue;
       }
+      boolean isNewest = versions.isEmpty();
+      replaySize += sumSizes(replayFiles);
+      if (replaySize > MAX_REPLAY_SIZE && !isNewest) {
+        break;
+      }
+      List<BlobRef> modelFiles =
+          Derivations.getDerivedModelFiles(Rounds.parseVersion(records.get(number))).stream()
+              .filter(
+                  file -> (isNewest || storedFiles.contains(file)) && !replayFiles.contains(file))
+              .distinct()
+              .toList();
+      modelSize += sumSizes(modelFiles);
+      versions.add(
+          new Selection(
+              replayFiles, modelSize <= MAX_MODEL_SIZE || isNewest ? modelFiles : List.of()));
     }
     return versions;
+  }
+
+  private static long sumSizes(List<BlobRef> files) {
+    return files.stream().mapToLong(BlobRef::getSize).sum();
   }
 }

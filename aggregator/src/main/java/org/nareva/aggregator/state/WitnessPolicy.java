@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
@@ -62,9 +63,27 @@ public final class WitnessPolicy {
         : OptionalLong.of(number);
   }
 
-  /** Returns the command that extends the witnessed prefix to what a write quorum has stored. */
+  /** Returns the number of the first version of which no region is known to have the files. */
+  public static int countCopiedVersions(GroupState state, Set<ByteString> copiedRecords) {
+    int number = (int) state.getRecovery().getWitnessed().getCount();
+    while (number < state.getVersionsCount()
+        && (!StoredFiles.isDiscardable(state, number)
+            || copiedRecords.contains(state.getVersions(number)))) {
+      number++;
+    }
+    return number;
+  }
+
+  /**
+   * Returns the command that extends the witnessed prefix to what a write quorum has stored.
+   *
+   * @param copiedCount the limit of the prefix, from {@link #countCopiedVersions}
+   */
   public static Optional<Command> decideWitnessed(
-      GroupState state, Roster roster, Map<String, Acknowledgement> acknowledgements) {
+      GroupState state,
+      Roster roster,
+      Map<String, Acknowledgement> acknowledgements,
+      int copiedCount) {
     RecoveryState recovery = state.getRecovery();
     WitnessedPrefix witnessed = recovery.getWitnessed();
     boolean isCurrent =
@@ -80,6 +99,7 @@ public final class WitnessPolicy {
     return newer.values().stream()
         .map(Acknowledgement::recordCount)
         .distinct()
+        .filter(count -> count <= copiedCount)
         .filter(
             count ->
                 WitnessQuorum.create(state, roster)

@@ -1,36 +1,49 @@
 package org.nareva.aggregator.versions;
 
+import com.google.common.util.concurrent.Striped;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
 import org.nareva.aggregator.recovery.Witnesses;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
 import org.nareva.aggregator.state.FileRetention.Selection;
+import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.v1.FileList;
 import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.aggregator.v1.WitnessState;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
+import org.nareva.client.UnavailableException;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.replication.Futures;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
 
 /**
- * Copies the files that {@link FileRetention} assigns to this region. No round waits for it. During
- * a round it copies only what a replay needs, at a limited rate.
+ * Copies the files that {@link FileRetention} assigns to this region. During a round it copies only
+ * what a replay needs, and at a limited rate unless a version waits to be served. Thread-safe.
  */
 public final class VersionFileCopier {
   /** More than this would delay the download of the next round's model. */
@@ -49,23 +62,84 @@ public final class VersionFileCopier {
   private final GroupClient national;
   private final Supplier<RoundView> nationalView;
 
+  /** A second writer of a file would cancel the first. */
+  private final Striped<Lock> fileLocks = Striped.lazyWeakLock(1 << 16);
+
+  /** The national tier may ask this region for a file that this region asks it for. */
+  private final Set<BlobRef> repairingFiles = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean hasUnlistedFile;
+
   public VersionFileCopier(
       LocalReplica replica, GroupClient national, Supplier<RoundView> nationalView) {
     this.replica = replica;
     this.national = national;
     this.nationalView = nationalView;
+    replica.getPayloads().setFallback(this::recoverFile);
+  }
+
+  /** Commits the replay files of {@code record}. The copies continue if the caller is cancelled. */
+  public void copyVersion(ByteString record) throws IOException, InterruptedException {
+    List<Future<?>> copies = new ArrayList<>();
+    for (BlobRef file : StoredFiles.listReplayFiles(record)) {
+      copies.add(
+          Futures.startTask(
+              () -> {
+                copyFile(file);
+                return file;
+              }));
+    }
+    try {
+      for (Future<?> copy : copies) {
+        var _ = TaskFailures.awaitResult(copy);
+      }
+    } catch (UnavailableException e) {
+      throw new RefusedException(Reason.BUSY, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /**
+   * Handles a file that no replica supplies. A version's file is removed from the listing, so that
+   * a national recovery does not wait for it, and is then copied again.
+   */
+  private void recoverFile(BlobId id) throws IOException, InterruptedException {
+    BlobRef file = Blobs.toRef(id);
+    if (!repairingFiles.add(file)) {
+      return;
+    }
+    try {
+      if (getWitness().getFilesList().contains(file)
+          && replica.group.isLeader()
+          && replica.getPayloads().findPossibleHolders(id).isEmpty()) {
+        removeFiles(Set.of(file));
+        hasUnlistedFile = true;
+        replica.applied.stateChanged.raise();
+      }
+      if (file.equals(replica.getRound().getModel())
+          || file.equals(getWitness().getHead().getRoster())) {
+        var _ = replica.getPayloads().put(output -> downloadFile(file, output));
+      }
+    } catch (RefusedException | UnavailableException e) {
+      replica.listener.accept(new AggregatorEvent.StepFailed("RecoverFile", e));
+    } finally {
+      repairingFiles.remove(file);
+    }
+  }
+
+  private void downloadFile(BlobRef file, OutputStream output) throws IOException {
+    try {
+      national.download(file, 0, Channels.newChannel(output)::write, Witnesses.CALL_TIMEOUT);
+    } catch (InterruptedException e) {
+      throw Futures.restoreInterrupt(e);
+    }
   }
 
   /** Runs until the thread is interrupted. */
   public void copyFiles() throws IOException, InterruptedException {
     while (true) {
+      hasUnlistedFile = false;
       WitnessState witness = getWitness();
-      List<Selection> versions =
-          FileRetention.selectVersions(
-              witness.getRecordsList(),
-              replica.getRoster().getRegionIds(),
-              replica.config.getSelf().group(),
-              Set.copyOf(witness.getFilesList()));
+      List<Selection> versions = selectVersions(witness);
       boolean hasVersion = false;
       for (Selection version : versions) {
         hasVersion |= tryCopyVersion(version.replayFiles());
@@ -75,7 +149,7 @@ public final class VersionFileCopier {
       }
       // Older files are removed only once a selected version is complete.
       if (hasVersion) {
-        removeOtherFiles(versions);
+        removeOtherFiles();
       }
       Signal stateChanged = replica.applied.stateChanged;
       if (hasVersion
@@ -87,13 +161,22 @@ public final class VersionFileCopier {
     }
   }
 
+  private List<Selection> selectVersions(WitnessState witness) {
+    return FileRetention.selectVersions(
+        witness.getRecordsList(),
+        replica.getRoster().getRegionIds(),
+        replica.config.getSelf().group(),
+        Set.copyOf(witness.getFilesList()));
+  }
+
   private boolean isInRound() {
     RoundView view = nationalView.get();
     return view.getRound() > 0 && view.getPhase() != Phase.PHASE_ENDED;
   }
 
   private void writeChunk(PayloadWriter writer, ByteBuffer chunk) throws IOException {
-    if (isInRound()) {
+    WitnessState witness = getWitness();
+    if (isInRound() && witness.getWitnessedCount() == witness.getRecordsCount()) {
       long rate =
           getPhase() == Phase.PHASE_COLLECTING
               ? COLLECTING_BYTES_PER_SECOND
@@ -128,9 +211,21 @@ public final class VersionFileCopier {
   }
 
   private void copyFile(BlobRef file) throws IOException, InterruptedException {
-    BlobId id = Blobs.toId(file);
     // A second writer would cancel the round's own download.
     replica.applied.stateChanged.waitUntil(() -> !isOpeningWithModel(file), IDLE_TIMEOUT);
+    Lock lock = fileLocks.get(file);
+    lock.lockInterruptibly();
+    try {
+      if (!getWitness().getFilesList().contains(file)) {
+        storeFile(file);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void storeFile(BlobRef file) throws IOException, InterruptedException {
+    BlobId id = Blobs.toId(file);
     if (!replica.getPayloads().contains(id)) {
       try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
         national.download(
@@ -154,23 +249,32 @@ public final class VersionFileCopier {
     return view.getRound() > replica.getRound().getNumber() && view.getModel().equals(file);
   }
 
-  private void removeOtherFiles(List<Selection> versions) throws InterruptedException {
-    Set<BlobRef> otherFiles = new LinkedHashSet<>(getWitness().getFilesList());
-    for (Selection version : versions) {
+  private void removeOtherFiles() throws InterruptedException {
+    WitnessState witness = getWitness();
+    Set<BlobRef> otherFiles = new LinkedHashSet<>(witness.getFilesList());
+    for (Selection version : selectVersions(witness)) {
       version.replayFiles().forEach(otherFiles::remove);
       version.modelFiles().forEach(otherFiles::remove);
     }
+    // The national leader may have requested a copy of these, which is not complete yet.
+    witness.getRecordsList().stream()
+        .skip(witness.getWitnessedCount())
+        .forEach(record -> StoredFiles.listReplayFiles(record).forEach(otherFiles::remove));
     if (!otherFiles.isEmpty()) {
-      replica.commit(
-          Commands.createWitness(
-              WitnessCommand.newBuilder()
-                  .setRemoveFiles(FileList.newBuilder().addAllFiles(otherFiles))));
+      removeFiles(otherFiles);
     }
+  }
+
+  private void removeFiles(Set<BlobRef> files) throws InterruptedException {
+    replica.commit(
+        Commands.createWitness(
+            WitnessCommand.newBuilder().setRemoveFiles(FileList.newBuilder().addAllFiles(files))));
   }
 
   private boolean hasNewChain(WitnessState known) {
     WitnessState current = getWitness();
-    return current.getRecordsCount() != known.getRecordsCount()
+    return hasUnlistedFile
+        || current.getRecordsCount() != known.getRecordsCount()
         || current.getGeneration() != known.getGeneration();
   }
 

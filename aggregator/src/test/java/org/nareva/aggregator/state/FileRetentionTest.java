@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,10 +32,20 @@ class FileRetentionTest {
     }
   }
 
+  @Test
+  void regionKeepsAVersionThatItCopiedForAnother() {
+    List<ByteString> records = TestChains.createChain(1, 1000);
+    List<String> regionIds = List.of("first", "second", "third");
+    Set<BlobRef> files = Set.copyOf(RecordChains.getFiles(records.getFirst()));
+
+    assertThat(FileRetention.selectVersions(records, regionIds, "third", Set.of())).isEmpty();
+    assertThat(FileRetention.selectVersions(records, regionIds, "third", files)).hasSize(1);
+  }
+
   @ParameterizedTest
-  @CsvSource({"1, 64", "100, 5", "1000, 1"})
+  @CsvSource({"1, 144", "12, 144", "100, 20", "4000, 1"})
   void regionKeepsNewestVersionsWithinLimits(long mebibytes, int expectedCount) {
-    List<ByteString> records = TestChains.createChain(100, mebibytes << 20);
+    List<ByteString> records = TestChains.createChain(200, mebibytes << 20);
 
     assertThat(FileRetention.selectVersions(records, List.of("north"), "north", Set.of()))
         .extracting(FileRetention.Selection::replayFiles)

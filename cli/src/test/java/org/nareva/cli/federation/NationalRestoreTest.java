@@ -52,6 +52,7 @@ import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.GenerationClaim;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.WitnessGrpc;
@@ -153,15 +154,66 @@ class NationalRestoreTest {
   }
 
   @Test
+  void servedVersionSurvivesAnImmediateLossOfTheNationalDisks() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8, 8, 8, 8), 1, 1);
+    startNodes(NATIONAL_ID, "region-0-replica-0", "region-1-replica-0");
+    String[] assignedIds = {"region-2-replica-0", "region-3-replica-0"};
+    startNodes(assignedIds);
+    assertThat(readChain()).hasSize(1);
+    for (String id : assignedIds) {
+      federation.stopNode(id);
+    }
+
+    publishModel(1);
+    List<Version> served = readChain();
+    restoreNationalGroup();
+    startNodes(assignedIds);
+
+    assertThat(readChain()).isEqualTo(served);
+    assertThat(Hashes.compute(fetchResource(NATIONAL_ID, "1/weights").body()))
+        .isEqualTo(served.get(1).getWeights().getHash());
+  }
+
+  @Test
+  void regionRestoredWithoutItsFilesCopiesThemAgain() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    federation.startNodes();
+    federation.resumeTraining();
+    federation.awaitRoundEnd(1);
+    List<Version> served = readChain();
+    awaitCopies(served, "region-0");
+
+    federation.stopNode("region-0-replica-0");
+    DurableFiles.deleteRecursively(getDataDirectory("region-0-replica-0").resolve("payloads"));
+    startNodes("region-0-replica-0");
+
+    try (var region = new GroupClient(federation.directory.loadOperator(), "region-0", List.of())) {
+      waitUntil(
+          () ->
+              region.getStatuses(InProcessFederation.TIMEOUT).values().stream()
+                  .allMatch(status -> status.filter(ReplicaStatus::getReady).isPresent()));
+    }
+    awaitCopies(served, "region-0");
+  }
+
+  @Test
   void lostFilesAreRecordedInChain() throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 1, 1);
     federation.startNodes();
     publishModel(1);
     awaitCopies(readChain(), "region-0");
-    federation.isMethodBlocked = "Download"::equals;
+    federation.stopNode("region-0-replica-0");
+    backUpData("region-0-replica-0");
+    startNodes("region-0-replica-0");
     publishModel(2);
     List<Version> served = readChain();
 
+    // The restored region gets the record again, but not its files.
+    federation.isMethodBlocked = "Download"::equals;
+    federation.stopNode("region-0-replica-0");
+    restoreData("region-0-replica-0");
+    startNodes("region-0-replica-0");
+    waitUntil(() -> readRegion("region-0").getStatus().getRecordCount() == served.size());
     stopNationalGroup();
     federation.isMethodBlocked = _ -> false;
     restoreData(NATIONAL_ID);
@@ -338,6 +390,26 @@ class NationalRestoreTest {
     try (var _ = startRosterWatcher(NATIONAL_ID)) {
       assertThat(readChain()).isEqualTo(served);
     }
+  }
+
+  @Test
+  void recoveryAdoptsAPendingRosterThatRenewsASilentRegion() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 1, 1);
+    federation.startNodes(SITE_ID);
+    try (var site = new ScriptedSite(federation, SITE_ID)) {
+      federation.resumeTraining();
+      site.awaitPhase(1, Phase.PHASE_OPEN);
+      stopNationalGroup();
+    }
+    federation.stopNode("region-0-replica-0");
+    startNationalGroup();
+
+    publishRoster(
+        "--replace",
+        NodeDirectory.open(federation.directory.getNodeFile("region-0-replica-0"))
+            .renewKeys(Instant.now().plus(Duration.ofDays(365))));
+
+    waitUntil(() -> federation.getStartedConfig(NATIONAL_ID).getRoster().getVersion() == 2);
   }
 
   @Test
