@@ -3,29 +3,30 @@ package org.nareva.model;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
  * Reorders a CSV file's records so that each patient's are consecutive, in bounded memory. The rows
- * go to a scratch file, which is then read once for each partition of the patients.
+ * are sorted by a hash of the patient id.
  */
 final class PatientGrouper {
   /** Bounds one patient's work. A record counts as its features plus 1; later ones are omitted. */
   static final int MAX_PATIENT_SIZE = 1 << 14;
 
-  private static final long PARTITION_SIZE = 32 << 20;
+  /** In bytes of heap, which the sites of one process may all need at once. */
+  private static final long MAX_RUN_SIZE = 2 << 20;
+
+  // A row is its key, its label, its evaluation groups, and each feature's index and value bits.
   private static final int KEY_LENGTH = 4;
+  private static final int LABEL_INDEX = KEY_LENGTH;
+  private static final int GROUPS_INDEX = KEY_LENGTH + 1;
+  private static final int FEATURES_INDEX = KEY_LENGTH + 2;
 
   /** A placeholder, or a number that a spreadsheet has rounded. Patients would share either. */
   private static final Pattern INVALID_ID =
@@ -33,22 +34,15 @@ final class PatientGrouper {
 
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
-  /**
-   * Each row is its label, its evaluation groups, and then each feature's index and the bits of its
-   * value.
-   */
-  private static final class Patient {
-    final List<int[]> rows = new ArrayList<>(1);
-    long size;
-  }
-
-  private final ScratchFile scratchFile;
   private final MessageDigest digest;
   private final EncodedRecord record;
-  private long patientCount;
+  private final Consumer<EncodedRecord> consumer;
+  private int[] previousRow = {};
+  private long patientIndex = -1;
+  private long patientSize;
 
-  private PatientGrouper(ScratchFile scratchFile, int dimension) {
-    this.scratchFile = scratchFile;
+  private PatientGrouper(int dimension, Consumer<EncodedRecord> consumer) {
+    this.consumer = consumer;
     record = new EncodedRecord(dimension);
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -63,20 +57,19 @@ final class PatientGrouper {
   static CsvSummary groupRecords(
       CsvRecords source, Path scratchDirectory, Consumer<EncodedRecord> consumer)
       throws IOException {
-    try (var scratchFile = new ScratchFile(scratchDirectory)) {
-      var grouper = new PatientGrouper(scratchFile, source.getDimension());
-      CsvSummary summary = source.readPatientRows(grouper::appendRow);
-      scratchFile.flush();
-      long partitionCount = Math.ceilDiv(scratchFile.getAppendOffset(), PARTITION_SIZE);
-      for (int partition = 0; partition < partitionCount; partition++) {
-        for (Patient patient :
-            grouper.readPartition(partition, partitionCount, summary.getRecordCount())) {
-          grouper.emitPatient(patient, consumer);
-          if (patient.size > MAX_PATIENT_SIZE) {
-            summary.addTruncatedPatient();
-          }
-        }
-      }
+    var grouper = new PatientGrouper(source.getDimension(), consumer);
+    try (var sorter =
+        new ExternalSorter(scratchDirectory, PatientGrouper::compareKeys, MAX_RUN_SIZE)) {
+      CsvSummary summary =
+          source.readPatientRows(
+              (record, patientId) -> {
+                try {
+                  sorter.addRow(grouper.createRow(record, patientId));
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
+              });
+      sorter.visitRows(row -> grouper.emitRow(row, summary));
       return summary;
     }
   }
@@ -91,61 +84,44 @@ final class PatientGrouper {
     return id;
   }
 
-  private void appendRow(EncodedRecord row, String patientId) {
-    ByteBuffer key = ByteBuffer.wrap(digest.digest(patientId.getBytes(StandardCharsets.UTF_8)));
-    try {
-      for (int i = 0; i < KEY_LENGTH; i++) {
-        scratchFile.appendInt(key.getInt());
-      }
-      scratchFile.appendInt(row.getFeatureCount());
-      scratchFile.appendInt(row.isPositive() ? 1 : 0);
-      scratchFile.appendInt(row.getEvaluationGroups());
-      for (int feature = 0; feature < row.getFeatureCount(); feature++) {
-        scratchFile.appendInt(row.getIndex(feature));
-        scratchFile.appendInt(Float.floatToRawIntBits(row.getValue(feature)));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static int compareKeys(int[] left, int[] right) {
+    return Arrays.compare(left, 0, KEY_LENGTH, right, 0, KEY_LENGTH);
   }
 
-  private Collection<Patient> readPartition(int partition, long partitionCount, long rowCount)
-      throws IOException {
-    Map<IntBuffer, Patient> patients = new LinkedHashMap<>();
-    ScratchFile.Reader reader = scratchFile.createReader();
-    for (long remaining = rowCount; remaining > 0; remaining--) {
-      int[] key = readInts(reader, KEY_LENGTH);
-      int featureCount = reader.readInt();
-      int[] row = readInts(reader, 2 + 2 * featureCount);
-      if (Integer.toUnsignedLong(key[0]) % partitionCount == partition) {
-        Patient patient = patients.computeIfAbsent(IntBuffer.wrap(key), _ -> new Patient());
-        patient.size += featureCount + 1;
-        if (patient.size <= MAX_PATIENT_SIZE) {
-          patient.rows.add(row);
-        }
-      }
+  private int[] createRow(EncodedRecord source, String patientId) {
+    int[] row = new int[FEATURES_INDEX + 2 * source.getFeatureCount()];
+    ByteBuffer.wrap(digest.digest(patientId.getBytes(StandardCharsets.UTF_8)))
+        .asIntBuffer()
+        .get(row, 0, KEY_LENGTH);
+    row[LABEL_INDEX] = source.isPositive() ? 1 : 0;
+    row[GROUPS_INDEX] = source.getEvaluationGroups();
+    for (int feature = 0; feature < source.getFeatureCount(); feature++) {
+      row[FEATURES_INDEX + 2 * feature] = source.getIndex(feature);
+      row[FEATURES_INDEX + 2 * feature + 1] = Float.floatToRawIntBits(source.getValue(feature));
     }
-    return patients.values();
+    return row;
   }
 
-  private void emitPatient(Patient patient, Consumer<EncodedRecord> consumer) throws IOException {
-    for (int[] row : patient.rows) {
-      record.reset(patientCount);
-      record.setPositive(row[0] == 1);
-      record.setEvaluationGroups(row[1]);
-      for (int i = 2; i < row.length; i += 2) {
-        record.addIndexedFeature(row[i], Float.intBitsToFloat(row[i + 1]));
-      }
-      consumer.accept(record);
+  private void emitRow(int[] row, CsvSummary summary) throws IOException {
+    if (patientIndex < 0 || compareKeys(row, previousRow) != 0) {
+      patientIndex++;
+      patientSize = 0;
     }
-    patientCount++;
-  }
-
-  private static int[] readInts(ScratchFile.Reader reader, int count) throws IOException {
-    int[] values = new int[count];
-    for (int i = 0; i < count; i++) {
-      values[i] = reader.readInt();
+    previousRow = row;
+    if (patientSize > MAX_PATIENT_SIZE) {
+      return;
     }
-    return values;
+    patientSize += (row.length - FEATURES_INDEX) / 2 + 1;
+    if (patientSize > MAX_PATIENT_SIZE) {
+      summary.addTruncatedPatient();
+      return;
+    }
+    record.reset(patientIndex);
+    record.setPositive(row[LABEL_INDEX] == 1);
+    record.setEvaluationGroups(row[GROUPS_INDEX]);
+    for (int i = FEATURES_INDEX; i < row.length; i += 2) {
+      record.addIndexedFeature(row[i], Float.intBitsToFloat(row[i + 1]));
+    }
+    consumer.accept(record);
   }
 }
