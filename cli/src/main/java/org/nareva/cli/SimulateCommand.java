@@ -111,27 +111,32 @@ final class SimulateCommand implements Callable<Integer> {
                 .settings()
                 .withDimension(Math.min(maxDimension, federation.settings().dimension()))
             : federation.settings();
-    List<RecordsConfig> configs =
-        federation.nodes().stream().map(NodePlan::records).filter(Objects::nonNull).toList();
+    List<NodePlan> plans =
+        federation.nodes().stream().filter(node -> node.records() != null).toList();
     int minSiteCount = Math.max(Calibration.MIN_FLOOR, settings.minSites());
-    if (configs.size() < minSiteCount) {
+    if (plans.size() < minSiteCount) {
       throw new ConfigException(
-          "%s has %d sites, but a round needs %d".formatted(file, configs.size(), minSiteCount));
+          "%s has %d sites, but a round needs %d".formatted(file, plans.size(), minSiteCount));
     }
-    RecordSource heldOut = openHeldOut(configs.getFirst(), settings, directory, closer);
-    List<RecordSource> sites = new ArrayList<>();
-    for (RecordsConfig config : configs) {
-      sites.add(
-          switch (config) {
+    RecordSource heldOut = openHeldOut(plans.getFirst(), settings, directory, closer);
+    List<TrainingSimulation.Site> sites = new ArrayList<>();
+    for (NodePlan plan : plans) {
+      RecordSource source =
+          switch (Objects.requireNonNull(plan.records())) {
             case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
                 new SyntheticRecords(seed, hospitalIndex, recordCount, settings.dimension());
-            case RecordsConfig.Csv(Path path) ->
-                closer.register(
-                    EncodedRecords.encodeFile(
-                        openCsv(path, settings),
-                        directory,
-                        settings.unit() == PrivacyUnit.PATIENT));
-          });
+            case RecordsConfig.Csv(Path path) -> {
+              EncodedRecords records =
+                  closer.register(
+                      EncodedRecords.encodeFile(
+                          openCsv(path, settings),
+                          directory,
+                          settings.unit() == PrivacyUnit.PATIENT));
+              printWarnings(path, records);
+              yield records;
+            }
+          };
+      sites.add(new TrainingSimulation.Site(source, plan.weight()));
     }
     var simulation =
         new TrainingSimulation(
@@ -149,28 +154,35 @@ final class SimulateCommand implements Callable<Integer> {
       }
     }
     if (trainsBaselines) {
-      addBaseline("largest site", findLargestSite(sites), heldOut);
-      addBaseline("pooled", RecordSource.concatenate(sites), heldOut);
+      List<RecordSource> sources = sites.stream().map(TrainingSimulation.Site::records).toList();
+      addBaseline("largest site", findLargestSite(sources), heldOut);
+      addBaseline("pooled", RecordSource.concatenate(sources), heldOut);
     }
   }
 
   private RecordSource openHeldOut(
-      RecordsConfig firstSite, Settings settings, Path directory, Closer closer)
-      throws IOException {
+      NodePlan firstSite, Settings settings, Path directory, Closer closer) throws IOException {
     if (heldOutFile != null) {
       EncodedRecords records =
           closer.register(EncodedRecords.encodeFile(openCsv(heldOutFile, settings), directory));
+      printWarnings(heldOutFile, records);
       if (records.getSummary().getMinorityClassCount() == 0) {
         throw new InvalidRecordsException(heldOutFile, "AUC needs both labels");
       }
       return records;
     }
-    if (firstSite instanceof RecordsConfig.Synthetic synthetic) {
+    if (firstSite.records() instanceof RecordsConfig.Synthetic synthetic) {
       return SyntheticRecords.createValidationSet(
           synthetic.seed(), SYNTHETIC_HELD_OUT_COUNT, settings.dimension());
     }
     throw new IllegalArgumentException(
         "--held-out is required, because the sites have CSV records");
+  }
+
+  private void printWarnings(Path path, EncodedRecords records) {
+    for (String message : records.getSummary().listWarnings()) {
+      spec.commandLine().getErr().println(Output.toSingleLine(path + ": " + message));
+    }
   }
 
   private static CsvRecords openCsv(Path path, Settings settings) {

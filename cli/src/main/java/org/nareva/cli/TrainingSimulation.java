@@ -25,19 +25,21 @@ import org.nareva.protocol.v1.Version;
 
 /**
  * A federation's rounds in one process, with the product's trainers, clipping, rounding, training
- * copy and server step. There is no masking or network, and every site takes part with weight 1.
- * One site's noise is drawn, and scaled to the deviation of the total.
+ * copy and server step. There is no masking or network, and every site takes part. One site's noise
+ * is drawn, and scaled to the deviation of the total.
  */
 final class TrainingSimulation {
+  /** {@code weight} is the site's in the roster. */
+  record Site(RecordSource records, double weight) {}
+
   private final Settings settings;
-  private final List<RecordSource> sites;
+  private final List<Site> sites;
   private final Path copyFile;
   private Checkpoint checkpoint;
   private long round;
 
   /** {@code copyFile} is overwritten in each round. */
-  TrainingSimulation(
-      Settings settings, List<RecordSource> sites, Checkpoint initial, Path copyFile) {
+  TrainingSimulation(Settings settings, List<Site> sites, Checkpoint initial, Path copyFile) {
     this.settings = settings;
     this.sites = sites;
     this.copyFile = copyFile;
@@ -62,7 +64,7 @@ final class TrainingSimulation {
             ? checkpoint.weights()
             : TrainingCopy.read(Files.write(copyFile, copy.get()), settings.dimension());
     var sum = new AtomicLongArray(Release.getLength(settings.dimension()));
-    sites.parallelStream().forEach(records -> addContribution(records, model, calibration, sum));
+    sites.parallelStream().forEach(site -> addContribution(site, model, calibration, sum));
 
     int[] aggregate =
         Release.create(
@@ -78,8 +80,13 @@ final class TrainingSimulation {
                       + noiseFactor * aggregate[index]);
     }
     checkpoint =
-        ServerStep.createUnweighted(
-                settings, calibration, aggregate, sites.size(), settings.countRounds() - round)
+        ServerStep.createWeighted(
+                settings,
+                calibration,
+                aggregate,
+                sites.size(),
+                sites.stream().mapToDouble(Site::weight).average().orElseThrow(),
+                settings.countRounds() - round)
             .apply(checkpoint.optimizerState())
             .withDescription(
                 new ModelDescription(
@@ -89,19 +96,20 @@ final class TrainingSimulation {
 
   /** {@code sum} is in grid units. */
   private void addContribution(
-      RecordSource records, FloatTensors model, Calibration calibration, AtomicLongArray sum) {
+      Site site, FloatTensors model, Calibration calibration, AtomicLongArray sum) {
     try {
       if (calibration.query().hasPatientUnit()) {
-        new PatientTrainer(records, settings.records())
+        new PatientTrainer(site.records(), settings.records())
             .computeSum(model, calibration)
             .roundValues(calibration, (index, value) -> addValue(sum, index, value));
         return;
       }
       float[] update =
-          new ReadmissionTrainer(records, settings.training(), settings::clipNorm)
+          new ReadmissionTrainer(site.records(), settings.training(), settings::clipNorm)
               .computeUpdate(model, round, TimeBudget.createUnlimited());
       int[] rounded = new int[sum.length()];
-      Release.roundUpdate(rounded, update, settings.clipNorm(), 1, Keystream.createSecret());
+      Release.roundUpdate(
+          rounded, update, settings.clipNorm(), site.weight(), Keystream.createSecret());
       for (int index = 0; index < update.length; index++) {
         addValue(sum, index, rounded[index]);
       }

@@ -40,6 +40,42 @@ class SimulateCommandTest {
         .contains("use dimension 2048");
   }
 
+  @Test
+  void sitesOfLowWeightDoNotOutweighTheOthers() throws IOException {
+    CommandResult result = simulateCsvSites("hospital", "1,a,0\n2,b,1\n", 0.05);
+
+    assertThat(result.parseJson().get(1).get("auc").asDouble()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsTheSkippedRowsOfEveryFile() throws IOException {
+    assertThat(simulateCsvSites("patient", "1,a,maybe\n2,b,0\n", 1).err())
+        .contains("other.csv: the records are unusable", "held-out.csv: skipped line 4");
+  }
+
+  /** Of 8 sites, 5 have {@code otherRows} and {@code otherWeight}. */
+  private CommandResult simulateCsvSites(String unit, String otherRows, double otherWeight)
+      throws IOException {
+    String rows = "1,a,1\n2,b,0\n";
+    Files.writeString(directory.resolve("usual.csv"), "id,x,y\n" + rows.repeat(50));
+    Files.writeString(directory.resolve("other.csv"), "id,x,y\n" + otherRows.repeat(50));
+    Path heldOut = Files.writeString(directory.resolve("held-out.csv"), "id,x,y\n" + rows + "3,a,");
+    String text =
+        """
+        name = 'test'
+        model.dimension = 4096
+        privacy = { unit = '%s', epsilon = 900, planned_rounds = 2 }
+        records = { patient_id = 'id', label = 'y', categorical = ['x'] }
+        regions = [{ id = 'north', sites = [%s%s] }]
+        """
+            .formatted(
+                unit,
+                "{ csv = 'usual.csv' },".repeat(3),
+                "{ csv = 'other.csv', weight = %s },".formatted(otherWeight).repeat(5));
+    Path file = Files.writeString(directory.resolve("f.toml"), text);
+    return runCommand("simulate", file, "--json", "--held-out", heldOut);
+  }
+
   private CommandResult simulateFile(String settings, String option) throws IOException {
     String text =
         "name = 'test'\nprivacy.planned_rounds = 12\nregions = [{ id = 'north', sites = 8 }]\n"

@@ -88,14 +88,25 @@ public final class ServerStep {
       int[] aggregate,
       int siteCount,
       long remainingRounds) {
+    return createWeighted(settings, calibration, aggregate, siteCount, 1, remainingRounds);
+  }
+
+  /** Creates a step without a manifest, for sites whose mean weight is {@code meanWeight}. */
+  public static ServerStep createWeighted(
+      Settings settings,
+      Calibration calibration,
+      int[] aggregate,
+      int siteCount,
+      double meanWeight,
+      long remainingRounds) {
     return new ServerStep(
         settings,
         RoundSpec.CURRENT_MECHANISM,
-        calibration.rosterSize(),
+        meanWeight * calibration.rosterSize(),
         calibration,
         aggregate,
         siteCount,
-        new Turnout(siteCount, remainingRounds));
+        new Turnout(meanWeight * siteCount, remainingRounds));
   }
 
   /** Returns the weights and the optimizer state that follow {@code previousState}. */
