@@ -58,7 +58,7 @@ class ModelFilesTest {
     }
     declared = directory.resolve("declared");
     runCommand(
-        "model", "declare", federation, undescribed, "--encoding=3", "--public", "-o", declared);
+        "model", "declare", federation, undescribed, "--encoding=4", "--public", "-o", declared);
     tuned = directory.resolve("tuned");
     assertThat(
             runCommand("model", "finetune", federation, csv, "--model", declared, "-o", tuned)
@@ -73,7 +73,7 @@ class ModelFilesTest {
         """
         {"federation":"test","privacy":"unnoised","records":{"label":"readmitted",\
         "positive_values":["1"],"negative_values":["0"],"categorical":["ward","diagnosis"],\
-        "numeric":["stay"],"code_lists":[],"code_systems":{"diagnosis":"icd10"},"encoding":3}}\
+        "numeric":["stay"],"code_lists":[],"code_systems":{"diagnosis":"icd10"},"encoding":4}}\
         """;
     assertThat(ModelFile.readFinite(tuned).metadata()).isEqualTo(Map.of("nareva.model", expected));
   }
@@ -98,7 +98,7 @@ class ModelFilesTest {
           code_systems.* | positive_values = ["1", "2"] | records.positive_values is [1], expected [1, 2]
           "ward",        | ''                         | records.categorical is [diagnosis, ward]
           ICD-10         | text                       | records.code_systems is {diagnosis=icd10}
-          code_systems.* | encoding = 1               | records.encoding is 3, expected 1
+          code_systems.* | encoding = 1               | records.encoding is 4, expected 1
           """)
   void everyCommandRefusesAModelOfOtherRecords(
       String regex, String replacement, String expectedMessage, @TempDir Path parent)
@@ -144,15 +144,15 @@ class ModelFilesTest {
         "model declare");
     assertRefused(runCommand("model", "declare", federation, file, "-o", file), "--encoding is 1");
     assertRefused(
-        runCommand("model", "declare", federation, file, "--encoding=3", "-o", csv), "exists");
+        runCommand("model", "declare", federation, file, "--encoding=4", "-o", csv), "exists");
     assertThat(
-            runCommand("model", "declare", federation, file, "--encoding=3", "-o", file).status())
+            runCommand("model", "declare", federation, file, "--encoding=4", "-o", file).status())
         .isZero();
     assertThat(runCommand("model", "predict", federation, csv, "--model", file).status()).isZero();
     assertRefused(
         runCommand("model", "publish", federation, file, "--timeout=1"), "must stay at its site");
     assertRefused(
-        runCommand("model", "declare", federation, file, "--encoding=3", "--public", "-o", file),
+        runCommand("model", "declare", federation, file, "--encoding=4", "--public", "-o", file),
         "cannot be replaced");
   }
 

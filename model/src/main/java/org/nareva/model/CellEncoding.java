@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  * to one feature. Saved models depend on an implementation, so a changed rule needs a new {@link
  * RecordSchema#encoding}.
  */
-sealed interface CellEncoding permits CellEncodingV1, CellEncodingV2, CellEncodingV3 {
+sealed interface CellEncoding
+    permits CellEncodingV1, CellEncodingV2, CellEncodingV3, CellEncodingV4 {
   /** {@code system} is null if the column declares none. */
   static CellEncoding create(int encoding, @Nullable CodeSystem system) {
     return switch (encoding) {
       case 1 -> new CellEncodingV1();
       case 2 -> new CellEncodingV2(system);
-      default -> new CellEncodingV3(new CellEncodingV2(system));
+      case 3 -> new CellEncodingV3(new CellEncodingV2(system));
+      default -> new CellEncodingV4(new CellEncodingV3(new CellEncodingV2(system)));
     };
   }
 

@@ -2,30 +2,22 @@ package org.nareva.model;
 
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Encoding 1, which compares numeric codes by value and so merges 042 with 0042. Format-1 models
- * need it. Labels are compared this way under every encoding, since the schema lists their values.
+ * need it.
  */
 final class CellEncodingV1 implements CellEncoding {
   private static final Pattern DECIMAL = Pattern.compile("(\\d++)(?:[.,](\\d++))?");
-  private static final Pattern CODE_SEPARATORS = Pattern.compile("[\\s,;|]+");
+  static final Pattern CODE_SEPARATORS = Pattern.compile("[\\s,;|]+");
   private static final Set<String> MISSING_VALUES =
       Set.of("", "?", "-", "na", "n/a", "#n/a", "nan", "null");
 
   static String normalizeValue(String cell) {
     String text = CellText.normalizeBoolean(CellText.removeFinalPeriod(CellText.normalize(cell)));
     return MISSING_VALUES.contains(text) ? "" : normalizeNumericCode(text);
-  }
-
-  static Set<String> normalizeValues(List<String> values) {
-    return values.stream()
-        .map(CellEncodingV1::normalizeValue)
-        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   @Override

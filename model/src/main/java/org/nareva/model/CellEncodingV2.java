@@ -16,7 +16,7 @@ record CellEncodingV2(@Nullable CodeSystem system) implements CellEncoding {
   static final Pattern CODE_WITH_DECIMAL_COMMA = Pattern.compile("\\d++,\\d{1,2}");
 
   /** Includes the brackets and quotes of PostgreSQL, JSON, Python and R lists. */
-  static final Pattern CODE_SEPARATORS = Pattern.compile("^c\\(|[\\s,;|\\[\\]{}()\"']+");
+  static final Pattern CODE_SEPARATORS = Pattern.compile("^[cC]\\(|[\\s,;|\\[\\]{}()\"']+");
 
   /**
    * An integer from a column that pandas stored as floating point. Three digits would include ICD-9

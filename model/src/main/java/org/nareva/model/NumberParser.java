@@ -37,11 +37,32 @@ final class NumberParser {
   private static final Pattern ABNORMAL_FLAG =
       Pattern.compile(" ?[(\\[]?(?:(?:HH?|LL?|AA?|(?i:high|low))[*!]?|[*!↑↓]{1,2})[)\\]]?$");
 
+  /** NFKC would turn a superscript, a subscript or a circled number into further digits. */
+  private static final Pattern OTHER_NUMBER = Pattern.compile("\\p{No}");
+
+  private static final Pattern POWER_OF_TEN =
+      Pattern.compile(
+          "(?:(?<digit>\\d)\\h?[xX×*·]\\h?|^(?<prefix>[^\\p{N}.,]*+))10(?<exponent>[⁺⁻]?[⁰¹²³⁴-⁹]++)(?!\\d)");
+
   private NumberParser() {}
+
+  /** Rewrites 10⁹ as 1e9, and 2.5×10⁹ as 2.5e9. */
+  static String rewritePowerOfTen(String cell) {
+    return POWER_OF_TEN
+        .matcher(cell)
+        .replaceFirst(
+            match ->
+                (match.group("digit") == null ? "${prefix}1e" : "${digit}e")
+                    + CellText.normalizeSpacing(match.group("exponent")).replace('\u2212', '-'));
+  }
 
   /** Returns nothing for a missing value. */
   static Optional<Measurement> parseCell(String cell, NotationResolver resolver)
       throws IOException, InvalidCellException {
+    if (OTHER_NUMBER.matcher(cell).find()) {
+      throw new InvalidCellException(
+          "the number has a superscript, a subscript or a fraction; write it as in 1e9 or 0.5");
+    }
     String original = CellText.normalizeSpacing(CellText.unwrapText(cell));
     if (isMissing(original.toLowerCase(Locale.ROOT))) {
       return Optional.empty();

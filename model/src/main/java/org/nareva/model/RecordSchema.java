@@ -47,7 +47,7 @@ public record RecordSchema(
   /** The encoding of format-1 rosters and models, which compares numeric codes by value. */
   public static final int FIRST_ENCODING = 1;
 
-  public static final int LATEST_ENCODING = 3;
+  public static final int LATEST_ENCODING = 4;
 
   public RecordSchema {
     positiveValues = List.copyOf(positiveValues);
@@ -79,15 +79,16 @@ public record RecordSchema(
     if (positiveValues.isEmpty() || negativeValues.isEmpty()) {
       throw new IllegalArgumentException("positive_values and negative_values must not be empty");
     }
-    Set<String> negatives = CellEncodingV1.normalizeValues(negativeValues);
+    Set<String> negatives = LabelParser.normalizeLabels(negativeValues);
     for (String value : positiveValues) {
-      if (negatives.contains(CellEncodingV1.normalizeValue(value))) {
+      if (negatives.contains(LabelParser.normalizeLabel(value))) {
         throw new IllegalArgumentException(
             "\"" + value + "\" is in both positive_values and negative_values");
       }
     }
     if (encoding < FIRST_ENCODING || encoding > LATEST_ENCODING) {
-      throw new IllegalArgumentException("encoding must be 1, 2 or 3, got " + encoding);
+      throw new IllegalArgumentException(
+          "encoding must be 1 to %d, got %d".formatted(LATEST_ENCODING, encoding));
     }
     if (encoding == FIRST_ENCODING && !codeSystems.isEmpty()) {
       throw new IllegalArgumentException(
@@ -159,6 +160,14 @@ public record RecordSchema(
     return encoding >= 3;
   }
 
+  /**
+   * Returns whether NA in a list is missing, a superscript is an exponent, and a column that merges
+   * two values is an error.
+   */
+  boolean hasEncoding4Rules() {
+    return encoding >= 4;
+  }
+
   List<String> listFeatureColumns() {
     return Stream.of(categorical, numeric, codeLists).flatMap(List::stream).toList();
   }
@@ -190,8 +199,8 @@ public record RecordSchema(
   private Map<String, Object> normalizeValues() {
     Map<String, Object> values = new LinkedHashMap<>();
     values.put("label", CellText.normalizeColumnName(label));
-    values.put("positive_values", CellEncodingV1.normalizeValues(positiveValues));
-    values.put("negative_values", CellEncodingV1.normalizeValues(negativeValues));
+    values.put("positive_values", LabelParser.normalizeLabels(positiveValues));
+    values.put("negative_values", LabelParser.normalizeLabels(negativeValues));
     values.put("categorical", normalizeNames(categorical));
     values.put("numeric", normalizeNames(numeric));
     values.put("code_lists", normalizeNames(codeLists));

@@ -24,18 +24,12 @@ final class RowEncoder {
 
   private static final int MAX_CACHED_CELL_LENGTH = 32;
 
-  private static final String THOUSANDS_WARNING =
-      "a number such as 1,234 or 1.234 is read as 1234, because of the notation of other rows;"
-          + " export without thousands separators, and with one decimal separator";
   private static final String FRACTION_WARNING =
       "a number such as 1,234 or 1.234 is read as a decimal fraction, which the other rows do not"
           + " confirm; export without thousands separators, and with one decimal separator";
   private static final String CONFLICT_ERROR =
       "a number such as 1,234 or 1.234 is ambiguous, because other rows have another decimal"
           + " separator; export without thousands separators, and with one decimal separator";
-  private static final String SPELLING_WARNING =
-      "under this federation's records.encoding, spellings such as 470.0, =\"470\", WAHR and #NV"
-          + " are other categories than 470, 1 and an empty cell; export the plain spelling";
 
   private final CsvTable table;
   private final MajorityNotation majorityNotation;
@@ -46,8 +40,8 @@ final class RowEncoder {
   private final int firstCodeList;
   private final long[] columnHashes;
   private final List<CellEncoding> encodings;
-  private final Set<String> positiveValues;
-  private final Set<String> negativeValues;
+  private final LabelParser labelParser;
+  private final Map<String, SpellingChecker> spellingCheckers = new HashMap<>();
 
   /** By column. Most cells repeat an earlier one, and normalizing them costs more than parsing. */
   private final List<Map<String, List<Feature>>> featuresByCell = new ArrayList<>();
@@ -74,8 +68,7 @@ final class RowEncoder {
                     CellEncoding.create(
                         schema.encoding(), schema.findCodeSystem(column).orElse(null)))
             .toList();
-    positiveValues = CellEncodingV1.normalizeValues(schema.positiveValues());
-    negativeValues = CellEncodingV1.normalizeValues(schema.negativeValues());
+    labelParser = new LabelParser(schema);
     while (featuresByCell.size() < columnHashes.length) {
       featuresByCell.add(new HashMap<>());
     }
@@ -115,17 +108,7 @@ final class RowEncoder {
   private boolean parseLabel(String cell) throws InvalidCellException {
     Boolean positive = labelsByCell.get(cell);
     if (positive == null) {
-      String label = CellEncodingV1.normalizeValue(cell);
-      if (!positiveValues.contains(label) && !negativeValues.contains(label)) {
-        label =
-            CellEncodingV3.normalizeBoolean(
-                CellEncodingV1.normalizeValue(CellText.unwrapText(cell)));
-      }
-      positive = positiveValues.contains(label);
-      if (!positive && !negativeValues.contains(label)) {
-        throw new InvalidCellException(
-            "the label is in neither positive_values nor negative_values");
-      }
+      positive = labelParser.parseLabel(cell);
       cacheCell(labelsByCell, cell, positive, 0);
     }
     return positive;
@@ -146,31 +129,34 @@ final class RowEncoder {
       return features;
     }
     if (column >= firstNumeric && column < firstCodeList) {
+      String number = schema.hasEncoding4Rules() ? NumberParser.rewritePowerOfTen(cell) : cell;
       Measurement measurement =
-          NumberParser.parseCell(cell, text -> findNotation(text, cells, column)).orElse(null);
+          NumberParser.parseCell(number, text -> findNotation(text, cells, column)).orElse(null);
       features = encodeNumber(measurement, column);
       if (measurement != null && measurement.isAmbiguous() && schema.hasIndependentRows()) {
         return features; // It depends on this row's other cells, so it must not be cached.
       }
     } else {
       features = encodeText(cell, column);
-      warnOfSpelling(cell, column, features);
+      spellingCheckers
+          .computeIfAbsent(columns.get(column), name -> new SpellingChecker(schema, name, summary))
+          .checkCell(currentLine, cell);
     }
     cacheCell(featuresByCell.get(column), cell, features, features.size());
     return features;
   }
 
-  /** From encoding 3, the other rows can only raise a warning or reject the file. */
+  /**
+   * Never reads 1.234 as 1234. From encoding 3, the other rows can only raise a warning or reject
+   * the file.
+   */
   private Optional<NumberNotation> findNotation(String text, String[] cells, int column)
       throws IOException {
     NumberNotation decimal = NumberNotation.fromDecimalSeparator(text);
     Optional<NumberNotation> majority = majorityNotation.findNotation(text);
     boolean isThousandsLikely = majority.isPresent() && majority.get() != decimal;
     if (!schema.hasIndependentRows()) {
-      if (isThousandsLikely) {
-        summary.addWarning(currentLine, columns.get(column), THOUSANDS_WARNING);
-      }
-      return majority;
+      return isThousandsLikely ? Optional.empty() : majority;
     }
     if (!listRowNotations(cells).equals(Set.of(decimal))) {
       return Optional.empty();
@@ -201,28 +187,6 @@ final class RowEncoder {
             createFeature(
                 Feature.Kind.CATEGORY, encodings.get(column).normalizeCategory(cell), column))
         : encodeCodes(cell, column);
-  }
-
-  /** Warns if an earlier encoding separates {@code cell} from its spelling in the latest one. */
-  private void warnOfSpelling(String cell, int column, List<Feature> features) {
-    // F is usually a sex, and a Boolean column gets its warning from T.
-    if (schema.encoding() == RecordSchema.LATEST_ENCODING || cell.strip().equalsIgnoreCase("f")) {
-      return;
-    }
-    String name = columns.get(column);
-    CellEncoding latest =
-        CellEncoding.create(RecordSchema.LATEST_ENCODING, schema.findCodeSystem(name).orElse(null));
-    try {
-      String canonical =
-          column < firstNumeric
-              ? latest.normalizeCategory(cell)
-              : String.join(" ", latest.splitCodes(cell));
-      if (!encodeText(canonical, column).equals(features)) {
-        summary.addWarning(currentLine, name, SPELLING_WARNING);
-      }
-    } catch (InvalidCellException _) {
-      summary.addWarning(currentLine, name, SPELLING_WARNING);
-    }
   }
 
   /** Returns the prefix of a column's categories, and the feature of its logarithm. */

@@ -81,7 +81,12 @@ class CellEncodingTest {
           code list      | ['I10', 'E11.9']  | I10 E11.9     | true
           code list      | c("I10", "E11.9") | I10 E11.9     | true
           code list      | []                | ``            | true
-          code list      | K NA              | K             | false
+          code list      | K Na              | K             | false
+          code list      | I10;NA            | I10           | true
+          code list      | c("I10", NA)      | I10           | true
+          number         | 10⁹               | 1e9           | true
+          number         | >10⁵              | >100000       | true
+          number         | 2,5 × 10⁻³        | 0.0025        | true
           number         | .                 | ``            | true
           number         | <NA>              | ``            | true
           number         | <0.01             | ``            | false
@@ -122,6 +127,7 @@ class CellEncodingTest {
           2 | category  | Yes                  | 898775=1.0
           2 | code list | {I10,E11.9} 038.90 n | 3809556=1.0 988254=1.0 3032730=1.0 3846028=1.0
           3 | category  | 0042                 | 3779775=1.0
+          3 | code list | I10 NA               | 3809556=1.0 91105=1.0
           3 | category  | WAHR                 | 898775=1.0
           2 | number    | -1,234.5             | 699792=-7.119231 861281=1.0
           2 | number    | <0.01                | 699792=0.0099503305 1114890=1.0 1976764=1.0
@@ -144,6 +150,65 @@ class CellEncodingTest {
     assertThat(encodeCell(schema, cell)).isNotEqualTo(plainFeatures);
     assertThat(records.readRecords(_ -> {}, _ -> {}).listWarnings().getFirst())
         .contains("line 2, column \"x\"", "records.encoding");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 10⁹", "2, >10⁵", "3, 10⁹", "4, 5²", "4, 110²", "4, 1.10²", "4, 1₂", "4, ①"})
+  void numberThatNormalizationWouldChangeIsInvalid(int encoding, String cell) {
+    assertThatThrownBy(() -> encodeCell(createSchemas("number", encoding).getFirst(), cell))
+        .hasMessageContainingAll("line 2, column \"x\"", "superscript");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, category, 250.1/250.10, warning, code_systems",
+    "1, code list, 042 42, warning, code_systems",
+    "3, category, 38/38.0/38.9, warning, code_systems",
+    "3, category, F/M/N, warning, code_systems",
+    "3, code list, I10 NA, warning, NA in a list",
+    "4, category, 470/470.0, warning, code_systems",
+    "4, category, T/1, warning, code_systems",
+    "4, category, 250/250.0/250.01, error, code_systems",
+    "4, code list, 38.9 38/38.0, error, code_systems",
+    "4, category, F/M/N, error, code_systems",
+    "4, category, F/f/M/250.0/250.01, none, ''",
+    "4, category, Y/1/N/0/U/true, none, ''",
+    "4, text, F/M/N/250/250.0/250.01, none, ''"
+  })
+  void namesValuesThatAreMergedOrSplit(
+      int encoding, String type, String cells, String severity, String message) throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("a.csv"), "x,y\n" + cells.replace("/", ",1\n") + ",0");
+    var records = new CsvRecords(file, createSchemas(type, encoding).getFirst(), 1000);
+
+    if (severity.equals("error")) {
+      assertThatThrownBy(() -> records.forEach(_ -> {})).hasMessageContaining(message);
+    } else {
+      assertThat(records.readRecords(_ -> {}, _ -> {}).listWarnings())
+          .hasSize(severity.equals("warning") ? 1 : 0)
+          .allMatch(warning -> warning.contains(message));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "+, -, +/-//NA/?/null/-, 100",
+    "T, F, TRUE/FALSE/t/f/1/no, 101010",
+    "F, T, TRUE/FALSE, 01",
+    "F, S, F/S/0/no, 10",
+    "1, '', 1//NA/-, 1000"
+  })
+  void labelMatchesOnlyItsOwnList(String positive, String negative, String labels, String expected)
+      throws IOException {
+    RecordSchema schema =
+        RecordSchema.create("y", List.of(positive), List.of(negative), null, List.of("x"), null);
+    Path file =
+        Files.writeString(directory.resolve("a.csv"), "x,y\n5," + labels.replace("/", "\n5,"));
+    var outcomes = new StringBuilder();
+
+    new CsvRecords(file, schema, 1000).forEach(row -> outcomes.append(row.isPositive() ? 1 : 0));
+
+    assertThat(outcomes).hasToString(expected);
   }
 
   @Test

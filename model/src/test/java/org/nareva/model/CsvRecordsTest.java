@@ -188,15 +188,12 @@ class CsvRecordsTest {
         .hasMessageContainingAll("line 2, column \"b\"", "is ambiguous");
   }
 
-  @Test
-  void encoding2WarnsOfAnInferredThousandsSeparator() throws IOException {
-    List<String> expected =
-        describeRecords(writeNumbers(2, "a;b;readmitted\n0,95;1015;1", "a", "b"));
-    CsvRecords records = writeNumbers(2, "a;b;readmitted\n0,95;1.015;1", "a", "b");
-
-    assertThat(describeRecords(records)).isEqualTo(expected);
-    assertThat(records.readRecords(_ -> {}, _ -> {}).listWarnings().getFirst())
-        .contains("column \"b\"", "is read as 1234");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void earlierEncodingInfersNoThousandsSeparator(int encoding) {
+    assertThatThrownBy(
+            () -> describeRecords(writeNumbers(encoding, "a;b;readmitted\n0,95;1.015;1", "a", "b")))
+        .hasMessageContainingAll("column \"b\"", "is ambiguous");
   }
 
   @ParameterizedTest
