@@ -2,8 +2,11 @@ package org.nareva.cli;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -25,7 +28,7 @@ final class OnnxExport {
   private static final String ML_DOMAIN = "ai.onnx.ml";
   private static final int ML_OPERATOR_SET_VERSION = 2;
 
-  /** Bins are exact for 0, and for magnitudes in [2^-40, 2^40]. */
+  /** Bins are exact for 0, the vocabulary's numbers, and magnitudes in [2^-40, 2^40]. */
   private static final int MAX_BIN_EXPONENT = 80;
 
   private final Onnx.Graph.Builder graph = Onnx.Graph.newBuilder().setName("nareva");
@@ -56,7 +59,7 @@ final class OnnxExport {
     }
     for (String column : schema.numeric()) {
       graph.addInputs(createPort(column, ElementType.DOUBLE, /* isList= */ false));
-      logit = addNode("Add", logit, addNumberTerm(column));
+      logit = addNode("Add", logit, addNumberTerm(column, listSquaredBounds(column, vocabulary)));
     }
     return graph
         .addNodes(
@@ -65,8 +68,10 @@ final class OnnxExport {
         .build();
   }
 
-  /** A LabelEncoder maps any other text to 0. */
+  /** Numbers the codes from 1, since a LabelEncoder maps any other text to 0. */
   private String addCodeTerm(String column, SortedMap<String, Feature> spellings) {
+    Map<Feature, Float> numbers = new LinkedHashMap<>();
+    spellings.values().forEach(feature -> numbers.putIfAbsent(feature, numbers.size() + 1f));
     Onnx.Node.Builder lookup =
         createNode("LabelEncoder", column)
             .setDomain(ML_DOMAIN)
@@ -75,23 +80,55 @@ final class OnnxExport {
                     .addAllStrings(spellings.keySet()))
             .addAttributes(
                 createAttribute("values_floats", Attribute.Kind.FLOATS)
-                    .addAllFloats(
-                        spellings.values().stream()
-                            .map(feature -> feature.getWeight(weights))
-                            .toList()));
-    return addRowSum(addCast(addNode(lookup), ElementType.DOUBLE));
+                    .addAllFloats(spellings.values().stream().map(numbers::get).toList()));
+    String codes = addRowSort(addNode(lookup));
+    double[] codeWeights =
+        DoubleStream.concat(
+                DoubleStream.of(0),
+                numbers.keySet().stream().mapToDouble(feature -> feature.getWeight(weights)))
+            .toArray();
+    // A code counts once, in however many spellings a row has it.
+    return addRowSum(
+        addNode(
+            "Where",
+            addNode("Equal", codes, addRightShift(codes)),
+            addConstant(0),
+            addNode("Gather", addConstant(codeWeights), addCast(codes, ElementType.INT64))));
   }
 
-  private String addNumberTerm(String column) {
+  private String addRowSort(String input) {
+    String rowLength = addNode("Gather", addNode("Shape", input), addIntegers(1));
+    String values = addNode("TopK", input, rowLength);
+    graph.getNodesBuilder(graph.getNodesCount() - 1).addOutputs(values + "/indices");
+    return values;
+  }
+
+  /** Starts each row with 0, and drops its last element. */
+  private String addRightShift(String input) {
+    String padded = addNode("Pad", input, addIntegers(0, 1, 0, 0));
+    return addNode("Slice", padded, addIntegers(0), addIntegers(-1), addIntegers(1));
+  }
+
+  private static double[] listSquaredBounds(String column, Vocabulary vocabulary) {
+    int maxExponent =
+        vocabulary.getFeatures().stream()
+            .filter(
+                feature -> feature.kind() == Feature.Kind.BIN && feature.column().equals(column))
+            .mapToInt(Feature::getBinExponent)
+            .filter(exponent -> exponent >= Double.MIN_EXPONENT)
+            .map(Math::abs)
+            .reduce(MAX_BIN_EXPONENT, Math::max);
+    return IntStream.rangeClosed(Math.max(Double.MIN_EXPONENT, -maxExponent), maxExponent)
+        .mapToDouble(exponent -> Math.scalb(1.0, exponent))
+        .toArray();
+  }
+
+  private String addNumberTerm(String column, double[] bounds) {
     String logarithm =
         addNode(
             "Mul",
             addNode("Sign", column),
             addNode("Log", addNode("Add", addNode("Abs", column), addConstant(1))));
-    double[] bounds =
-        IntStream.rangeClosed(-MAX_BIN_EXPONENT, MAX_BIN_EXPONENT)
-            .mapToDouble(exponent -> Math.scalb(1.0, exponent))
-            .toArray();
     String binIndex =
         addRowSum(
             addCast(
@@ -122,7 +159,8 @@ final class OnnxExport {
                     getWeight(
                         column,
                         Feature.Kind.BIN,
-                        Feature.formatBinName(sign * Math.sqrt(1.5 * bound))))
+                        Feature.formatBinName(
+                            sign * Math.max(Double.MIN_VALUE, 1.2 * Math.sqrt(bound)))))
             .toArray());
   }
 
@@ -131,14 +169,15 @@ final class OnnxExport {
   }
 
   private String addRowSum(String input) {
-    return addNode(
-        "ReduceSum",
-        input,
-        addTensor(
-            Onnx.Tensor.newBuilder()
-                .setElementType(ElementType.INT64)
-                .addDimensions(1)
-                .addIntegers(1)));
+    return addNode("ReduceSum", input, addIntegers(1));
+  }
+
+  private String addIntegers(long... values) {
+    return addTensor(
+        Onnx.Tensor.newBuilder()
+            .setElementType(ElementType.INT64)
+            .addDimensions(values.length)
+            .addAllIntegers(Longs.asList(values)));
   }
 
   private String addCast(String input, ElementType type) {

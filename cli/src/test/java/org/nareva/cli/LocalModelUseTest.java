@@ -62,7 +62,8 @@ class LocalModelUseTest {
 
     assertThat(lines.get(0)).startsWith("line,probability,MRN,feature_1,log_odds_1,");
     assertThat(lines.get(1))
-        .contains(",\"P,1\",", "\"stay in [4, 5.657)\"", "codes has e11.9", "ward = north");
+        .contains(
+            ",\"P,1\",", "\"stay in [4, 5.656854249492381)\"", "codes has e11.9", "ward = north");
     assertThat(lines.get(2)).contains(",'=P2,");
     assertThat(lines.get(5)).isEqualTo("6,,P5,,,,,,,,");
     String[] cells = lines.get(3).split(",", -1);

@@ -1,7 +1,6 @@
 package org.nareva.model;
 
 import java.math.BigDecimal;
-import java.math.MathContext;
 
 /**
  * One feature of a row.
@@ -39,12 +38,17 @@ public record Feature(String column, Kind kind, String name, long hash, float va
     return (number < 0 ? "-" : "+") + Math.getExponent(number * number);
   }
 
+  /** Returns the binary exponent of the squares of the numbers in this bin. */
+  public int getBinExponent() {
+    return Integer.parseInt(name.substring(1));
+  }
+
   /** Returns this feature's coefficient in the log-odds. */
   public float getWeight(float[] weights) {
     return weights.length == 1 ? 0 : weights[EncodedRecord.computeIndex(hash, weights.length)];
   }
 
-  /** Returns a label such as "ward = north" or "stay in [4, 5.657)". */
+  /** Returns a label such as "ward = north" or "stay in [1, 1.4142135623730951)". */
   public String formatLabel() {
     if (kind == Kind.LOGARITHM) {
       return "log " + column;
@@ -61,7 +65,7 @@ public record Feature(String column, Kind kind, String name, long hash, float va
   }
 
   private String formatBin() {
-    int exponent = Integer.parseInt(name.substring(1));
+    int exponent = getBinExponent();
     if (exponent < Double.MIN_EXPONENT) {
       return " = 0";
     }
@@ -70,9 +74,9 @@ public record Feature(String column, Kind kind, String name, long hash, float va
         : " in [%s, %s)".formatted(formatBound(exponent), formatBound(exponent + 1));
   }
 
+  /** Formats the smallest double of a bin. A rounded bound would put 181 in [181, 256). */
   private static String formatBound(int exponent) {
-    return new BigDecimal(Math.pow(2, exponent / 2.0), new MathContext(4))
-        .stripTrailingZeros()
-        .toPlainString();
+    double bound = Math.scalb(exponent % 2 == 0 ? 1 : Math.sqrt(2), Math.floorDiv(exponent, 2));
+    return BigDecimal.valueOf(bound).stripTrailingZeros().toPlainString();
   }
 }

@@ -4,13 +4,18 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /** The distinct features of some rows. Hashing loses their names, so an export needs them. */
 public final class Vocabulary {
+  /** The characters that normalization turns into spaces, and so into separators. */
+  private static final Pattern OTHER_SPACE = Pattern.compile("[\\h\\p{Cc}\\p{Cf}]");
+
   private final SortedSet<Feature> features =
       new TreeSet<>(
           Comparator.comparing(Feature::column)
@@ -36,7 +41,7 @@ public final class Vocabulary {
         }
       }
       if (schema.codeLists().contains(columns.get(column))) {
-        addCodes(columns.get(column), cell);
+        addCodes(columns.get(column), cell, row.featuresByColumn().get(column));
       }
     }
   }
@@ -50,18 +55,30 @@ public final class Vocabulary {
     return spellingsByColumn.computeIfAbsent(column, _ -> new TreeMap<>());
   }
 
-  private void addCodes(String column, String cell) {
+  /** Adds the spellings of {@code cellFeatures}, and none that scoring the cell would ignore. */
+  private void addCodes(String column, String cell, List<Feature> cellFeatures) {
     CellEncoding encoding =
         CellEncoding.create(schema.encoding(), schema.findCodeSystem(column).orElse(null));
-    for (String spelling : CellEncodingV2.CODE_SEPARATORS.split(cell, -1)) {
+    Pattern separators =
+        schema.encoding() == RecordSchema.FIRST_ENCODING
+            ? CellEncodingV1.CODE_SEPARATORS
+            : CellEncodingV2.CODE_SEPARATORS;
+    Set<Feature> expected = Set.copyOf(cellFeatures);
+    for (String spelling : separators.split(OTHER_SPACE.matcher(cell).replaceAll(" "), -1)) {
       try {
-        for (String code : encoding.splitCodes(spelling)) {
-          getSpellings(column)
-              .computeIfAbsent(spelling, _ -> Feature.create(column, Feature.Kind.CODE, code));
+        // Before encoding 4, NA is a code in a list and a missing value alone.
+        for (String code : encoding.splitCodes(spelling + ";")) {
+          Feature feature = Feature.create(column, Feature.Kind.CODE, code);
+          if (expected.contains(feature)) {
+            getSpellings(column).putIfAbsent(spelling, feature);
+          }
         }
       } catch (InvalidCellException e) {
         throw new IllegalStateException("a code of a valid cell is invalid", e);
       }
+    }
+    if (cellFeatures.size() == 1) {
+      getSpellings(column).putIfAbsent(cell, cellFeatures.getFirst());
     }
   }
 }

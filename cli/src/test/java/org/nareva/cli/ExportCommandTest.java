@@ -1,0 +1,152 @@
+package org.nareva.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.nareva.cli.CommandResult.runCommand;
+
+import ai.onnxruntime.OnnxTensor;
+import ai.onnxruntime.OrtEnvironment;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.model.CodeSystem;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
+import org.nareva.model.RecordSchema;
+import org.nareva.model.Safetensors;
+
+/** Compares each export with {@code predict} on random rows. The encoding is also the seed. */
+class ExportCommandTest {
+  private static final int ROW_COUNT = 500;
+  private static final List<String> CODES =
+      List.of("E11.9", "E119", "e11.9", "I10", "I10.", "NA", "Na", "NaN", "042", "42", "", "");
+  private static final Pattern BIN_ROW = Pattern.compile("\"x in ([\\[(])(.+), (.+).\",(.+),x,bin");
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void onnxModelEqualsPredict(int encoding) throws Exception {
+    var random = new Random(encoding);
+    double[][] numbers = new double[ROW_COUNT][1];
+    String[][] codes = new String[ROW_COUNT][4];
+    var text = new StringBuilder("x,codes\n");
+    for (int row = 0; row < ROW_COUNT; row++) {
+      numbers[row][0] = row == 0 ? Double.NaN : drawNumber(random);
+      Arrays.setAll(codes[row], _ -> CODES.get(random.nextInt(CODES.size())));
+      text.append("%s,%s\n".formatted(numbers[row][0], String.join(";", codes[row])));
+    }
+    Path output = directory.resolve("model.onnx");
+    double[] expected = predictAndExport(encoding, List.of("codes"), text, output);
+
+    OrtEnvironment runtime = OrtEnvironment.getEnvironment();
+    try (var session = runtime.createSession(output.toString());
+        var numberTensor = OnnxTensor.createTensor(runtime, numbers);
+        var codeTensor = OnnxTensor.createTensor(runtime, codes);
+        var result = session.run(Map.of("x", numberTensor, "codes", codeTensor))) {
+      assertThat(
+              Arrays.stream((float[][]) result.get(0).getValue())
+                  .mapToDouble(row -> row[0])
+                  .toArray())
+          .containsExactly(expected, within(1e-6));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void coefficientTableEqualsPredict(int encoding) throws IOException {
+    var random = new Random(encoding);
+    double[] numbers = new double[ROW_COUNT];
+    Arrays.setAll(numbers, row -> row == 0 ? 181 : drawNumber(random));
+    var text = new StringBuilder("x\n");
+    Arrays.stream(numbers).forEach(number -> text.append(number).append('\n'));
+    Path output = directory.resolve("table.csv");
+    double[] expected = predictAndExport(encoding, List.of(), text, output);
+
+    List<String> table = Files.readAllLines(output);
+    assertThat(Arrays.stream(numbers).map(number -> applyTable(table, number)).toArray())
+        .containsExactly(expected, within(1e-6));
+  }
+
+  /** Returns a bin's bound, an adjacent double, or the nearest integer. */
+  private static double drawNumber(Random random) {
+    double bound = Math.sqrt(Math.scalb(1.0, random.nextInt(-100, 100)));
+    double[] choices = {bound, Math.nextUp(bound), Math.nextDown(bound), Math.rint(bound)};
+    return (random.nextBoolean() ? 1 : -1) * choices[random.nextInt(choices.length)];
+  }
+
+  private static double applyTable(List<String> table, double number) {
+    double logOdds = 0;
+    for (String line : table.subList(1, table.size())) {
+      Matcher bin = BIN_ROW.matcher(line);
+      if (bin.matches()) {
+        double lower = Double.parseDouble(bin.group(2));
+        double upper = Double.parseDouble(bin.group(3));
+        boolean applies =
+            bin.group(1).equals("[")
+                ? lower <= number && number < upper
+                : lower < number && number <= upper;
+        logOdds += applies ? Double.parseDouble(bin.group(4)) : 0;
+      } else {
+        String[] cells = line.split(",", -1);
+        logOdds +=
+            Double.parseDouble(cells[1])
+                * switch (cells[0]) {
+                  case "intercept" -> 1;
+                  case "x = 0" -> number == 0 ? 1 : 0;
+                  case "log x" -> Math.signum(number) * Math.log1p(Math.abs(number));
+                  default -> throw new AssertionError("unexpected row " + line);
+                };
+      }
+    }
+    return 1 / (1 + Math.exp(-logOdds));
+  }
+
+  private double[] predictAndExport(
+      int encoding, List<String> codeLists, CharSequence text, Path output) throws IOException {
+    var random = new Random(encoding);
+    float[] weights = new float[10_000];
+    for (int index = 0; index < weights.length; index++) {
+      weights[index] = (float) random.nextGaussian(0, 0.1);
+    }
+    Map<String, CodeSystem> systems =
+        encoding == 1 || codeLists.isEmpty() ? Map.of() : Map.of("codes", CodeSystem.ICD10);
+    var schema =
+        new RecordSchema(
+            "y",
+            List.of("1"),
+            List.of("0"),
+            List.of(),
+            List.of("x"),
+            codeLists,
+            systems,
+            encoding,
+            null,
+            null);
+    Path model = directory.resolve("model");
+    try (OutputStream stream = Files.newOutputStream(model)) {
+      Safetensors.writeFloats(
+          stream,
+          new ModelDescription("test", ModelDescription.Privacy.NOISED, schema)
+              .attachTo(ModelFile.createTensors(weights)));
+    }
+    Path csv = Files.writeString(directory.resolve("records.csv"), text);
+    assertThat(runCommand("model", "export", model, csv, "-o", output).status()).isZero();
+    return runCommand("model", "predict", model, csv)
+        .out()
+        .lines()
+        .skip(1)
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(',') + 1)))
+        .toArray();
+  }
+}
