@@ -95,7 +95,7 @@ public final class NationalRole implements TierRole {
     regions = new RegionClients(replica.config);
     fileRepair = new FileRepair(replica, deriver, regions);
     witnesses = new Witnesses(replica, regions, signatures);
-    publisher = new ModelPublisher(replica, witnesses);
+    publisher = new ModelPublisher(replica, witnesses, deriver);
     continuity = new ContinuityProbe(replica);
     shareRelay = new ShareRelay(replica, keyHolders);
     versionPublisher =

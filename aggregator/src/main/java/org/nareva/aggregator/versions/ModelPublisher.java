@@ -2,8 +2,11 @@ package org.nareva.aggregator.versions;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.recovery.Witnesses;
@@ -23,18 +26,21 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.Versions;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.PublishChunk;
 import org.nareva.protocol.v1.PublishReply;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
 
 /**
  * Saves an operator's supplied or republished model as the next version, between two rounds.
  *
  * <p>A request that arrives during a round is refused and retried. Each attempt renews a lease
  * during which the leader opens no round, so the request succeeds even if rounds run back to back,
- * and an abandoned one leaves nothing behind. The lease affects progress only.
+ * and an abandoned one leaves nothing behind. The lease lasts while a version is being saved, and
+ * affects progress only.
  */
 public final class ModelPublisher {
   private static final Duration LEASE = Duration.ofSeconds(5);
@@ -42,17 +48,20 @@ public final class ModelPublisher {
   private final LocalReplica replica;
   private final Witnesses witnesses;
   private final VersionWriter versionWriter;
+  private final VersionDeriver deriver;
+  private final AtomicInteger runningSaveCount = new AtomicInteger();
   private volatile long leaseEndNanos = System.nanoTime();
 
-  public ModelPublisher(LocalReplica replica, Witnesses witnesses) {
+  public ModelPublisher(LocalReplica replica, Witnesses witnesses, VersionDeriver deriver) {
     this.replica = replica;
     this.witnesses = witnesses;
+    this.deriver = deriver;
     versionWriter = new VersionWriter(replica);
   }
 
   /** Returns whether an operator is waiting for the interval between two rounds. */
   public boolean isWaiting(PolicyClock clock) {
-    return !clock.hasElapsed(leaseEndNanos, Duration.ZERO);
+    return runningSaveCount.get() > 0 || !clock.hasElapsed(leaseEndNanos, Duration.ZERO);
   }
 
   public Call openCall(String operatorId) {
@@ -95,6 +104,22 @@ public final class ModelPublisher {
             || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
           return PublishReply.newBuilder().setPreviousHash(previousHash).build();
         }
+        saveVersion(state, request);
+      }
+      leaseEndNanos = System.nanoTime();
+      replica.applied.stateChanged.raise();
+      ByteString record =
+          Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow();
+      if (!witnesses.awaitWitnessed(Rounds.parseVersion(record).getNumber()).equals(record)) {
+        throw new RefusedException(Reason.BUSY, "a recovery has replaced the version");
+      }
+      return PublishReply.newBuilder().setVersion(record).build();
+    }
+
+    private void saveVersion(GroupState state, PublishRequest request)
+        throws IOException, InterruptedException {
+      runningSaveCount.incrementAndGet();
+      try {
         Version.Builder version =
             request.hasFile()
                 ? prepareSupplied(state, request, file)
@@ -106,15 +131,11 @@ public final class ModelPublisher {
                 .setApprovedVersion(request.getApprovedVersion())
                 .setRequestId(request.getRequestId())
                 .setOperatorApproval(request.getApproval()));
+      } finally {
+        leaseEndNanos = System.nanoTime() + LEASE.toNanos(); // For the retry of a failed attempt.
+        runningSaveCount.decrementAndGet();
+        replica.applied.stateChanged.raise();
       }
-      leaseEndNanos = System.nanoTime();
-      replica.applied.stateChanged.raise();
-      ByteString record =
-          Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow();
-      if (!witnesses.awaitWitnessed(Rounds.parseVersion(record).getNumber()).equals(record)) {
-        throw new RefusedException(Reason.BUSY, "a recovery has replaced the version");
-      }
-      return PublishReply.newBuilder().setVersion(record).build();
     }
   }
 
@@ -178,16 +199,15 @@ public final class ModelPublisher {
   }
 
   private Version.Builder prepareRepublished(GroupState state, PublishRequest request)
-      throws IOException {
+      throws IOException, InterruptedException {
     Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
-    FloatTensors weights =
-        Safetensors.readFloats(replica.getPayloads().getVerified(Blobs.toId(earlier.getWeights())));
+    FloatTensors weights = Safetensors.readFloats(obtainFile(earlier.getWeights()));
     checkLayout(state, request, weights.layout());
     // Repairs this replica's copy, from which the others get theirs if they lack one.
-    replica.getPayloads().getVerified(Blobs.toId(earlier.getOptimizerState()));
+    var _ = obtainFile(earlier.getOptimizerState());
     Version.Builder version = versionWriter.createVersion();
     if (earlier.hasTrainingCopy()) {
-      replica.getPayloads().getVerified(Blobs.toId(earlier.getTrainingCopy()));
+      var _ = obtainFile(earlier.getTrainingCopy());
       version.setTrainingCopy(earlier.getTrainingCopy());
     }
     return version
@@ -200,7 +220,7 @@ public final class ModelPublisher {
 
   /** Sites decline a layout that their trainers do not expect, which stops training. */
   private void checkLayout(GroupState state, PublishRequest request, TensorLayout layout)
-      throws IOException {
+      throws IOException, InterruptedException {
     if (layout.getValueCount() != getDimension()) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
@@ -220,9 +240,22 @@ public final class ModelPublisher {
     }
   }
 
-  private TensorLayout readLayout(Version version) throws IOException {
-    return Safetensors.readLayout(
-        replica.getPayloads().getVerified(Blobs.toId(version.getWeights())));
+  private TensorLayout readLayout(Version version) throws IOException, InterruptedException {
+    return Safetensors.readLayout(obtainFile(version.getWeights()));
+  }
+
+  /** Peers rarely store a derived file, and asking a silent one first would take seconds. */
+  private Path obtainFile(BlobRef file) throws IOException, InterruptedException {
+    BlobId id = Blobs.toId(file);
+    if (!replica.getPayloads().contains(id)
+        && replica.applied.files.findDerivingVersion(id).isPresent()) {
+      try {
+        deriver.storeFile(file);
+      } catch (NoSuchFileException _) {
+        // An input is lost, but a peer or a region may have the file itself.
+      }
+    }
+    return replica.getPayloads().getVerified(id);
   }
 
   private int getDimension() {

@@ -26,9 +26,14 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.PublishRequest;
 import org.nareva.protocol.v1.Version;
@@ -93,6 +98,34 @@ class PublishModelTest {
       URI url = federation.getHttpUri("region-0-replica-0");
       assertThat(AuditRunner.runAudit(federation, url, "audit").out())
           .contains("0 to 4 are verified", "2 is a supplied model", "4 republishes version 1");
+    }
+  }
+
+  @Test
+  void republishesBetweenConsecutiveRoundsWhileAFollowerIsSilent() throws Exception {
+    int roundCount = 10_000;
+    var schedule =
+        new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, roundCount, true);
+    Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, roundCount), 8, schedule);
+    var plan = FederationFile.createLocal(settings, List.of(8), 1, 3);
+    try (var network = new FaultyNetwork();
+        var federation =
+            new InProcessFederation(
+                Provisioner.create(network.routeRaftPorts(plan), directory.resolve("federation")));
+        var operator = openOperator(federation)) {
+      federation.startNodes();
+      federation.resumeTraining();
+      InProcessFederation.waitUntil(() -> federation.getLatestVersion().getNumber() >= 2);
+      String leaderId = federation.awaitLeaderStatus(_ -> true).getNodeId();
+      String silentId = leaderId.equals("national-0") ? "national-1" : "national-0";
+      network
+          .findLinks((node, _) -> node.id().equals(silentId))
+          .forEach(link -> link.fault = FaultyNetwork.Fault.DROP);
+
+      ByteString record =
+          operator.publishModel(createRequest(1).setRepublishedVersion(1).build(), null, TIMEOUT);
+
+      assertThat(Version.parseFrom(record).getRepublishedVersion()).isOne();
     }
   }
 
