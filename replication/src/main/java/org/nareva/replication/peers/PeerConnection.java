@@ -73,6 +73,7 @@ final class PeerConnection implements FrameChannel.Endpoint {
     this.threads = threads;
     this.timer = timer;
     this.sentByteCount = sentByteCount;
+    lastCallId = Frame.computeFirstCallId(config, peerId);
   }
 
   long getLastReplyNanos() {

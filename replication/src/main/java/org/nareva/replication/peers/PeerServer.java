@@ -5,16 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -24,6 +30,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.GroupConfig;
@@ -41,6 +48,7 @@ final class PeerServer {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   private final GroupConfig config;
+  private final long firstCallId;
   private final SslContext tls;
   private final Runnable disconnectListener;
   private final ThreadFactory networkThreads;
@@ -53,6 +61,8 @@ final class PeerServer {
   /** Oldest first. */
   private final Queue<FrameChannel> channels = new ConcurrentLinkedQueue<>();
 
+  private final Map<FrameChannel, InetAddress> sourceAddresses = new ConcurrentHashMap<>();
+
   PeerServer(
       GroupConfig config,
       SslContext tls,
@@ -62,6 +72,7 @@ final class PeerServer {
       ThreadFactory handlerThreads)
       throws IOException {
     this.config = config;
+    firstCallId = Frame.computeFirstCallId(config, config.selfId());
     this.tls = tls;
     this.disconnectListener = disconnectListener;
     this.networkThreads = networkThreads;
@@ -86,12 +97,9 @@ final class PeerServer {
     while (listener.isOpen()) {
       try {
         var connection = new AcceptedConnection(listener.accept());
-        // Each connection has a thread, so those without a verified certificate are limited.
-        List<FrameChannel> pending = channels.stream().filter(FrameChannel::isHandshaking).toList();
-        if (pending.size() >= MAX_PENDING_HANDSHAKES) {
-          pending.getFirst().close();
-        }
+        limitPendingHandshakes();
         var channel = new FrameChannel(connection, config.trustManager(), networkThreads);
+        sourceAddresses.put(channel, connection.socket.socket().getInetAddress());
         channels.add(channel);
         if (!listener.isOpen()) {
           channel.close();
@@ -103,6 +111,26 @@ final class PeerServer {
         LOGGER.warn("{} cannot accept a connection: {}", config.selfId(), e.toString());
         LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
       }
+    }
+  }
+
+  /**
+   * Each connection has a thread, so those without a verified certificate are limited. The address
+   * with the most loses its oldest, so a flood from one host displaces no other host's.
+   */
+  private void limitPendingHandshakes() {
+    List<FrameChannel> pending = channels.stream().filter(FrameChannel::isHandshaking).toList();
+    if (pending.size() >= MAX_PENDING_HANDSHAKES) {
+      var channelsBySource =
+          pending.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      channel -> Optional.ofNullable(sourceAddresses.get(channel)),
+                      LinkedHashMap::new,
+                      Collectors.toList()));
+      Collections.max(channelsBySource.values(), Comparator.comparingInt(List::size))
+          .getFirst()
+          .close();
     }
   }
 
@@ -133,6 +161,7 @@ final class PeerServer {
     @Override
     public void handleClose(FrameChannel channel, String cause) {
       channels.remove(channel);
+      sourceAddresses.remove(channel);
       if (hasCalled) {
         disconnectListener.run();
       }
@@ -142,6 +171,9 @@ final class PeerServer {
   /** Returns the reply, or null if a handler thread has taken over {@code request}. */
   private byte @Nullable [] dispatchCall(FrameChannel channel, Frame request) throws IOException {
     requireProtocolVersion(PeerMethod.getProtocolVersion(request.code()));
+    if (!request.hasRecipientOf(firstCallId)) {
+      throw new IOException("the dial address leads to " + config.selfId());
+    }
     Handler handler = handlersByCode.get(request.code());
     if (handler == null) {
       throw new IOException("unknown method code " + request.code());

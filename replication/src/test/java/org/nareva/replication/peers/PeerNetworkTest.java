@@ -167,6 +167,35 @@ class PeerNetworkTest {
   }
 
   @Test
+  void connectionsFromOneAddressDoNotDisplaceHandshakeFromAnother() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= PeerServer.MAX_PENDING_HANDSHAKES) {
+        InetAddress source = InetAddress.ofLiteral(sockets.isEmpty() ? "127.0.0.1" : "127.0.0.2");
+        sockets.add(new Socket(serverAddress.getAddress(), serverAddress.getPort(), source, 0));
+      }
+
+      assertThat(sockets.get(1).getInputStream().read()).isEqualTo(-1);
+      sockets.getFirst().setSoTimeout(1);
+      assertThatThrownBy(() -> sockets.getFirst().getInputStream().read())
+          .isInstanceOf(SocketTimeoutException.class);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void refusesCallThatWasDialledForAnotherReplica() throws IOException {
+    PeerClient third =
+        createNetwork("client", TestCluster.CREDENTIALS, TestCluster.CREDENTIALS).getPeer("third");
+
+    assertThatThrownBy(() -> third.callBulk(ECHO, () -> Unpooled.wrappedBuffer(MESSAGE)))
+        .hasMessageContaining("leads to server");
+  }
+
+  @Test
   void keepsFramesOfConcurrentSendersIntact() throws IOException {
     List<CompletableFuture<Boolean>> senders = new ArrayList<>();
     for (int seed = 0; seed < 8; seed++) {
@@ -215,7 +244,7 @@ class PeerNetworkTest {
             new GroupConfig(
                 "group",
                 id,
-                List.of("client", "server"),
+                List.of("client", "server", "third"),
                 serverAddress,
                 _ ->
                     InetSocketAddress.createUnresolved(
