@@ -47,6 +47,7 @@ final class CommandTrainer implements Trainer {
   private final TrainerConfig config;
   private final TrainerSandbox sandbox;
   private final Path directory;
+  private final Optional<RecordsPath> records;
   private final Optional<FileStamp> initialRecordsStamp;
   private final AtomicBoolean staleRunsDeleted = new AtomicBoolean();
 
@@ -55,13 +56,18 @@ final class CommandTrainer implements Trainer {
     this.config = config;
     directory = Files.createDirectories(node.getDataDirectory().resolve(DIRECTORY_NAME));
     sandbox = new TrainerSandbox(node, config);
-    initialRecordsStamp =
+    records =
         node.getRecords() instanceof RecordsConfig.Csv(Path file)
-            ? Optional.of(FileStamp.read(file))
+            ? Optional.of(new RecordsPath(file))
             : Optional.empty();
+    initialRecordsStamp = records.map(RecordsPath::readStamp);
   }
 
-  /** Returns the stamp of the records file from before the start-up trial. */
+  Optional<RecordsPath> getRecords() {
+    return records;
+  }
+
+  /** Returns the stamp of the records from before the start-up trial. */
   Optional<FileStamp> getInitialRecordsStamp() {
     return initialRecordsStamp;
   }
@@ -91,6 +97,8 @@ final class CommandTrainer implements Trainer {
       builder.environment().clear();
       builder.environment().putAll(createEnvironment(input, output, round, budget));
       int status = TrainerProcess.run(builder, getLogFile(node, round));
+      // Here the training duration hides the time that a directory's stamp takes.
+      records.ifPresent(RecordsPath::readStamp);
       if (status != 0) {
         throw new IOException("the command exited with status " + status);
       }

@@ -45,7 +45,7 @@ public final class CsvTrainer implements Trainer, Closeable {
   /** Reads {@code file} at start-up, waiting for a writer to finish. */
   static CsvTrainer loadStableFile(NodeConfig config, Path file) throws IOException {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      FileStamp stamp = FileStamp.read(file);
+      FileStamp stamp = new RecordsPath(file).readStamp();
       Duration age = Duration.between(stamp.changeTime(), Instant.now());
       Uninterruptibles.sleepUninterruptibly(
           ReloadPolicy.DEBOUNCE_DELAY.minus(Comparators.max(age, Duration.ZERO)));

@@ -1,5 +1,6 @@
 package org.nareva.site;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,15 +20,18 @@ import org.slf4j.LoggerFactory;
  * Validates a site's records file whenever it changes. It polls on its own timer, so that no round
  * waits for it and no aggregator can trigger it.
  *
- * <p>A site declines while its file is deleted or rejected, because the previous file may hold
- * patients who have since been withdrawn. An own trainer reads the file itself, so its site also
- * declines until a changed file has passed a trial.
+ * <p>A site declines from any change until the new records are complete and have passed a trial,
+ * because the previous ones may hold patients who have since been withdrawn.
  */
 final class RecordsMonitor implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RecordsMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final int MIN_LINE_PERCENT = 90;
+  private static final LineStatistics NO_LINES = new LineStatistics(0, false);
+
+  /** A large directory is polled less often, so that its walks take little of a core. */
+  private static final int MIN_INTERVAL_TO_WALK_RATIO = 10;
 
   /** An outcome with this many records does not disappear from the next export by chance. */
   private static final int MIN_PERSISTENT_CLASS_COUNT = 20;
@@ -36,30 +40,39 @@ final class RecordsMonitor implements Runnable {
   private final NodeConfig config;
   private final String siteId;
   private final Path file;
+  private final RecordsPath records;
   private final Training training;
   private final ReloadPolicy policy;
   private LineStatistics acceptedLines;
+  private boolean hadWriter;
+  private Duration stampTime = Duration.ZERO;
   private volatile FileStamp acceptedStamp;
   private volatile RecordsState state = RecordsState.CURRENT;
 
   private RecordsMonitor(
       NodeConfig config,
       Path file,
+      RecordsPath records,
       Training training,
       Semaphore reloadPermit,
       FileStamp stamp,
       LineStatistics lines) {
     this.config = config;
     this.file = file;
+    this.records = records;
     this.training = training;
     this.reloadPermit = reloadPermit;
     siteId = config.getSelf().id();
     policy = new ReloadPolicy(stamp);
     acceptedStamp = stamp;
     acceptedLines = lines;
+    if (hasWriter()) {
+      state = RecordsState.UNAVAILABLE;
+      policy.requestReload(System.nanoTime());
+    }
   }
 
-  /** Returns nothing for synthetic records, or an own trainer without a regular records file. */
+  /** Returns nothing for synthetic records, or for an own trainer's pipe, socket or device. */
   static Optional<RecordsMonitor> create(
       NodeConfig config, Training training, Semaphore reloadPermit) throws IOException {
     if (!(config.getRecords() instanceof RecordsConfig.Csv(Path file))) {
@@ -69,30 +82,45 @@ final class RecordsMonitor implements Runnable {
       logSummary(config.getSelf().id(), trainer.getSummary());
       return Optional.of(
           new RecordsMonitor(
-              config, file, training, reloadPermit, trainer.getStamp(), trainer.getLines()));
+              config,
+              file,
+              new RecordsPath(file),
+              training,
+              reloadPermit,
+              trainer.getStamp(),
+              trainer.getLines()));
     }
-    FileStamp stamp =
-        training.getTrainer() instanceof CommandTrainer command
-            ? command.getInitialRecordsStamp().orElseThrow()
-            : FileStamp.read(file);
-    return Files.isRegularFile(file)
-        ? Optional.of(
-            new RecordsMonitor(
-                config, file, training, reloadPermit, stamp, LineStatistics.read(file)))
-        : Optional.empty();
+    RecordsPath records;
+    FileStamp stamp;
+    if (training.getTrainer() instanceof CommandTrainer command) {
+      records = command.getRecords().orElseThrow();
+      stamp = command.getInitialRecordsStamp().orElseThrow();
+    } else {
+      records = new RecordsPath(file);
+      stamp = records.readStamp();
+    }
+    if (Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file)) {
+      return Optional.empty();
+    }
+    LineStatistics lines = Files.isRegularFile(file) ? LineStatistics.read(file) : NO_LINES;
+    return Optional.of(
+        new RecordsMonitor(config, file, records, training, reloadPermit, stamp, lines));
   }
 
   RecordsState getState() {
-    return hasSnapshot() || acceptedStamp.equals(FileStamp.read(file))
-        ? state
-        : RecordsState.UNAVAILABLE;
+    return acceptedStamp.equals(records.getRecentStamp()) ? state : RecordsState.UNAVAILABLE;
+  }
+
+  FileStamp getAcceptedStamp() {
+    return acceptedStamp;
   }
 
   @Override
   public void run() {
     try {
       while (true) {
-        Thread.sleep(POLL_INTERVAL);
+        Thread.sleep(
+            TimeBuckets.roundUp(stampTime.multipliedBy(MIN_INTERVAL_TO_WALK_RATIO), POLL_INTERVAL));
         pollFile(System.nanoTime());
       }
     } catch (InterruptedException _) {
@@ -101,25 +129,48 @@ final class RecordsMonitor implements Runnable {
   }
 
   void pollFile(long nowNanos) throws InterruptedException {
-    FileStamp stamp = FileStamp.read(file);
+    long startNanos = System.nanoTime();
+    FileStamp stamp = records.readStamp();
+    stampTime =
+        Files.isDirectory(file) ? Duration.ofNanos(System.nanoTime() - startNanos) : Duration.ZERO;
     switch (policy.decideAction(stamp, nowNanos)) {
       case WAIT -> {}
       case REPORT_UNSTABLE -> rejectFile(CsvTrainer.createUnstableError(file));
-      case RELOAD -> reloadFile(stamp, nowNanos);
+      case RELOAD -> {
+        if (!hasWriter()) {
+          reloadFile(stamp, nowNanos);
+        }
+      }
     }
+  }
+
+  private boolean hasWriter() {
+    boolean hasWriter = OpenWriters.INSTANCE.hasWriter(file);
+    if (hasWriter && !hadWriter) {
+      LOGGER.warn("{} declines rounds at no cost until the writer of {} closes it", siteId, file);
+    }
+    hadWriter = hasWriter;
+    return hasWriter;
   }
 
   /** Discards the result if the file changes meanwhile, which the next poll then detects. */
   private void reloadFile(FileStamp stamp, long nowNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     try {
-      LineStatistics lines = LineStatistics.read(file);
-      compareLines(lines);
+      LineStatistics lines = NO_LINES;
+      if (hasSnapshot() || !Files.isDirectory(file)) {
+        lines = LineStatistics.read(file);
+        compareLines(lines);
+      }
+      // The region sees when the declines end, and can open rounds at no cost to find out.
       if (training.getTrainer() instanceof CsvTrainer previous) {
         replaceSnapshot(previous, stamp, lines);
+        if (!training.sharesCores()) {
+          TimeBuckets.sleepUntilBucketEnd(
+              startNanos, Comparators.max(TrainerTrial.MIN_START_UP_TIME, training.getDuration()));
+        }
       } else {
         training.replaceTrainer(training.getTrainer());
-        // The region sees when the declines end, and can open rounds at no cost to find out.
         TimeBuckets.sleepUntilBucketEnd(startNanos, training.getDuration());
         requireStamp(stamp);
         LOGGER.info("{}: the trainer passed its trial on the changed records", siteId);
@@ -129,7 +180,7 @@ final class RecordsMonitor implements Runnable {
       state = RecordsState.CURRENT;
       policy.recordReload(/* needsRetry= */ false, nowNanos);
     } catch (IOException | RuntimeException failure) {
-      if (!Thread.currentThread().isInterrupted() && stamp.equals(FileStamp.read(file))) {
+      if (!Thread.currentThread().isInterrupted() && stamp.equals(records.readStamp())) {
         rejectFile(failure);
         policy.recordReload(!(failure instanceof InvalidRecordsException), nowNanos);
       }
@@ -188,7 +239,7 @@ final class RecordsMonitor implements Runnable {
   }
 
   private void requireStamp(FileStamp stamp) throws InvalidRecordsException {
-    if (!stamp.equals(FileStamp.read(file))) {
+    if (!stamp.equals(records.readStamp())) {
       throw CsvTrainer.createUnstableError(file);
     }
   }

@@ -44,6 +44,12 @@ final class ReloadPolicy {
         : Action.WAIT;
   }
 
+  /** Makes a reload due, although the stamp is unchanged. */
+  void requestReload(long nowNanos) {
+    retryPending = true;
+    reloadNanos = nowNanos;
+  }
+
   /** Records a reload during which the file did not change. */
   void recordReload(boolean needsRetry, long nowNanos) {
     changePending = false;

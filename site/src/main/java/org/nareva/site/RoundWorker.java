@@ -1,9 +1,11 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
@@ -130,10 +132,16 @@ final class RoundWorker implements Runnable {
    * is interrupted.
    */
   private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
+    Optional<FileStamp> recordsStamp = site.getRecordsStamp();
     var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
     var release = new ScheduledRelease(site, draw, schedule, startNanos);
     try {
       Signed header = release.buildPayload();
+      if (site.getRecordsState() != RecordsState.CURRENT
+          || !site.getRecordsStamp().equals(recordsStamp)) {
+        throw new RefusedException(
+            Reason.RECORDS_UNAVAILABLE, "the site's records changed during its training");
+      }
       recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
     } catch (IOException | RuntimeException failure) {
       release.awaitEnd();

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
 import org.nareva.model.FloatTensors;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
@@ -70,6 +71,11 @@ record SiteContext(
 
   RecordsState getRecordsState() {
     return recordsMonitor.map(RecordsMonitor::getState).orElse(RecordsState.CURRENT);
+  }
+
+  /** Identifies the records that the site last accepted. It is empty if they are not monitored. */
+  Optional<FileStamp> getRecordsStamp() {
+    return recordsMonitor.map(RecordsMonitor::getAcceptedStamp);
   }
 
   /** Reads and checks the downloaded {@code model}. */

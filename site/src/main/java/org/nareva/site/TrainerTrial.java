@@ -50,7 +50,7 @@ public final class TrainerTrial {
   private static final Duration MIN_COMMAND_DURATION = Duration.ofSeconds(16);
 
   /** Covers reading a CSV file of several hundred thousand records, and the trial. */
-  private static final Duration MIN_START_UP_TIME = Duration.ofSeconds(8);
+  static final Duration MIN_START_UP_TIME = Duration.ofSeconds(8);
 
   private static final Duration FIRST_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int SAFETY_FACTOR = 3;

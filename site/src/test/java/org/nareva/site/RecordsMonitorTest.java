@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.nareva.model.ModelFile;
 import org.nareva.model.TimeBudget;
@@ -37,7 +38,7 @@ class RecordsMonitorTest {
 
   private Training training;
   private RecordsMonitor monitor;
-  private long nowNanos;
+  private long nowNanos = System.nanoTime();
 
   @BeforeAll
   static void createFederation() throws IOException {
@@ -121,8 +122,8 @@ class RecordsMonitorTest {
     startMonitor(loadTrainer(ORIGINAL));
 
     for (int minute = 0; minute <= ReloadPolicy.UNSTABLE_TIMEOUT.toMinutes(); minute++) {
-      assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
       Files.writeString(file, REPLACEMENT + "0,D,1\n".repeat(minute));
+      assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
       pollAfter(Duration.ofSeconds(58));
       pollAfter(Duration.ofSeconds(2));
     }
@@ -143,6 +144,51 @@ class RecordsMonitorTest {
     assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
     writeAndPoll(REPLACEMENT);
     assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+  }
+
+  @Test
+  void fileThatWasDeletedDuringTheStartUpIsUnavailableAtOnce() throws Exception {
+    CsvTrainer trainer = loadTrainer(ORIGINAL);
+    Files.delete(file);
+
+    startMonitor(trainer);
+
+    assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
+  }
+
+  /** A hard link hides the writer from /proc, as if it were another user's process. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void stalledExportIsUsedOnlyOnceItIsClosed(
+      boolean precedesStart, boolean usesLink, @TempDir Path linkDirectory) throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+    pollAfter(Duration.ZERO);
+    Path target = usesLink ? Files.createLink(linkDirectory.resolve("link"), file) : file;
+
+    try (var export = Files.newBufferedWriter(target)) {
+      export.append(HEADER + "1,A,12\n0,B,34\n".repeat(10)).flush();
+      if (precedesStart) {
+        startMonitor(
+            CsvTrainer.loadFile(config, file, FileStamp.read(file), LineStatistics.read(file)));
+      }
+      pollAfter(Duration.ZERO);
+      pollAfter(ReloadPolicy.RETRY_DELAY);
+      assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
+    }
+
+    pollAfter(Duration.ZERO);
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+    assertThat(countRecords()).isEqualTo(20);
+  }
+
+  @Test
+  void findsAWriterThatPrecedesEveryWatch(@TempDir Path records) throws IOException {
+    try (var _ = Files.newOutputStream(records.resolve("part.csv"))) {
+      assertThat(OpenWriters.INSTANCE.hasWriter(records)).isTrue();
+    }
+    try (var _ = Files.newInputStream(records.resolve("part.csv"))) {
+      assertThat(OpenWriters.INSTANCE.hasWriter(records)).isFalse();
+    }
   }
 
   @Test

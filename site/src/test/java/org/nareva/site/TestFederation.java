@@ -54,7 +54,24 @@ final class TestFederation {
   }
 
   TestFederation(Path directory, int dimension, Duration deadline, PrivacyUnit unit) {
-    this.dimension = dimension;
+    this(directory, createFile(dimension, deadline, unit));
+  }
+
+  TestFederation(Path directory, FederationFile file) {
+    dimension = file.settings().dimension();
+    nodes = Provisioner.create(file, directory);
+    site = nodes.loadNode(SITE_ID);
+    roster = site.getRoster();
+    holders =
+        roster.getKeyHolders().stream()
+            .map(each -> nodes.loadNode(each.id()).getIdentity())
+            .toList();
+    nationalMajority =
+        Stream.of("national-0", "national-1").map(id -> nodes.loadNode(id).getIdentity()).toList();
+    model = createModel(dimension, 0.5f);
+  }
+
+  private static FederationFile createFile(int dimension, Duration deadline, PrivacyUnit unit) {
     Duration timeout = Duration.ofSeconds(3);
     var schedule = new Schedule(Duration.ZERO, deadline, timeout, timeout, timeout, 0, false);
     Settings defaults =
@@ -75,16 +92,7 @@ final class TestFederation {
                 schedule,
                 null,
                 unit);
-    nodes = Provisioner.create(FederationFile.createLocal(settings, List.of(8), 3, 3), directory);
-    site = nodes.loadNode(SITE_ID);
-    roster = site.getRoster();
-    holders =
-        roster.getKeyHolders().stream()
-            .map(each -> nodes.loadNode(each.id()).getIdentity())
-            .toList();
-    nationalMajority =
-        Stream.of("national-0", "national-1").map(id -> nodes.loadNode(id).getIdentity()).toList();
-    model = createModel(dimension, 0.5f);
+    return FederationFile.createLocal(settings, List.of(8), 3, 3);
   }
 
   static ByteString createModel(int dimension, float value) {

@@ -1,0 +1,31 @@
+# K10: releases from withdrawn or half-written records
+
+Found by model testers.
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| The file is deleted during the start-up, or rows are withdrawn from a file that keeps changing | The built-in trainer kept its snapshot until a reload failed, for up to an hour | Any stamp but the accepted one makes the records unavailable |
+| An export starts while an own trainer runs | The stamp was compared only before training | It is compared again before the spend is recorded |
+| A file in a records directory is deleted | Only regular files were monitored | A directory's stamp is a hash of its entries' stamps |
+| An export in place stalls after 20 of 2,000 rows | 3 s without a write meant complete | The writer must also have closed the file |
+
+## No patient may decide whether the site takes part
+
+A threshold on the row count was rejected for that reason. The built-in trainer's declines now end with a reload, so that time is rounded up like a start-up's. A directory is walked only by the
+monitor and inside the training duration, since the walk's time reveals the number of files.
+
+## The signal of completion
+
+Accepting only a rename would also stop a crashed export. But sites that overwrite their file today would decline for ever, and a reload of any stable file is promised. So the signal is the close.
+`/proc` alone is not enough, because the export normally runs as another user. inotify reports any local writer, but `WatchService` omits the close event, so `Inotify` calls the C library. `/proc` covers writers from before the watch.
+
+An exporter that dies at a line break makes the same system calls as one that withdraws the remaining rows: open, write, close. Nothing can separate them, and the withdrawal must take effect. The same holds for a writer that closes the
+file between batches. A writer on another machine, or another user's that stalled before the site started, is invisible. Those exports need the rename.
+
+## Cost
+
+A built-in trainer's site declines, for free, for at least 11 s after each change, and in a round whose training overlaps it. Its region sees that.
+
+## Tests
+
+`ChangingRecordsTest`, and in `RecordsMonitorTest`: `fileThatWasDeletedDuringTheStartUpIsUnavailableAtOnce`, `stalledExportIsUsedOnlyOnceItIsClosed` and `neverReadsAGrowingFileAndReportsIt`, which had required the old snapshot's use.

@@ -1,0 +1,90 @@
+package org.nareva.site;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Instant;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.FileStamp;
+
+/** Detects changes to a records file, or to an own trainer's records directory. Thread-safe. */
+final class RecordsPath {
+  private final Path path;
+
+  /** The result of the last walk, or null if the path was no directory. */
+  private volatile @Nullable FileStamp directoryStamp;
+
+  RecordsPath(Path path) {
+    this.path = path;
+  }
+
+  /** Returns the present stamp, and has {@link OpenWriters} track all later writes. */
+  synchronized FileStamp readStamp() {
+    if (!Files.isDirectory(path)) {
+      directoryStamp = null;
+      // The directory shows a new file's first writes, and the file those through a link or mount.
+      OpenWriters.INSTANCE.watchPath(path.toAbsolutePath().resolveSibling(""));
+      OpenWriters.INSTANCE.watchPath(path);
+      return FileStamp.read(path);
+    }
+    var visitor = new StampVisitor();
+    try {
+      Files.walkFileTree(path, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, visitor);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    var stamp = new FileStamp(visitor.hash, visitor.entryCount, Instant.EPOCH);
+    directoryStamp = stamp;
+    return stamp;
+  }
+
+  /** Like {@link #readStamp}, but walks no directory, which takes a time that reveals its size. */
+  FileStamp getRecentStamp() {
+    FileStamp stamp = directoryStamp;
+    return stamp == null ? FileStamp.read(path) : stamp;
+  }
+
+  private static final class StampVisitor extends SimpleFileVisitor<Path> {
+    long hash;
+    long entryCount;
+
+    @Override
+    public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+      OpenWriters.INSTANCE.watchPath(directory);
+      return FileVisitResult.CONTINUE;
+    }
+
+    @Override
+    public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
+      return addEntry(directory);
+    }
+
+    @Override
+    public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+      return addEntry(file);
+    }
+
+    @Override
+    public FileVisitResult visitFileFailed(Path file, IOException failure) {
+      return addEntry(file);
+    }
+
+    /** A sum does not depend on the order of the entries. */
+    private FileVisitResult addEntry(Path entry) {
+      hash +=
+          Hashing.farmHashFingerprint64()
+              .hashString(entry + "\0" + FileStamp.read(entry), StandardCharsets.UTF_8)
+              .asLong();
+      entryCount++;
+      return FileVisitResult.CONTINUE;
+    }
+  }
+}
