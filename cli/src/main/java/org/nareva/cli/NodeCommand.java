@@ -19,6 +19,7 @@ import org.nareva.monitoring.CertificateWarnings;
 import org.nareva.monitoring.EventLogs;
 import org.nareva.monitoring.Monitor;
 import org.nareva.monitoring.PrometheusMonitor;
+import org.nareva.monitoring.QueuedLogOutput;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -54,6 +55,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    QueuedLogOutput.install();
     if (exitWithParent) {
       ParentWatchdog.start();
     }

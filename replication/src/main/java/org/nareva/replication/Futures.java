@@ -114,7 +114,7 @@ public final class Futures {
     return startTask(Thread.ofVirtual(), task);
   }
 
-  private static <T extends @Nullable Object> CompletableFuture<T> startTask(
+  public static <T extends @Nullable Object> CompletableFuture<T> startTask(
       Thread.Builder thread, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
     thread.start(

@@ -7,6 +7,8 @@ import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +40,14 @@ public final class HealthProbes {
     void handleSlowStep();
   }
 
+  public final WorkMonitor work;
   private final GroupConfig config;
   private final PeerNetwork network;
   private volatile @Nullable Listener listener;
   private volatile long writeFailureExpiryNanos = System.nanoTime();
 
-  HealthProbes(GroupConfig config, PeerNetwork network) {
+  HealthProbes(GroupConfig config, PeerNetwork network, WorkMonitor work) {
+    this.work = work;
     this.config = config;
     this.network = network;
   }
@@ -71,19 +75,23 @@ public final class HealthProbes {
     return isFirst;
   }
 
-  /** Makes the two fsyncs that storing a payload takes, and returns whether the disk works. */
+  /**
+   * Makes the two fsyncs that storing a payload takes and a read, and returns whether the disk
+   * works.
+   */
   public boolean writeToDisk() throws IOException {
     // A full disk still overwrites a byte.
     if (System.nanoTime() - writeFailureExpiryNanos < 0) {
       return false;
     }
-    try (var file = FileChannel.open(config.dataDirectory().resolve(FILE_NAME), CREATE, WRITE)) {
+    Path path = config.dataDirectory().resolve(FILE_NAME);
+    try (var file = FileChannel.open(path, CREATE, WRITE)) {
       for (int count = 0; count < 2; count++) {
         file.write(ByteBuffer.allocate(1), 0);
         file.force(true);
       }
-      return true;
     }
+    return Files.readAllBytes(path).length > 0;
   }
 
   /** Sends {@link #COPY_SIZE} bytes to every peer, and returns whether a majority has them. */

@@ -75,7 +75,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     store = new BlobStore(config.dataDirectory(), this::handlePayloadWriteFailure);
     network = new PeerNetwork(config);
     resources.push(network);
-    health = new HealthProbes(config, network);
+    health = new HealthProbes(config, network, store.work);
     payloads =
         new ReplicatedPayloads(
             store, network.getPeers(), config, this::getLeaderTerm, health::reportSlowStep);
@@ -214,7 +214,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
 
   @Override
   public void transferLeadership(String peerId) {
-    var _ = Futures.startTask(() -> node.getCalls().transferLeadership(peerId));
+    node.getCalls().transferLeadership(peerId);
   }
 
   @Override
@@ -260,7 +260,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   private void handlePayloadWriteFailure(IOException failure) {
     // An interrupt closes a file channel, and says nothing about the disk.
     if (!Thread.currentThread().isInterrupted() && health.reportWriteFailure()) {
-      LOGGER.error("{}: cannot store a payload: {}", config.selfId(), failure.toString());
+      LOGGER.error("{}: cannot store or read a payload: {}", config.selfId(), failure.toString());
     }
   }
 

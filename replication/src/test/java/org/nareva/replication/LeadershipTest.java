@@ -33,6 +33,19 @@ class LeadershipTest {
   }
 
   @Test
+  void termEndsEvenIfItsTransferFails() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      long term = leader.group.getTerm();
+      Node target = cluster.getOthers(leader).getFirst();
+      target.setIsolated(true);
+      leader.group.transferLeadership(target.id);
+      waitUntil(() -> leader.group.getTerm() > term);
+      cluster.commit("later");
+    }
+  }
+
+  @Test
   void idleGroupSendsFewHeartbeatsAndStillReplacesASilentLeader() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node leader = cluster.awaitLeader();

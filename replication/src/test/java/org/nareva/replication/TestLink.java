@@ -24,7 +24,7 @@ final class TestLink implements AutoCloseable {
 
   TestLink(Supplier<Optional<InetSocketAddress>> targetAddress) throws IOException {
     this.targetAddress = targetAddress;
-    Thread.startVirtualThread(this::acceptConnections);
+    Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
 
   InetSocketAddress getAddress() {
@@ -49,7 +49,7 @@ final class TestLink implements AutoCloseable {
     while (!listener.isClosed()) {
       try {
         Socket client = listener.accept();
-        Thread.startVirtualThread(() -> serveConnection(client));
+        Thread.ofPlatform().daemon().start(() -> serveConnection(client));
       } catch (IOException e) {
         return;
       }
@@ -65,7 +65,7 @@ final class TestLink implements AutoCloseable {
         server.connect(address.get());
         client.setTcpNoDelay(true);
         server.setTcpNoDelay(true);
-        Thread.startVirtualThread(() -> forwardBytes(server, client));
+        Thread.ofPlatform().daemon().start(() -> forwardBytes(server, client));
         forwardBytes(client, server);
       }
     } catch (IOException expected) {

@@ -25,6 +25,10 @@ public final class RpcServer implements AutoCloseable {
   private static final int MIN_CLIENT_KEEPALIVE_SECONDS = 5;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
+  static {
+    var _ = CarrierWatchdog.startThread();
+  }
+
   private final Server server;
   private final ExecutorService handlers;
   private final ForwardingInterceptor forwarder;

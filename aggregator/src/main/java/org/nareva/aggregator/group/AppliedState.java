@@ -25,6 +25,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.WorkMonitor;
 import org.nareva.storage.BlobId;
 
 /**
@@ -46,6 +47,9 @@ public final class AppliedState implements ReplicatedState {
   public final Signal viewChanged = new Signal();
 
   public final FileIndex files = new FileIndex();
+
+  /** Times the application of each entry, which includes the listener's calls. */
+  public final WorkMonitor work = new WorkMonitor(System::nanoTime);
 
   private final Tier tier;
   private final Consumer<AggregatorEvent> listener;
@@ -73,7 +77,12 @@ public final class AppliedState implements ReplicatedState {
 
   @Override
   public byte[] apply(byte[] bytes) {
-    Command command = Rounds.parseCommitted(Command.parser(), ByteString.copyFrom(bytes));
+    try (var _ = work.startOperation(bytes.length)) {
+      return applyEntry(Rounds.parseCommitted(Command.parser(), ByteString.copyFrom(bytes)));
+    }
+  }
+
+  private byte[] applyEntry(Command command) {
     if (command.getBatchCount() == 0) {
       return applyCommand(command);
     }

@@ -34,6 +34,7 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ShareBundle;
@@ -41,17 +42,25 @@ import org.nareva.replication.GroupConfig;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.Payloads;
 import org.nareva.replication.ReplicaGroup;
+import org.nareva.replication.WorkMonitor;
 import org.nareva.storage.BlobId;
 import org.nareva.transport.Channels;
 import org.nareva.transport.Tls;
 
 /** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
 public final class LocalReplica implements AutoCloseable {
+  /** Reads a payload's file, and throws a {@link RefusedException} if its content is wrong. */
+  @FunctionalInterface
+  public interface PayloadReader<T> {
+    T read(Path file) throws IOException;
+  }
+
   public final NodeConfig config;
   public final Tier tier;
   public final AppliedState applied;
   public final ReplicaGroup group;
   public final TermConfirmation confirmation;
+  public final WorkMonitor work;
   public final DataLossMarker dataLossMarker;
   public final Consumer<AggregatorEvent> listener;
 
@@ -71,6 +80,7 @@ public final class LocalReplica implements AutoCloseable {
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
     group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
     started.set(Optional.of(group));
+    work = group.getHealthProbes().work;
     batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY);
     confirmation = new TermConfirmation(group::getTerm, applied);
   }
@@ -104,23 +114,34 @@ public final class LocalReplica implements AutoCloseable {
   }
 
   /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */
-  public Path getPayloadFile(Child child, boolean rehash) throws IOException {
+  public <T> T readPayload(Child child, boolean rehash, PayloadReader<T> reader)
+      throws IOException {
     BlobId id = Blobs.toId(child.getOffer().getPayload());
-    return rehash ? getPayloads().getVerified(id) : getPayloads().getFile(id);
+    Path file = rehash ? getPayloads().getVerified(id) : getPayloads().getFile(id);
+    try (var _ = work.startOperation(id.size())) {
+      return reader.read(file);
+    }
+  }
+
+  /** If {@code reader} fails, runs it again on a file that has just matched the payload's hash. */
+  public <T> T readOrRepairPayload(Child child, PayloadReader<T> reader) throws IOException {
+    try {
+      return readPayload(child, /* rehash= */ false, reader);
+    } catch (RefusedException | IOException _) {
+      return readPayload(child, /* rehash= */ true, reader);
+    }
   }
 
   /** Returns the shares of an accepted child, checked against their signed hashes. */
   public ShareBundle readShares(Child child, RoundSpec spec) throws IOException {
-    int siteCount = child.getOffer().getHeadersCount();
-    try {
-      ShareBundle shares = PayloadFormat.readShares(getPayloadFile(child, false), spec, siteCount);
-      PayloadFormat.verifyShares(
-          shares, spec, SiteHeader.parseAll(child.getOffer().getHeadersList()));
-      return shares;
-    } catch (RefusedException _) {
-      // They passed this check before the acceptance, so the disk has damaged them.
-      return PayloadFormat.readShares(getPayloadFile(child, true), spec, siteCount);
-    }
+    List<Header> headers = SiteHeader.parseAll(child.getOffer().getHeadersList());
+    return readOrRepairPayload(
+        child,
+        file -> {
+          ShareBundle shares = PayloadFormat.readShares(file, spec, headers.size());
+          PayloadFormat.verifyShares(shares, spec, headers);
+          return shares;
+        });
   }
 
   /** Returns the spec, checked against this node's roster. The last result is cached. */

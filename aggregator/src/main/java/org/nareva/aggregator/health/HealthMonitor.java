@@ -136,7 +136,9 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
 
   /** Returns whether the newest trial of {@code step} has failed or taken 2 s. Does not block. */
   boolean hasFailed(LeaderStep step) {
-    return trials.getLastDuration(step).compareTo(LeaderSteps.TIMEOUT) >= 0;
+    return step == LeaderStep.WORK
+        ? !steps.finishesWork()
+        : trials.getLastDuration(step).compareTo(LeaderSteps.TIMEOUT) >= 0;
   }
 
   /** Also true while the leader is not ready, since its disk may be the cause. */

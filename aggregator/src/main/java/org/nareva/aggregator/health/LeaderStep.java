@@ -8,6 +8,8 @@ public enum LeaderStep {
   WITNESSES("reach a quorum of regions"),
   SIGNERS("reach the API ports of a majority of its group"),
   DISK("write to its disk", Duration.ofMillis(250)),
+  /** Has no trial: it fails while the replica's real work blocks or keeps failing. */
+  WORK("finish its own work"),
   COPY("copy a payload to a majority", Duration.ofMillis(100)),
   /** Its duration is the {@link StealTime} for one second of work. */
   COMPUTE("get its cores from its host", Duration.ofMillis(500)),

@@ -47,11 +47,16 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
       case WITNESSES -> role.reachesWitnesses(isRecovering, TIMEOUT);
       case SIGNERS -> reachesSigners();
       case DISK -> replica.group.getHealthProbes().writeToDisk();
+      case WORK -> finishesWork();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
       case COMPUTE -> true;
       case CHILDREN -> hearsChild();
       case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
     };
+  }
+
+  boolean finishesWork() {
+    return replica.work.isHealthy() && replica.applied.work.isHealthy();
   }
 
   /** A follower hears only the children that are looking for the leader. */

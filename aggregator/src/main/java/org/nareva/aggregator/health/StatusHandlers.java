@@ -26,7 +26,12 @@ import org.nareva.transport.Callers;
 /** Reports this replica's status. */
 public final class StatusHandlers {
   private static final List<LeaderStep> LEADER_STEPS =
-      List.of(LeaderStep.UPSTREAM, LeaderStep.WITNESSES, LeaderStep.SIGNERS, LeaderStep.DISK);
+      List.of(
+          LeaderStep.UPSTREAM,
+          LeaderStep.WITNESSES,
+          LeaderStep.SIGNERS,
+          LeaderStep.DISK,
+          LeaderStep.WORK);
 
   private final LocalReplica replica;
   private final TierRole role;
@@ -111,7 +116,7 @@ public final class StatusHandlers {
   }
 
   private List<LeaderStep> getReportedSteps() {
-    return replica.group.isLeader() ? LEADER_STEPS : List.of(LeaderStep.DISK);
+    return replica.group.isLeader() ? LEADER_STEPS : List.of(LeaderStep.DISK, LeaderStep.WORK);
   }
 
   /** Returns the few fields that leader discovery needs, since children ask often. */

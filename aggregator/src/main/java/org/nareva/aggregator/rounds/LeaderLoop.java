@@ -46,7 +46,7 @@ public final class LeaderLoop implements AutoCloseable {
     warmUp = new WarmUp(replica);
     this.children = children;
     this.subscriptions = subscriptions;
-    runner = new ActionRunner(this::perform, replica.listener);
+    runner = new ActionRunner(this::perform, replica);
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
 

@@ -112,15 +112,22 @@ public final class RunningSum {
       roundNumber = 0;
       for (Child child : Rounds.getAcceptedChildren(round)) {
         if (addedChildren.add(child.getId())) {
-          PayloadFormat.addTo(
-              sum,
-              replica.getPayloadFile(child, damagedRound == number),
-              spec,
-              PayloadKind.fromSiteCount(child.getOffer().getHeadersCount()));
+          PayloadKind kind = PayloadKind.fromSiteCount(child.getOffer().getHeadersCount());
+          var _ =
+              replica.readPayload(
+                  child,
+                  damagedRound == number,
+                  file -> {
+                    PayloadFormat.addTo(sum, file, spec, kind);
+                    return sum;
+                  });
         }
       }
       roundNumber = number;
       return sum;
+    } catch (IOException e) {
+      damagedRound = number;
+      throw e;
     } catch (RefusedException e) {
       damagedRound = number;
       throw new IOException("a stored payload of round " + number + " is damaged", e);

@@ -1,7 +1,6 @@
 package org.nareva.aggregator.transfers;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -97,13 +96,16 @@ final class UploadValidator {
   /** Finishes and verifies an upload, and commits its acceptance. */
   Receipt acceptPayload(Round round, Child child, PayloadWriter writer)
       throws IOException, InterruptedException {
-    Path payload = writer.finish();
+    writer.finish();
     Offer offer = child.getOffer();
     RoundSpec spec = replica.getSpec(round.getSpec());
     List<Header> headers = SiteHeader.parseAll(offer.getHeadersList());
     verificationPermits.acquire();
     try {
-      role.checkShares(offer, verifyPayload(payload, offer, spec, headers), spec);
+      // The child is at fault only if the bytes that fail are the bytes that it sent.
+      ShareBundle shares =
+          replica.readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
+      role.checkShares(offer, shares, spec);
     } catch (RefusedException e) {
       throw rejectChild(round.getNumber(), child.getId(), e);
     } finally {
@@ -132,17 +134,6 @@ final class UploadValidator {
             .filter(Child::getAccepted)
             .map(child -> createReceipt(round, child))
         : Optional.empty();
-  }
-
-  private ShareBundle verifyPayload(Path payload, Offer offer, RoundSpec spec, List<Header> headers)
-      throws IOException {
-    try {
-      return PayloadFormat.verify(payload, spec, headers);
-    } catch (RefusedException _) {
-      // The child is at fault only if the bytes that fail are the bytes that it sent.
-      return PayloadFormat.verify(
-          replica.getPayloads().getVerified(getPayloadId(offer)), spec, headers);
-    }
   }
 
   private void verifyOffer(String childId, Offer offer, RoundSpec spec) {

@@ -1,11 +1,15 @@
 package org.nareva.aggregator.unmasking;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
+import java.util.Optional;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.SummarySignatures;
 import org.nareva.aggregator.state.Commands;
@@ -19,6 +23,7 @@ import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.storage.BlobId;
 
@@ -41,7 +46,16 @@ public final class SummarySender {
     Round round = replica.getRound();
     Rounds.requireSealed(round, number);
     Path file = replica.config.getDataDirectory().resolve(FILE_NAME);
-    BlobId summary = writeSummary(round, file);
+    BlobId summary;
+    try {
+      summary = writeSummary(round, file);
+    } catch (NoSuchFileException e) {
+      String siteId = findSiteWithLostPayload(round).orElseThrow(() -> e);
+      replica.commit(
+          Commands.createRefusal(
+              number, Reason.PAYLOAD_LOST, "no replica has an intact payload of " + siteId));
+      return;
+    }
     ReplicaSignature signature =
         SummarySignatures.signSummary(
             replica.config.getIdentity(), Blobs.toRef(summary), replica.getSpec(round.getSpec()));
@@ -59,25 +73,67 @@ public final class SummarySender {
     } catch (RefusedException e) {
       outcome.setRefuse(e.getRefusal());
     } finally {
-      Files.deleteIfExists(file);
+      deleteFile(file);
     }
     replica.commit(outcome.build());
+  }
+
+  /** The national tier awaits a region that has paid, unless it says that it cannot deliver. */
+  private Optional<String> findSiteWithLostPayload(Round round)
+      throws IOException, InterruptedException {
+    for (Child site : Rounds.getAcceptedChildren(round)) {
+      BlobId id = Blobs.toId(site.getOffer().getPayload());
+      try {
+        var _ = replica.getPayloads().getFile(id);
+      } catch (NoSuchFileException _) {
+        if (replica.getPayloads().findPossibleHolders(id).isEmpty()) {
+          return Optional.of(site.getId());
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Every leader writes the same bytes, so a successor resumes its predecessor's upload. */
   private BlobId writeSummary(Round round, Path file) throws IOException, InterruptedException {
     RoundSpec spec = replica.getSpec(round.getSpec());
     MessageDigest digest = BlobId.createDigest();
-    Files.deleteIfExists(file); // An earlier attempt's copies may still be reading it.
-    try (var output =
-        new DigestOutputStream(
-            Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), digest)) {
+    deleteFile(file); // An earlier attempt's copies may still be reading it.
+    try (var output = new DigestOutputStream(createFile(file), digest)) {
       sum.writeTotal(round, output);
       // Concatenated bundles are one bundle, so only one site's shares are in memory.
       for (Child site : Rounds.getAcceptedChildren(round)) {
         output.write(replica.readShares(site, spec).toByteArray());
       }
     }
-    return BlobId.of(digest.digest(), Files.size(file));
+    // The national tier rejects a region whose bytes twice differ from their hash.
+    try (var _ =
+        replica.work.startOperation(spec.getMaxPayloadSize(Rounds.countAcceptedSites(round)))) {
+      BlobId stored = BlobId.compute(file);
+      if (!stored.equals(BlobId.of(digest.digest(), stored.size()))) {
+        throw new IOException(file + " differs from the bytes that were written");
+      }
+      return stored;
+    }
+  }
+
+  /** Times each call alone, since the caller may fetch a payload from a peer between two. */
+  private OutputStream createFile(Path file) throws IOException {
+    try (var _ = replica.work.startOperation(0)) {
+      return new FilterOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          try (var _ = replica.work.startOperation(length)) {
+            out.write(bytes, offset, length);
+          }
+        }
+      };
+    }
+  }
+
+  private void deleteFile(Path file) throws IOException {
+    try (var _ = replica.work.startOperation(0)) {
+      Files.deleteIfExists(file);
+    }
   }
 }

@@ -14,6 +14,9 @@ import org.nareva.protocol.v1.Reason;
 
 /** Unmasks a sealed round and saves its version, or commits its refusal. */
 public final class VersionPublisher {
+  /** Sets the timeout of a save, which may first replay the optimizer state. */
+  private static final int SAVE_VECTOR_COUNT = 16;
+
   private final LocalReplica replica;
   private final KeyHolders keyHolders;
   private final ShareRelay shareRelay;
@@ -57,6 +60,9 @@ public final class VersionPublisher {
         return;
       }
     }
-    versionWriter.saveNext(state, outcome, deriver);
+    long vectorSize = (long) Float.BYTES * replica.getRoster().getSettings().dimension();
+    try (var _ = replica.work.startOperation(SAVE_VECTOR_COUNT * vectorSize)) {
+      versionWriter.saveNext(state, outcome, deriver);
+    }
   }
 }

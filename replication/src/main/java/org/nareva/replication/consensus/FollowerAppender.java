@@ -255,7 +255,9 @@ final class FollowerAppender extends LogAppenderBase {
     long lastIndex = (previous == null ? NO_INDEX : previous.getIndex()) + entries.size();
     long commitIndex = getRaftLog().getLastCommittedIndex();
     // Checked last, so that the entries and the commit index are this term's.
-    if (getServer().getInfo().getCurrentTerm() != term || !getServer().getInfo().isLeader()) {
+    if (getServer().getInfo().getCurrentTerm() != term
+        || !getServer().getInfo().isLeader()
+        || quorum.hasTermEnded(term)) {
       throw new IOException("term " + term + " has ended");
     }
     // Ratis cannot transfer a leadership before its first commit, so the followers must time out.

@@ -8,9 +8,12 @@ import org.nareva.replication.Monitors;
 
 /** Tells from the followers' replies whether a majority still follows this leader. */
 final class QuorumTracker {
+  private record TermEnd(long term, long nanos) {}
+
   private final int requiredFollowerCount;
   private final Runnable renewalListener;
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
+  private volatile TermEnd termEnd = new TermEnd(-1, 0);
 
   /** {@code renewalListener} runs when a follower answers after its confirmation has expired. */
   QuorumTracker(int majority, Runnable renewalListener) {
@@ -32,6 +35,20 @@ final class QuorumTracker {
     if (wasExpired) {
       renewalListener.run();
     }
+  }
+
+  /**
+   * Stops all calls to the followers in {@code term}, {@code delay} after the first such request.
+   */
+  void endTermAfter(long term, Duration delay) {
+    if (termEnd.term != term) {
+      termEnd = new TermEnd(term, System.nanoTime() + delay.toNanos());
+    }
+  }
+
+  boolean hasTermEnded(long term) {
+    TermEnd end = termEnd;
+    return end.term == term && System.nanoTime() - end.nanos >= 0;
   }
 
   void triggerHeartbeats() {

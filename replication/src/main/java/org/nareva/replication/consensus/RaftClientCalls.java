@@ -131,18 +131,30 @@ public final class RaftClientCalls {
     return ByteBuffer.allocate(Long.BYTES).putLong(confirmReadIndex()).array();
   }
 
-  /** Refuses proposals until {@code peerId} has the whole log and is elected, or for 3 s. */
-  public RaftClientReply transferLeadership(String peerId) throws IOException {
-    return division
-        .getRaftServer()
-        .transferLeadership(
-            new TransferLeadershipRequest(
-                clientId,
-                division.getId(),
-                division.getMemberId().getGroupId(),
-                CallId.getAndIncrement(),
-                RaftPeerId.valueOf(peerId),
-                TRANSFER_TIMEOUT.toMillis()));
+  /**
+   * Starts to refuse proposals until {@code peerId} has the whole log and is elected. If that takes
+   * over 3 s, the term's heartbeats stop, so that the followers elect a leader themselves.
+   */
+  public void transferLeadership(String peerId) {
+    long term = division.getInfo().getCurrentTerm();
+    var target = RaftPeerId.valueOf(peerId);
+    if (!division.getInfo().isLeader() || target.equals(division.getId())) {
+      return;
+    }
+    quorum.endTermAfter(term, TRANSFER_TIMEOUT);
+    var request =
+        new TransferLeadershipRequest(
+            clientId,
+            division.getId(),
+            division.getMemberId().getGroupId(),
+            CallId.getAndIncrement(),
+            target,
+            TRANSFER_TIMEOUT.toMillis());
+    // Blocked file operations may hold every carrier of the virtual threads.
+    var _ =
+        Futures.startTask(
+            Thread.ofPlatform().daemon(),
+            () -> division.getRaftServer().transferLeadership(request));
   }
 
   private void checkLeaderInTerm(long term) {

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
+import org.nareva.replication.WorkMonitor;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
@@ -42,11 +43,15 @@ final class Blob {
   // The JDK adds a platform thread for each virtual thread that is blocked in an fsync.
   private static final Semaphore FSYNC_PERMITS = new Semaphore(16, true);
 
+  /** A read of a bad sector can take seconds, so it is not repeated for each call. */
+  private static final long REREAD_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final BlobId id;
   private final Path prefixFile;
   private final Path completeFile;
   private final SpareFiles spares;
   private final Consumer<IOException> writeFailureHandler;
+  private final WorkMonitor work;
 
   /** Held across fsyncs and whole-file hashing, so that this object's monitor is not. */
   private final Object fileLock = new Object();
@@ -79,12 +84,19 @@ final class Blob {
   /** The complete file's modification time when it last matched its hash. */
   private volatile @Nullable FileTime verifiedTime;
 
+  /** Set while the complete file counts as absent, but is kept since its read error may end. */
+  private volatile boolean isUnreadable;
+
+  private volatile long readErrorNanos;
+
   Blob(
       BlobId id,
       Path prefixFile,
       Path completeFile,
       SpareFiles spares,
-      Consumer<IOException> writeFailureHandler) {
+      Consumer<IOException> writeFailureHandler,
+      WorkMonitor work) {
+    this.work = work;
     this.id = id;
     this.spares = spares;
     this.prefixFile = prefixFile;
@@ -120,6 +132,13 @@ final class Blob {
     return verifiedTime != null;
   }
 
+  /** Throws if the file is unreadable, which must not count as evidence that no copy exists. */
+  void requireReadable() throws IOException {
+    if (isUnreadable) {
+      throw new IOException(completeFile + " is unreadable, and no copy has replaced it");
+    }
+  }
+
   boolean isPeerPrefixSuspect() {
     return peerPrefixSuspect;
   }
@@ -149,19 +168,18 @@ final class Blob {
       return length;
     }
     ByteBuffer newData = data.duplicate().position(data.position() + (int) (length - offset));
-    try {
+    try (var _ = work.startOperation(end)) {
       if (!writePrefix(newData.duplicate())) {
         deletePrefix();
         return 0;
       }
-      verifier.update(newData, source);
+      hashAppended(newData, source, end);
+    } catch (CorruptPayloadException e) {
+      throw e;
     } catch (IOException e) {
       writeFailureHandler.accept(e);
       closeAppendChannel();
       throw e;
-    }
-    if (end == id.size()) {
-      checkHash();
     }
     origin = verifier.getOrigin();
     length = end;
@@ -171,6 +189,21 @@ final class Blob {
       notifyAll();
     }
     return end;
+  }
+
+  /** The verifier may read the prefix again, and every later append would repeat a read error. */
+  private void hashAppended(ByteBuffer data, Origin source, long end) throws IOException {
+    try {
+      verifier.update(data, source);
+      if (end == id.size()) {
+        checkHash();
+      }
+    } catch (IOException e) {
+      if (ReadErrors.isDamage(e, prefixFile)) {
+        deletePrefix();
+      }
+      throw e;
+    }
   }
 
   /** Returns false if the file has lost a part of the prefix. */
@@ -222,7 +255,8 @@ final class Blob {
       if (id.size() == 0) {
         checkHash();
       }
-      try (FileChannel channel = FileChannel.open(prefixFile, CREATE, WRITE)) {
+      try (var _ = work.startOperation(id.size());
+          FileChannel channel = FileChannel.open(prefixFile, CREATE, WRITE)) {
         if (channel.size() != id.size()) {
           deletePrefix();
           return false;
@@ -234,8 +268,8 @@ final class Blob {
         throw e;
       } catch (IOException e) {
         // After a failed fsync the kernel may report the lost pages as clean, so none is kept.
-        deletePrefix();
         writeFailureHandler.accept(e);
+        deletePrefix();
         throw e;
       }
     }
@@ -253,47 +287,82 @@ final class Blob {
   /** Takes over an fsynced file whose hash the caller has computed. */
   void adoptFile(Path file, Origin fileOrigin) throws IOException {
     synchronized (fileLock) {
-      FileTime modified = Files.getLastModifiedTime(file);
-      DurableFiles.move(file, completeFile);
-      synchronized (this) {
-        Files.deleteIfExists(prefixFile);
-        closeAppendChannel();
-        verifiedTime = modified;
-        origin = fileOrigin;
-        length = id.size();
-        complete = true;
-        notifyAll();
+      try (var _ = work.startOperation(id.size())) {
+        FileTime modified = Files.getLastModifiedTime(file);
+        DurableFiles.move(file, completeFile);
+        markComplete(modified, fileOrigin);
       }
     }
   }
 
+  private synchronized void markComplete(FileTime modified, Origin fileOrigin) throws IOException {
+    Files.deleteIfExists(prefixFile);
+    closeAppendChannel();
+    verifiedTime = modified;
+    origin = fileOrigin;
+    length = id.size();
+    complete = true;
+    isUnreadable = false;
+    notifyAll();
+  }
+
   /**
-   * Returns whether the complete file is intact, and deletes it if it is corrupt. Unless {@code
-   * rehash} is set, a verified file with unchanged size and modification time is not read again.
+   * Returns whether the complete file is intact. A corrupt one is deleted, and an unreadable one
+   * counts as absent until a copy replaces it. Unless {@code rehash} is set, a verified file with
+   * unchanged size and modification time is not read again.
    */
   boolean verify(boolean rehash) throws IOException {
-    if (!complete) {
+    if (!hasFileToVerify()) {
       return false;
     }
     synchronized (fileLock) {
-      if (!complete) {
+      if (!hasFileToVerify()) {
         return false;
       }
-      try {
+      try (var _ = work.startOperation(id.size())) {
         BasicFileAttributes file = Files.readAttributes(completeFile, BasicFileAttributes.class);
         boolean unchanged =
             file.size() == id.size() && file.lastModifiedTime().equals(verifiedTime);
         if ((unchanged && !rehash) || BlobId.compute(completeFile).equals(id)) {
           verifiedTime = file.lastModifiedTime();
+          if (isUnreadable) {
+            markComplete(file.lastModifiedTime(), Origin.UNKNOWN);
+          }
           return true;
         }
         LOGGER.warn("{} is corrupt", completeFile);
       } catch (NoSuchFileException e) {
         LOGGER.warn("{} is missing", completeFile);
+      } catch (IOException e) {
+        if (!ReadErrors.isDamage(e, completeFile)) {
+          throw e;
+        }
+        readErrorNanos = System.nanoTime();
+        if (complete) {
+          handleReadError(e);
+        }
+        return false;
       }
       deleteFiles();
       return false;
     }
+  }
+
+  private boolean hasFileToVerify() {
+    return complete || (isUnreadable && System.nanoTime() - readErrorNanos > REREAD_INTERVAL_NANOS);
+  }
+
+  /** Makes the payload absent, so that it is fetched again. The caller holds the file lock. */
+  private synchronized void handleReadError(IOException error) throws IOException {
+    LOGGER.warn("{} is unreadable: {}", complete ? completeFile : prefixFile, error.toString());
+    writeFailureHandler.accept(error);
+    readErrorNanos = System.nanoTime();
+    if (complete) {
+      isUnreadable = true;
+      complete = false;
+      verifiedTime = null;
+    }
+    deletePrefix();
   }
 
   /**
@@ -303,7 +372,8 @@ final class Blob {
   Origin read(long offset, ByteBuffer target) throws IOException {
     Origin before = origin;
     long position = offset;
-    try (FileChannel channel = openForReading()) {
+    try (var _ = work.startOperation(target.remaining());
+        FileChannel channel = openForReading()) {
       while (target.hasRemaining()) {
         int count = channel.read(target, position);
         if (count < 0) {
@@ -311,6 +381,15 @@ final class Blob {
         }
         position += count;
       }
+    } catch (EOFException | NoSuchFileException e) {
+      throw e; // The prefix may have been deleted and started again.
+    } catch (IOException e) {
+      synchronized (fileLock) {
+        if (origin.id() == before.id() && ReadErrors.isDamage(e, completeFile)) {
+          handleReadError(e);
+        }
+      }
+      throw e;
     }
     return origin.id() == before.id() ? before : Origin.UNKNOWN;
   }
@@ -355,14 +434,17 @@ final class Blob {
 
   /** As {@link #deleteFiles}, for a file that is not known to be damaged. */
   synchronized void recycleFiles() throws IOException {
-    if (isRecyclable && complete) {
-      spares.addFile(completeFile);
+    try (var _ = work.startOperation(id.size())) {
+      if (isRecyclable && complete) {
+        spares.addFile(completeFile);
+      }
+      deleteFiles();
     }
-    deleteFiles();
   }
 
   private synchronized void deleteFiles() throws IOException {
     complete = false;
+    isUnreadable = false;
     verifiedTime = null;
     deletePrefix();
     Files.deleteIfExists(completeFile);

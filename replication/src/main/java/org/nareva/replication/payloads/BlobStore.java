@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.nareva.replication.PayloadArchive;
+import org.nareva.replication.WorkMonitor;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -34,6 +35,7 @@ public final class BlobStore {
 
   private static final Duration PUT_LEASE = Duration.ofMinutes(5);
 
+  public final WorkMonitor work = new WorkMonitor(System::nanoTime);
   private final Path payloadDirectory;
   private final Path uploadDirectory;
   private final SpareFiles spares;
@@ -159,7 +161,8 @@ public final class BlobStore {
             uploadDirectory.resolve(name),
             payloadDirectory.resolve(name),
             spares,
-            writeFailureHandler));
+            writeFailureHandler,
+            work));
   }
 
   boolean contains(BlobId id) {

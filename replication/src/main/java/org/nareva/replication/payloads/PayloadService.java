@@ -88,6 +88,7 @@ public final class PayloadService implements PeerNetwork.Handler {
   public byte[] handleStatus(ByteBuffer request) throws IOException {
     try (BlobStore.Pin pin = store.acquirePin(readBlobId(request))) {
       boolean complete = pin.getBlob().verify(false);
+      pin.getBlob().requireReadable();
       return new PayloadStatus(pin.getBlob().getLength(), complete).encode();
     }
   }

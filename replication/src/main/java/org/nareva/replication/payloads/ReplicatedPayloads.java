@@ -127,6 +127,7 @@ public final class ReplicatedPayloads implements Payloads {
     checkOpen();
     try (BlobStore.Pin pin = store.acquirePin(id)) {
       if (!ensureComplete(pin.getBlob())) {
+        pin.getBlob().requireReadable();
         throw new NoSuchFileException(id.hash(), null, "no replica has an intact copy");
       }
       return pin.getBlob().getFile();

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.TestCluster;
@@ -180,6 +181,46 @@ class BlobStoreTest {
       }
       assertThat(pin.getBlob().verify(true)).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableFileIsKeptUntilItIsReplacedOrReadableAgain(boolean isReplaced) throws Exception {
+    byte[] content = TestCluster.createContent(1, 1000);
+    Blob blob = createBlob("replica", content);
+    blob.append(0, ByteBuffer.wrap(content));
+    assertThat(blob.seal()).isTrue();
+    Path target = Files.createDirectory(directory.resolve("target"));
+    Files.delete(blob.getFile());
+    Files.createSymbolicLink(blob.getFile(), target);
+
+    assertThat(blob.verify(true)).isFalse();
+    assertThat(blob.getLength()).isZero();
+    assertThat(blob.getFile()).isSymbolicLink();
+    if (isReplaced) {
+      blob.append(0, ByteBuffer.wrap(content));
+      assertThat(blob.seal()).isTrue();
+    } else {
+      Files.delete(target);
+      Files.write(target, content);
+    }
+    while (!blob.verify(true)) {
+      Thread.sleep(50);
+    }
+    assertThat(blob.getFile()).hasBinaryContent(content);
+  }
+
+  @Test
+  void unreadablePrefixIsDeleted() throws IOException {
+    Blob blob = createBlob("replica", new byte[2]);
+    blob.append(0, ByteBuffer.allocate(1));
+    Path prefix = directory.resolve("replica/uploads").resolve(blob.getId().toFileName());
+    Files.delete(prefix);
+    Files.createSymbolicLink(prefix, directory);
+
+    assertThatThrownBy(() -> blob.read(0, ByteBuffer.allocate(1))).isInstanceOf(IOException.class);
+    assertThat(blob.getLength()).isZero();
+    assertThat(writeFailures).hasSize(1);
   }
 
   @Test
