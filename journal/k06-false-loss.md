@@ -23,4 +23,4 @@ While a file is missing and a possible holder is silent, `latest` answers 503. A
 
 ## Tests
 
-`IncompleteBackupTest.lostVersionIsRecordedAndReturnsWithItsFiles` and `SilentReplicaTest`.
+`IncompleteBackupTest.lostVersionIsRecordedAndReturnsWithItsFiles` and `NationalRestoreTest.recoveryWaitsForASilentReplicaThatMayHaveAFile`.

@@ -187,13 +187,43 @@ class NationalRestoreTest {
     DurableFiles.deleteRecursively(getDataDirectory("region-0-replica-0").resolve("payloads"));
     startNodes("region-0-replica-0");
 
-    try (var region = new GroupClient(federation.directory.loadOperator(), "region-0", List.of())) {
-      waitUntil(
-          () ->
-              region.getStatuses(InProcessFederation.TIMEOUT).values().stream()
-                  .allMatch(status -> status.filter(ReplicaStatus::getReady).isPresent()));
-    }
+    awaitReady("region-0");
     awaitCopies(served, "region-0");
+  }
+
+  @Test
+  void recoveryWaitsForASilentReplicaThatMayHaveAFile() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 3, 1);
+    String[] regionalIds = {"region-0-replica-0", "region-0-replica-1", "region-0-replica-2"};
+    startNationalGroup();
+    startNodes(regionalIds);
+    assertThat(readChain()).hasSize(1);
+    publishModel(1);
+    List<Version> served = readChain();
+    stopNationalGroup();
+    for (String id : regionalIds) {
+      federation.stopNode(id);
+      restoreData(id);
+    }
+    startNationalGroup();
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      waitUntil(() -> fetchResource(replica.id(), "1/weights").statusCode() == 200);
+    }
+
+    federation.stopNode("national-2");
+    BlobRef weights = served.getLast().getWeights();
+    for (String id : List.of(NATIONAL_ID, "national-1")) {
+      Files.delete(
+          getDataDirectory(id)
+              .resolve("payloads", Hashes.toHex(weights.getHash()) + "-" + weights.getSize()));
+    }
+    startNodes(regionalIds);
+
+    federation.awaitLeaderStatus(
+        status -> status.getRecoveryProgress().contains("[national-2] may have the only copy"));
+    startNodes("national-2");
+    assertThat(readChain()).isEqualTo(served);
+    assertThat(fetchResource(NATIONAL_ID, "1/weights").statusCode()).isEqualTo(200);
   }
 
   @Test
@@ -556,6 +586,15 @@ class NationalRestoreTest {
           }
           return files.containsAll(expectedFiles);
         });
+  }
+
+  private void awaitReady(String groupId) throws Exception {
+    try (var group = new GroupClient(federation.directory.loadOperator(), groupId, List.of())) {
+      waitUntil(
+          () ->
+              group.getStatuses(InProcessFederation.TIMEOUT).values().stream()
+                  .allMatch(status -> status.filter(ReplicaStatus::getReady).isPresent()));
+    }
   }
 
   private ChainPage readRegion(String regionId) throws InterruptedException {
