@@ -12,6 +12,8 @@ Only records were witnessed; files followed in the background. A region kept 64 
 The leader asks both assigned regions to copy a version's replay files, and serves it once one has committed them. Another region replaces one that
 is down after 1 s, and two more are asked every 10 s. A region keeps the replay files of 144 versions within 2 GiB. Derived files have their own 512 MiB.
 
+My first version downloaded as a reader, and `SlowReaderTest` showed that stalled readers then blocked a publication. The copy now uses the rounds' quota.
+
 Rejected: waiting for both regions, which puts the slower link into every round; and for half of them, which multiplies the national traffic by 9.
 
 ## Cost

@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
@@ -68,6 +69,9 @@ public final class VersionFileCopier {
   /** The national tier may ask this region for a file that this region asks it for. */
   private final Set<BlobRef> repairingFiles = ConcurrentHashMap.newKeySet();
 
+  /** A member may have two streams for rounds, and the model's download needs one. */
+  private final Lock roundStreamLock = new ReentrantLock();
+
   private volatile boolean hasUnlistedFile;
 
   public VersionFileCopier(
@@ -85,7 +89,7 @@ public final class VersionFileCopier {
       copies.add(
           Futures.startTask(
               () -> {
-                copyFile(file);
+                copyFile(file, /* isRequested= */ true);
                 return file;
               }));
     }
@@ -163,7 +167,7 @@ public final class VersionFileCopier {
 
   private List<Selection> selectVersions(WitnessState witness) {
     return FileRetention.selectVersions(
-        witness.getRecordsList(),
+        witness.getRecordsList().subList(0, (int) witness.getWitnessedCount()),
         replica.getRoster().getRegionIds(),
         replica.config.getSelf().group(),
         Set.copyOf(witness.getFilesList()));
@@ -199,7 +203,7 @@ public final class VersionFileCopier {
     try {
       // The model comes last, since the next round may download it meanwhile.
       for (BlobRef file : absentFiles.reversed()) {
-        copyFile(file);
+        copyFile(file, /* isRequested= */ false);
       }
       return true;
     } catch (RefusedException e) {
@@ -210,31 +214,48 @@ public final class VersionFileCopier {
     }
   }
 
-  private void copyFile(BlobRef file) throws IOException, InterruptedException {
+  private void copyFile(BlobRef file, boolean isRequested)
+      throws IOException, InterruptedException {
     // A second writer would cancel the round's own download.
     replica.applied.stateChanged.waitUntil(() -> !isOpeningWithModel(file), IDLE_TIMEOUT);
     Lock lock = fileLocks.get(file);
     lock.lockInterruptibly();
     try {
       if (!getWitness().getFilesList().contains(file)) {
-        storeFile(file);
+        storeFile(file, isRequested);
       }
     } finally {
       lock.unlock();
     }
   }
 
-  private void storeFile(BlobRef file) throws IOException, InterruptedException {
+  private void storeFile(BlobRef file, boolean isRequested)
+      throws IOException, InterruptedException {
     BlobId id = Blobs.toId(file);
     if (!replica.getPayloads().contains(id)) {
       try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
-        national.download(
-            file, writer.getOffset(), chunk -> writeChunk(writer, chunk), Witnesses.CALL_TIMEOUT);
+        if (isRequested) {
+          downloadForRound(file, writer);
+        } else {
+          national.download(
+              file, writer.getOffset(), chunk -> writeChunk(writer, chunk), Witnesses.CALL_TIMEOUT);
+        }
         writer.finish();
         commitFile(file);
       }
     } else {
       commitFile(file);
+    }
+  }
+
+  /** A publication waits for this file, so it must not share the readers' quota. */
+  private void downloadForRound(BlobRef file, PayloadWriter writer)
+      throws IOException, InterruptedException {
+    roundStreamLock.lockInterruptibly();
+    try {
+      national.download(file, writer.getOffset(), chunk -> writeChunk(writer, chunk));
+    } finally {
+      roundStreamLock.unlock();
     }
   }
 
@@ -256,7 +277,7 @@ public final class VersionFileCopier {
       version.replayFiles().forEach(otherFiles::remove);
       version.modelFiles().forEach(otherFiles::remove);
     }
-    // The national leader may have requested a copy of these, which is not complete yet.
+    // The national leader may have requested a copy of these.
     witness.getRecordsList().stream()
         .skip(witness.getWitnessedCount())
         .forEach(record -> StoredFiles.listReplayFiles(record).forEach(otherFiles::remove));
@@ -274,7 +295,7 @@ public final class VersionFileCopier {
   private boolean hasNewChain(WitnessState known) {
     WitnessState current = getWitness();
     return hasUnlistedFile
-        || current.getRecordsCount() != known.getRecordsCount()
+        || current.getWitnessedCount() != known.getWitnessedCount()
         || current.getGeneration() != known.getGeneration();
   }
 
