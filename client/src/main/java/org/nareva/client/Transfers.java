@@ -29,6 +29,9 @@ import org.nareva.transport.ServerLimits;
 final class Transfers {
   private static final int CHUNK_SIZE = ServerLimits.MAX_UPLOAD_CHUNK_SIZE;
 
+  /** A relay passes on only whole chunks, and the leader hears nothing between two. */
+  private static final int RELAYED_CHUNK_SIZE = 16 << 10;
+
   /** A transfer that is still progressing at this deadline resumes in a new call. */
   private static final Duration STREAM_TIMEOUT = Duration.ofMinutes(30);
 
@@ -55,9 +58,10 @@ final class Transfers {
             "%s has %d bytes, expected %d".formatted(payload, file.length(), size));
       }
       file.seek(startOffset);
+      int chunkSize = target.replica().relay() == null ? CHUNK_SIZE : RELAYED_CHUNK_SIZE;
       try (var call = new ReplicaCall<>(target, method, STREAM_TIMEOUT)) {
         // A call that is ready serializes a request before it returns, so one array suffices.
-        byte[] buffer = new byte[(int) Math.min(CHUNK_SIZE, size)];
+        byte[] buffer = new byte[(int) Math.min(chunkSize, size)];
         boolean open;
         do {
           open = call.sendRequest(readChunk(file, offer, buffer));

@@ -50,10 +50,14 @@ final class HeartbeatSender extends ConnectionTicker {
     return listener;
   }
 
+  static boolean isBulkRead(Object message) {
+    return message instanceof ByteBuf bytes && bytes.isReadable(MIN_BULK_READ_SIZE);
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     // A new call may be waiting behind the rest of a cancelled upload.
-    readSinceTick |= message instanceof ByteBuf bytes && bytes.isReadable(MIN_BULK_READ_SIZE);
+    readSinceTick |= isBulkRead(message);
     context.fireChannelRead(message);
     if (!isTicking() && (readSinceTick || hasActiveCalls(findHttp2(context)))) {
       scheduleTick(context);

@@ -51,12 +51,13 @@ public final class RpcServer implements AutoCloseable {
     ExecutorService handlers =
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("nareva-rpc").factory());
     var subscriptions = new SubscriptionCounters.ServerCounter();
+    var reads = new ReadListeners();
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address.toSocketAddress())
             .sslContext(Tls.createServerContext(config))
             .bossEventLoopGroup(EventLoops.GROUP)
             .workerEventLoopGroup(EventLoops.GROUP)
-            .channelFactory(() -> EventLoops.createServerChannel(subscriptions))
+            .channelFactory(() -> reads.install(EventLoops.createServerChannel(subscriptions)))
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .executor(task -> executeHandler(handlers, task))
             .flowControlWindow(ServerLimits.getFlowControlWindow(config))
@@ -73,6 +74,7 @@ public final class RpcServer implements AutoCloseable {
     var forwarder = new ForwardingInterceptor(config, limits);
     builder.intercept(forwarder);
     builder.intercept(subscriptions);
+    builder.intercept(reads);
     builder.intercept(new ProtocolVersion.ServerCheck(config.getSelf().id()));
     builder.intercept(new AdmissionInterceptor(config, limits));
     builder.intercept(new RefusalInterceptor());

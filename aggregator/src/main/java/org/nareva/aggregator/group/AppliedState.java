@@ -56,6 +56,7 @@ public final class AppliedState implements ReplicatedState {
   private final BooleanSupplier isLeader;
   private volatile Supplier<byte[]> attachmentSource = () -> new byte[0];
   private volatile Consumer<byte[]> attachmentSink = _ -> {};
+  private final Object timesLock = new Object();
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
   AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
@@ -66,6 +67,22 @@ public final class AppliedState implements ReplicatedState {
 
   public TimedState getCurrent() {
     return current;
+  }
+
+  /** Adopts a leader's times where they are earlier, if this replica is in that round and phase. */
+  public void adoptEarlierTimes(
+      long number, Phase phase, long openedAtNanos, long phaseStartedAtNanos) {
+    synchronized (timesLock) {
+      TimedState own = current;
+      Round round = own.state().getRound();
+      if (round.getNumber() == number && round.getPhase() == phase) {
+        current =
+            new TimedState(
+                own.state(),
+                openedAtNanos + Math.min(0, own.openedAtNanos() - openedAtNanos),
+                phaseStartedAtNanos + Math.min(0, own.phaseStartedAtNanos() - phaseStartedAtNanos));
+      }
+    }
   }
 
   /** Returns whether clients may download {@code id}. A child's payload is never served. */
@@ -200,11 +217,13 @@ public final class AppliedState implements ReplicatedState {
     boolean newRound = next.getRound().getNumber() != previousRound.getNumber();
     boolean newPhase = newRound || next.getRound().getPhase() != previousRound.getPhase();
     long now = System.nanoTime();
-    current =
-        new TimedState(
-            next,
-            newRound ? now : previous.openedAtNanos(),
-            newPhase ? now : previous.phaseStartedAtNanos());
+    synchronized (timesLock) {
+      current =
+          new TimedState(
+              next,
+              newRound ? now : current.openedAtNanos(),
+              newPhase ? now : current.phaseStartedAtNanos());
+    }
     stateChanged.raise();
     if (newPhase || next.getRostersCount() != knownRosterCount) {
       viewChanged.raise();

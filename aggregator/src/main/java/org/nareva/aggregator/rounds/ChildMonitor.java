@@ -31,10 +31,9 @@ public final class ChildMonitor {
 
   public ChildMonitor(LocalReplica replica) {
     this.replica = replica;
-    replica.applied.setHeartbeatAttachment(this::exportSilences, this::inheritSilences);
   }
 
-  /** Records a call or a transferred chunk, which ends the child's silence. */
+  /** Records a call or transferred bytes, which ends the child's silence. */
   public synchronized void recordActivity(String childId) {
     recordProbe();
     if (detector != null && detector.recordActivity(childId, System.nanoTime())) {
@@ -85,11 +84,11 @@ public final class ChildMonitor {
     detector = null;
   }
 
-  private synchronized void inheritSilences(byte[] silences) {
+  synchronized void inheritSilences(byte[] silences) {
     inherited = silences;
   }
 
-  private synchronized byte[] exportSilences() {
+  synchronized byte[] exportSilences() {
     return detector == null
         ? inherited
         : detector.exportSilences(getChildIds(), System.nanoTime()).toByteArray();
@@ -98,7 +97,9 @@ public final class ChildMonitor {
   /** A child's first report can precede the leader loop's start of the term. */
   private FailureDetector getDetector(long term) {
     if (detector == null || term > detectorTerm) {
-      detector = new FailureDetector(replica.tier, replica.getSchedule(), System.nanoTime());
+      boolean hasFollowers = !replica.group.getHealthProbes().getPeerIds().isEmpty();
+      detector =
+          new FailureDetector(replica.tier, replica.getSchedule(), System.nanoTime(), hasFollowers);
       detector.inheritSilences(
           getChildIds(), Rounds.parseCommitted(Silences.parser(), ByteString.copyFrom(inherited)));
       detectorTerm = term;

@@ -32,6 +32,7 @@ public final class LeaderLoop implements AutoCloseable {
   private final ChildMonitor children;
   private final Subscriptions subscriptions;
   private final ActionRunner runner;
+  private final TimerExchange timers;
   private final Thread thread;
 
   public LeaderLoop(
@@ -46,6 +47,7 @@ public final class LeaderLoop implements AutoCloseable {
     warmUp = new WarmUp(replica);
     this.children = children;
     this.subscriptions = subscriptions;
+    timers = new TimerExchange(replica.applied, children);
     runner = new ActionRunner(this::perform, replica);
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }
@@ -70,7 +72,7 @@ public final class LeaderLoop implements AutoCloseable {
     replica.listener.accept(new AggregatorEvent.LeadershipChanged(true, term));
     Action startTerm =
         new Action.Propose(Commands.forRound(0).setStartTerm(Commands.MARKER).build());
-    long activeSinceNanos = System.nanoTime();
+    long activeSinceNanos = timers.startTerm();
 
     role.setLeading(true);
     try {
@@ -94,7 +96,7 @@ public final class LeaderLoop implements AutoCloseable {
         change.await(timeout.minusNanos(System.nanoTime() - clock.getNowNanos()));
         if (System.nanoTime() - clock.getNowNanos() - timeout.toNanos()
             > STALL_THRESHOLD.toNanos()) {
-          activeSinceNanos = System.nanoTime();
+          activeSinceNanos = timers.setActiveTime(0);
         }
       }
     } finally {
@@ -102,6 +104,7 @@ public final class LeaderLoop implements AutoCloseable {
       role.setLeading(false);
       subscriptions.endAll();
       children.endTerm();
+      timers.endTerm();
       replica.listener.accept(new AggregatorEvent.LeadershipChanged(false, term));
     }
   }

@@ -39,6 +39,12 @@ public final class FailureDetector {
    */
   private static final Duration OUTAGE_MARGIN = Duration.ofSeconds(10);
 
+  /**
+   * After an outage of 2 s, TCP repeats a lost heartbeat only 3 to 4 s after it was sent. Without a
+   * follower as its relay, a site is heard then, or once it has reset the connection.
+   */
+  private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
+
   private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -77,6 +83,7 @@ public final class FailureDetector {
 
   private final Tier tier;
   private final long startNanos;
+  private final boolean hasFollowers;
   private final Map<String, ChildState> children = new HashMap<>();
   private Schedule schedule;
   private long lastMessageNanos;
@@ -84,7 +91,13 @@ public final class FailureDetector {
   private long roundNumber;
   private long roundStartNanos;
 
+  /** For a group with followers. */
   public FailureDetector(Tier tier, Schedule schedule, long nowNanos) {
+    this(tier, schedule, nowNanos, /* hasFollowers= */ true);
+  }
+
+  public FailureDetector(Tier tier, Schedule schedule, long nowNanos, boolean hasFollowers) {
+    this.hasFollowers = hasFollowers;
     this.tier = tier;
     this.schedule = schedule;
     startNanos = nowNanos;
@@ -317,7 +330,11 @@ public final class FailureDetector {
   }
 
   private Duration getTimeout() {
-    return tier == Tier.NATIONAL ? REGION_TIMEOUT : schedule.getMinSiteTimeout();
+    if (tier == Tier.NATIONAL) {
+      return REGION_TIMEOUT;
+    }
+    boolean needsMargin = !hasFollowers && schedule.siteTimeout() == null;
+    return schedule.getMinSiteTimeout().plus(needsMargin ? RETRANSMISSION_MARGIN : Duration.ZERO);
   }
 
   private Duration getInterval() {

@@ -159,7 +159,7 @@ public final class RegionalPolicy {
     if (round.getPhase() == Phase.PHASE_COLLECTING) {
       boolean isComplete =
           countUndecided(round, inputs.liveness().silentIds()) == 0
-              && !needsSilentSites(round, possibleCount);
+              && !needsSilentSites(round, possibleCount, inputs);
       return isComplete || deadlinePassed
           ? Optional.of(Commands.createSeal(number))
           : Optional.empty();
@@ -236,14 +236,37 @@ public final class RegionalPolicy {
 
   /**
    * Returns whether the accepted sites are fewer than 8, or than this region's proportional share
-   * of the floor. The round reaches its floor if every region delivers that share.
+   * of the floor. The round reaches its floor if every region but one delivers that share.
    */
-  private static boolean needsSilentSites(Round round, int possibleCount) {
+  private static boolean needsSilentSites(Round round, int possibleCount, Inputs inputs) {
     long acceptedCount = Rounds.countAcceptedSites(round);
     Spec spec = Rounds.parseSpec(round);
+    int remainingCount = spec.getCheckedIn() - countDispensableSites(spec, inputs);
     return acceptedCount < possibleCount
         && (acceptedCount < Roster.MIN_REGION_SITES
-            || acceptedCount * spec.getCheckedIn() < (long) possibleCount * spec.getFloor());
+            || acceptedCount * remainingCount < (long) possibleCount * spec.getFloor());
+  }
+
+  /**
+   * Returns the size of the largest other region without which the round can reach its floor. A
+   * sealed list cannot grow once that region fails. Returns 0 if the wait could delay an opening.
+   */
+  private static int countDispensableSites(Spec spec, Inputs inputs) {
+    Roster roster = inputs.roster();
+    if (roster
+            .getSettings()
+            .schedule()
+            .period()
+            .compareTo(FailureDetector.ABSENCE_TIMEOUT.multipliedBy(2))
+        < 0) {
+      return 0;
+    }
+    return roster.getRegionIds().stream()
+        .filter(id -> !id.equals(inputs.regionId()))
+        .mapToInt(id -> roster.getSites(id).size())
+        .filter(size -> size <= spec.getCheckedIn() - spec.getFloor())
+        .max()
+        .orElse(0);
   }
 
   private static int countUndecided(Round round, Set<String> excludedIds) {

@@ -30,6 +30,7 @@ import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.NotLeaderException;
 import org.nareva.replication.PayloadWriter;
 import org.nareva.storage.BlobId;
+import org.nareva.transport.ReadListeners;
 import org.nareva.transport.Refusals;
 import org.nareva.transport.ServerLimits;
 
@@ -65,7 +66,7 @@ final class Uploads {
   /** For each child, the last round in which its bytes did not match their hash. */
   private final Map<String, Long> mismatchRounds = new ConcurrentHashMap<>();
 
-  /** {@code activityListener} receives a child's id for each of its chunks. */
+  /** {@code activityListener} receives a child's id while its bytes arrive. */
   Uploads(LocalReplica replica, UploadValidator validator, Consumer<String> activityListener) {
     this.replica = replica;
     this.validator = validator;
@@ -82,6 +83,9 @@ final class Uploads {
     UploadStream previous = addStream(stream);
     if (previous != null) {
       previous.sendRefusal(new RefusedException(Reason.BUSY, "superseded by a newer upload"));
+    }
+    if (!isCopy) {
+      ReadListeners.setListener(stream::recordActivity);
     }
     stream.response.request(1);
     return stream;
@@ -144,9 +148,13 @@ final class Uploads {
 
     @Override
     public void onNext(UploadChunk chunk) {
+      recordActivity();
+      runStep(() -> receiveChunk(chunk));
+    }
+
+    private void recordActivity() {
       lastChunkNanos = System.nanoTime();
       activityListener.accept(childId);
-      runStep(() -> receiveChunk(chunk));
     }
 
     @Override
@@ -288,7 +296,7 @@ final class Uploads {
         throw new RefusedException(Reason.WRONG_OFFSET, "the round's list is sealed");
       }
       if (System.nanoTime() - lastChunkNanos > IDLE_TIMEOUT.toNanos()) {
-        throw new RefusedException(Reason.BUSY, "no chunk for " + IDLE_TIMEOUT.toSeconds() + " s");
+        throw new RefusedException(Reason.BUSY, "no bytes for " + IDLE_TIMEOUT.toSeconds() + " s");
       }
     }
 

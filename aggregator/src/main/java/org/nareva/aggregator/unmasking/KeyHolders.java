@@ -85,12 +85,16 @@ public final class KeyHolders implements AutoCloseable {
         });
   }
 
-  /** Returns, for each key of {@code spec} whose holder answers, whether it still has that key. */
+  /**
+   * Returns, for each key of {@code spec} whose holder answers, whether it still has that key. It
+   * waits for every holder unless 5 have theirs.
+   */
   public Map<Signed, Boolean> checkRoundKeys(RoundSpec spec) throws InterruptedException {
     KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
     List<Map.Entry<Signed, Boolean>> answers =
         callAll(
             spec.getHolderKeys().size(),
+            replies -> replies.stream().filter(Map.Entry::getValue).count() >= Roster.KEY_THRESHOLD,
             RELAY_LINGER,
             index -> {
               Signed key = spec.getMessage().getRoundKeys(index);

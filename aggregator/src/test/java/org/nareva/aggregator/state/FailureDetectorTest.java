@@ -36,6 +36,7 @@ class FailureDetectorTest {
   private int failureMillis = NEVER;
   private int recoveryMillis = NEVER;
   private boolean changesLeader;
+  private boolean hasFollowers = true;
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
@@ -76,6 +77,15 @@ class FailureDetectorTest {
 
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 4250))
         .isEqualTo(NEVER);
+  }
+
+  @Test
+  void regionWithoutFollowersAwaitsARetransmissionAfterAnOutageOfTwoSeconds() {
+    hasFollowers = false;
+    deliverAllButSiteZero(10, 14);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 5500))
+        .isEqualTo(NEVER);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000)).isEqualTo(6250);
   }
 
   @Test
@@ -234,7 +244,7 @@ class FailureDetectorTest {
     Round previous = Round.newBuilder().setNumber(round.getNumber() - 1).build();
     List<String> ids = round.getChildrenList().stream().map(Child::getId).toList();
     ChildReport report = ChildReport.newBuilder().setIntervalMillis(250).build();
-    var detector = new FailureDetector(Tier.REGIONAL, schedule, -100_000_000_000L);
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, -100_000_000_000L, hasFollowers);
     long wakeAtMillis = Long.MIN_VALUE;
     for (int millis = -100_000; millis <= 100_000; millis += 250) {
       long nowNanos = millis * 1_000_000L;

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
@@ -25,6 +27,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Spec;
 
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
@@ -146,6 +149,21 @@ class RegionalPolicyTest {
         .containsExactly(Commands.createSeal(1));
     assertThat(getProposals(decideActions(createView(Phase.PHASE_DEADLINE_PASSED))))
         .containsExactly(Commands.createSeal(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"34, 23, 0", "34, 25, 1", "100, 70, 1"})
+  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion(
+      int checkedInCount, int floor, int expectedSealCount) {
+    region.apply(region.createOpen(1, 9));
+    Spec spec = Spec.newBuilder().setCheckedIn(checkedInCount).setFloor(floor).build();
+    region.apply(Commands.createSpec(1, spec.toByteString()).toBuilder());
+    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
+    var liveness = new Liveness(reports, Set.of("c8"), Set.of());
+    RoundView view = createView(Phase.PHASE_COLLECTING).build();
+    var inputs = new RegionalPolicy.Inputs(roster, "region-0", view, false, liveness);
+    assertThat(getProposals(RegionalPolicy.decide(region.getRound(), inputs)))
+        .hasSize(expectedSealCount);
   }
 
   @Test

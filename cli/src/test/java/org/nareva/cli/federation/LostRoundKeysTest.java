@@ -2,20 +2,60 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.Reason;
 
 class LostRoundKeysTest {
+  @Test
+  void returningRegionGetsTheSpecAlthoughTheFifthKeysHolderAnswersLast(@TempDir Path directory)
+      throws Exception {
+    String regionalId = "region-0-replica-0";
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.aggregatorListener =
+          (id, event) -> {
+            if (event instanceof AggregatorEvent.SpecCommitted && !id.equals(regionalId)) {
+              federation.isMethodBlocked = "Subscribe"::equals;
+            }
+          };
+      federation.startNodes();
+      federation.resumeTraining();
+      federation.awaitLeaderStatus(status -> !status.getView().getSpec().isEmpty());
+      federation.stopNode(regionalId);
+      for (String holderId : List.of("keyholder-0", "keyholder-1")) {
+        federation.stopNode(holderId);
+        federation.startNode(holderId);
+      }
+      Set<String> askedIds = ConcurrentHashMap.newKeySet();
+      federation.isLinkCut =
+          (server, _) -> {
+            askedIds.add(server.id());
+            if (server.id().equals("keyholder-6")) {
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            }
+            return false;
+          };
+      InProcessFederation.waitUntil(
+          () -> askedIds.containsAll(List.of("keyholder-0", "keyholder-1")));
+      federation.isMethodBlocked = _ -> false;
+      federation.startNode(regionalId);
+      assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+    }
+  }
+
   @Test
   void noSitePaysForTheRoundInProgressAfterARestartOfAllNodes(@TempDir Path directory)
       throws Exception {

@@ -1,0 +1,20 @@
+# K17: a paid round was refused although it could have been saved
+
+**Found by** model testers.
+
+## A distant key holder
+
+Two holders had restarted, and a third was 200 ms away. A returning region never got the spec. `checkRoundKeys` ended 100 ms after any 5 answers, so it confirmed
+4 keys each time. It now waits for every holder unless 5 have confirmed. The cost: with a silent holder, lost keys are noticed up to 3 s later.
+The test is `LostRoundKeysTest.returningRegionGetsTheSpecAlthoughTheFifthKeysHolderAnswersLast`.
+
+## An early seal
+
+A region sealed without 3 sites that had paused for 7 s. Another region then died, and the round missed its floor by one. Each region assumed that all others deliver their share.
+
+A region now computes its share without the largest other region that the floor can spare, and gives a site that this share needs its 30 s. It does so only if `period` is at least a minute,
+so that the wait delays no opening. The cost: in a small federation, a dropout delays the version by up to 27 s.
+The test is `RegionalPolicyTest.silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion`.
+
+A shorter period, or the loss of two regions, can still waste such a round. A sealed list cannot reopen, since two sums would expose their difference. So the only complete rule
+awaits every silent site for 30 s, which triples a back-to-back round of the main job.
