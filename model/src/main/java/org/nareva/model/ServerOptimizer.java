@@ -21,12 +21,6 @@ public final class ServerOptimizer {
   private static final String NOISE_VARIANCE = "noise_variance";
   private static final String THRESHOLD_DEVIATIONS = "threshold_deviations";
 
-  /** The Python package's record of tied tensors, which every version keeps unchanged. */
-  private static final String TIED_WEIGHTS = "tied_weights";
-
-  /** Its record of the order in which the tensors were saved. */
-  private static final String TENSOR_ORDER = "tensor_order";
-
   private static final double READMISSION_THRESHOLD_DEVIATIONS = 1;
   static final double MAX_DEFAULT_RATE = 2;
 
@@ -136,7 +130,9 @@ public final class ServerOptimizer {
     float[] sums = source.values();
     requireFinite(sums);
     Map<String, String> inherited = new HashMap<>(source.metadata());
-    inherited.keySet().retainAll(Set.of(TIED_WEIGHTS, TENSOR_ORDER, FrozenTensors.METADATA_KEY));
+    inherited
+        .keySet()
+        .retainAll(Set.of(TensorNames.TIES_KEY, TensorNames.ORDER_KEY, FrozenTensors.METADATA_KEY));
     Map<String, String> metadata = new HashMap<>(inherited);
     metadata.put(NOISE_VARIANCE, Double.toString(noiseVariance));
     metadata.put(THRESHOLD_DEVIATIONS, Double.toString(thresholdDeviations));

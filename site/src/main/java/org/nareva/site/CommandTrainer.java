@@ -3,7 +3,6 @@ package org.nareva.site;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -11,7 +10,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelFile;
@@ -38,7 +36,6 @@ import org.slf4j.LoggerFactory;
 final class CommandTrainer implements Trainer {
   private static final Logger LOGGER = LoggerFactory.getLogger(CommandTrainer.class);
   private static final String DIRECTORY_NAME = "trainer";
-  private static final String RUN_PREFIX = "run-";
 
   /** A trainer written for the hospital unit does not set it, and clips no patient. */
   private static final String PATIENT_SUM_KEY = "patient_sum";
@@ -49,12 +46,12 @@ final class CommandTrainer implements Trainer {
   private final Path directory;
   private final Optional<RecordsPath> records;
   private final Optional<FileStamp> initialRecordsStamp;
-  private final AtomicBoolean staleRunsDeleted = new AtomicBoolean();
 
   CommandTrainer(NodeConfig node, TrainerConfig config) throws IOException {
     this.node = node;
     this.config = config;
-    directory = Files.createDirectories(node.getDataDirectory().resolve(DIRECTORY_NAME));
+    directory = node.getDataDirectory().resolve(DIRECTORY_NAME);
+    DurableFiles.createDirectories(directory); // This can create the ledger's directory too.
     sandbox = new TrainerSandbox(node, config);
     records =
         node.getRecords() instanceof RecordsConfig.Csv(Path file)
@@ -80,17 +77,11 @@ final class CommandTrainer implements Trainer {
   @Override
   public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
       throws IOException, InterruptedException {
-    if (round != TrainerTrial.ROUND && staleRunsDeleted.compareAndSet(false, true)) {
-      // Only the process that holds the data directory's lock runs rounds.
-      deleteStaleRuns();
-    }
-    Path runDirectory = Files.createTempDirectory(directory, RUN_PREFIX);
-    try {
+    try (var run = new RunDirectory(directory)) {
+      Path runDirectory = run.getPath();
       Path input = runDirectory.resolve("model.safetensors");
       Path output = runDirectory.resolve("trained.safetensors");
-      try (OutputStream stream = Files.newOutputStream(input)) {
-        Safetensors.writeFloats(stream, model);
-      }
+      writeInput(run, input, model, round);
       ProcessBuilder builder =
           new ProcessBuilder(sandbox.createCommand(runDirectory))
               .directory(config.directory().toFile());
@@ -106,8 +97,22 @@ final class CommandTrainer implements Trainer {
     } catch (IOException | InterruptedException e) {
       keepFailureLog(round);
       throw e;
-    } finally {
-      deleteRun(runDirectory);
+    }
+  }
+
+  private static void writeInput(RunDirectory run, Path input, FloatTensors model, long round)
+      throws TrainerSetupException {
+    try {
+      run.createDirectory();
+      // Only the process that holds the data directory's lock runs rounds.
+      if (round != TrainerTrial.ROUND) {
+        run.deleteStaleSiblings();
+      }
+      try (OutputStream stream = Files.newOutputStream(input)) {
+        Safetensors.writeFloats(stream, model);
+      }
+    } catch (IOException failure) {
+      throw new TrainerSetupException(failure);
     }
   }
 
@@ -182,21 +187,6 @@ final class CommandTrainer implements Trainer {
           StandardCopyOption.REPLACE_EXISTING);
     } catch (IOException e) {
       LOGGER.warn("cannot keep the trainer's log: {}", e.toString());
-    }
-  }
-
-  private void deleteStaleRuns() throws IOException {
-    try (DirectoryStream<Path> runs = Files.newDirectoryStream(directory, RUN_PREFIX + "*")) {
-      runs.forEach(CommandTrainer::deleteRun);
-    }
-  }
-
-  private static void deleteRun(Path runDirectory) {
-    try {
-      DurableFiles.deleteRecursively(runDirectory);
-    } catch (IOException | RuntimeException _) {
-      // The cause would quote a file name that the command chose.
-      LOGGER.warn("cannot delete {}", runDirectory);
     }
   }
 }

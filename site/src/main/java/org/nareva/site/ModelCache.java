@@ -33,6 +33,7 @@ final class ModelCache {
 
   /** Deletes other models, downloads what is missing of {@code model}, and verifies it. */
   void fetchModel(BlobRef model, Upstream upstream) throws IOException, InterruptedException {
+    SiteStorage.restoreSubdirectory(directory);
     Path file = getPath(model);
     try (DirectoryStream<Path> others =
         Files.newDirectoryStream(directory, path -> !path.equals(file))) {

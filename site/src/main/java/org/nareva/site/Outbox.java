@@ -6,7 +6,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
@@ -25,13 +24,10 @@ final class Outbox {
 
   private final Path directory;
 
-  /** An ended round's file. Overwriting it saves allocating and zeroing pages and disk blocks. */
-  private final Path spareFile;
-
   Outbox(Path dataDirectory) throws IOException {
     directory = dataDirectory.resolve("outbox");
-    spareFile = directory.resolve("spare");
     DurableFiles.createDirectories(directory);
+    Files.deleteIfExists(directory.resolve("spare")); // Release 0.3.0 kept its last payload here.
   }
 
   Path getPath(long round) {
@@ -40,9 +36,7 @@ final class Outbox {
 
   /** Writes a payload, which is durable only after {@link #syncPayload}. */
   BlobRef writePayload(long round, DurableFiles.Writer writer) throws IOException {
-    if (Files.exists(spareFile)) {
-      Files.move(spareFile, getPath(round), StandardCopyOption.ATOMIC_MOVE);
-    }
+    SiteStorage.restoreSubdirectory(directory);
     MessageDigest digest = BlobId.createDigest();
     try (var output = new DigestOutputStream(new BlockOutputStream(getPath(round)), digest)) {
       writer.writeTo(output);
@@ -69,16 +63,13 @@ final class Outbox {
     }
   }
 
-  /**
-   * Deletes the payloads of {@code lastRound} and of all earlier rounds, except that one becomes
-   * the spare.
-   */
+  /** Deletes the payloads of {@code lastRound} and of all earlier rounds. */
   void deletePayloads(long lastRound) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path file : files) {
         String round = file.getFileName().toString().replace(SUFFIX, "");
         if (round.matches("[0-9]{1,18}") && Long.parseLong(round) <= lastRound) {
-          Files.move(file, spareFile, StandardCopyOption.ATOMIC_MOVE);
+          Files.delete(file);
         }
       }
     }

@@ -14,7 +14,7 @@ import org.nareva.protocol.v1.BlobRef;
 public record RoundProgress(
     long round,
     RecordsState records,
-    TrainerState trainer,
+    Readiness readiness,
     boolean mayTrain,
     boolean checksModelFirst,
     @Nullable BlobRef model) {
@@ -22,17 +22,18 @@ public record RoundProgress(
     return new RoundProgress(
         round,
         RecordsState.CURRENT,
-        TrainerState.READY,
+        Readiness.READY,
         /* mayTrain= */ true,
         /* checksModelFirst= */ false,
         null);
   }
 
-  RoundProgress withRecords(RecordsState state) {
-    return new RoundProgress(round, state, trainer, mayTrain, checksModelFirst, model);
+  RoundProgress withCondition(RecordsState state, Readiness newReadiness) {
+    return new RoundProgress(round, state, newReadiness, mayTrain, checksModelFirst, model);
   }
 
   public RoundProgress withModel(BlobRef downloadedModel) {
-    return new RoundProgress(round, records, trainer, mayTrain, checksModelFirst, downloadedModel);
+    return new RoundProgress(
+        round, records, readiness, mayTrain, checksModelFirst, downloadedModel);
   }
 }

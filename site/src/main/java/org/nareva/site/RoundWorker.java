@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
@@ -29,6 +30,7 @@ final class RoundWorker implements Runnable {
   private final Settings settings;
   private final SiteStateMachine stateMachine;
   private final long round;
+  private final long firstRound;
   private final long startNanos;
   private RoundProgress progress;
   private LedgerNote.@Nullable Kind note;
@@ -36,7 +38,9 @@ final class RoundWorker implements Runnable {
   private boolean outcomeReported;
   private volatile boolean delivering;
 
-  RoundWorker(SiteContext site, long round) {
+  /** {@code firstRound} is the first round that this process saw. */
+  RoundWorker(SiteContext site, long round, long firstRound) {
+    this.firstRound = firstRound;
     this.site = site;
     NodeConfig config = site.config();
     this.settings = config.getRoster().getSettings();
@@ -86,7 +90,11 @@ final class RoundWorker implements Runnable {
       checkInterrupt();
       RoundView view = site.subscription().getView();
       SpendRecovery.reconcileLedger(site, round);
-      progress = progress.withRecords(site.getRecordsState());
+      if (stateMachine.showsOtherProcess(site.ledger().getState(), view, firstRound)) {
+        disconnectDuplicate(view.getHighestHeader());
+        return;
+      }
+      progress = progress.withCondition(site.getRecordsState(), site.getReadiness());
       switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
         case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
         case SiteAction.Download download -> downloadModel(download.model());
@@ -107,6 +115,19 @@ final class RoundWorker implements Runnable {
           return;
         }
       }
+    }
+  }
+
+  /** A decline would also cancel the other process's release, so this one falls silent. */
+  private void disconnectDuplicate(Signed header) throws IOException {
+    LOGGER.error(
+        "{} has disconnected until its restart: another process with its keys released in round {}. Run only one copy of a site",
+        getSiteId(),
+        SiteHeader.parse(header).getRound());
+    outcomeReported = true;
+    site.subscription().close();
+    if (site.ledger().getState().isBehind(SiteHeader.parse(header))) {
+      PlatformTask.run(() -> site.ledger().adoptHeader(header));
     }
   }
 
@@ -156,6 +177,9 @@ final class RoundWorker implements Runnable {
     checkInterrupt();
     if (isRoundClosed()) {
       return;
+    }
+    if (!site.policyMonitor().isPolicyPermitted()) {
+      throw new RefusedException(SiteStateMachine.POLICY_OUTDATED_REFUSAL);
     }
     if (!site.isLedgerReconciled()) {
       throw new RefusedException(

@@ -120,6 +120,9 @@ final class ScheduledRelease {
       site.training().computeRoundedUpdate(model, round, workspace.getReleaseBuffer(), schedule);
       return new SiteEvent.Trained(round);
     } catch (ExecutionException failure) {
+      if (failure.getCause() instanceof TrainerSetupException setupFailure) {
+        throw setupFailure;
+      }
       PlatformTask.run(
           () -> {
             workspace.replaceArrays();

@@ -16,6 +16,7 @@ import org.nareva.protocol.v1.CheckIn;
 /** The parts of a site that outlive a round. */
 record SiteContext(
     NodeConfig config,
+    PolicyMonitor policyMonitor,
     Ledger ledger,
     Outbox outbox,
     ModelCache models,
@@ -37,7 +38,7 @@ record SiteContext(
     return new RoundProgress(
         round,
         getRecordsState(),
-        getTrainerState(),
+        getReadiness(),
         unpaidTrainingLimit.allowsTraining(System.nanoTime()),
         training.isLastModelRefused(),
         null);
@@ -58,15 +59,21 @@ record SiteContext(
     return ledger.isReconciled(subscription.getView().getLastLostRound());
   }
 
-  private TrainerState getTrainerState() {
+  Readiness getReadiness() {
+    if (!policyMonitor.isPolicyPermitted()) {
+      return Readiness.POLICY_OUTDATED;
+    }
+    if (!SiteStorage.canStoreRound(config)) {
+      return Readiness.STORAGE_UNAVAILABLE;
+    }
     if (retrial.findRunningThread().isPresent()) {
-      return TrainerState.FAILED;
+      return Readiness.TRAINER_FAILED;
     }
     Settings settings = config.getRoster().getSettings();
     return ReleaseSchedule.create(training.getDuration(), settings.dimension())
             .fitsRound(Duration.ZERO, settings.schedule().deadline())
-        ? TrainerState.READY
-        : TrainerState.TOO_SLOW;
+        ? Readiness.READY
+        : Readiness.DURATION_TOO_LONG;
   }
 
   RecordsState getRecordsState() {

@@ -88,6 +88,7 @@ public final class SiteNode implements AutoCloseable {
       var site =
           new SiteContext(
               config,
+              new PolicyMonitor(config),
               Ledger.open(directory, siteId),
               outbox,
               models,
@@ -197,6 +198,7 @@ public final class SiteNode implements AutoCloseable {
 
   private void superviseRounds() {
     long closedRound = 0;
+    long firstRound = Long.MAX_VALUE;
     try {
       while (true) {
         site.precomputation().startDrawing(closedRound + 1);
@@ -204,9 +206,10 @@ public final class SiteNode implements AutoCloseable {
         awaitRoundAfter(closedRound);
         RoundView view = site.subscription().getView();
         closedRound = view.getRound();
+        firstRound = Math.min(firstRound, view.getRound());
         if (!SiteStateMachine.isClosed(view.getRound(), view)) {
           deletePayloads(view.getRound() - 1);
-          runRound(view.getRound());
+          runRound(view.getRound(), firstRound);
         }
         deletePayloads(closedRound);
       }
@@ -229,8 +232,8 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /** Returns once the round has closed and its worker has ended. */
-  private void runRound(long round) throws InterruptedException {
-    var worker = new RoundWorker(site, round);
+  private void runRound(long round, long firstRound) throws InterruptedException {
+    var worker = new RoundWorker(site, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
     try {
       site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));

@@ -18,6 +18,7 @@ import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
@@ -34,6 +35,10 @@ public final class SiteStateMachine {
 
   /** Space for a safetensors header, beyond 4 bytes for each value. */
   private static final long MAX_MODEL_OVERHEAD = 16L << 20;
+
+  static final Refusal POLICY_OUTDATED_REFUSAL =
+      RefusedException.createRefusal(
+          Reason.POLICY_VIOLATION, "policy.toml has become stricter or invalid; restart the site");
 
   private final String siteId;
   private final Roster roster;
@@ -89,6 +94,21 @@ public final class SiteStateMachine {
       checkIn.putSiteCountsByMinFloor(minSites, 1);
     }
     return checkIn.build();
+  }
+
+  /**
+   * Returns whether {@code view} has a release with this site's signature that the reconciled
+   * {@code ledger} lacks, from a round that opened after this process saw {@code firstRound}.
+   */
+  boolean showsOtherProcess(LedgerState ledger, RoundView view, long firstRound) {
+    Signed header = view.getHighestHeader();
+    long round = SiteHeader.parse(header).getRound();
+    LedgerEntry lastEntry = ledger.lastEntry();
+    return round > firstRound
+        && round >= ledger.getLastRound()
+        && (lastEntry == null || !lastEntry.signedHeader().equals(header))
+        && SiteHeader.parse(header).getSiteId().equals(siteId)
+        && LedgerOwner.hasKnownSignature(header, roster);
   }
 
   /** Returns the next step. {@code view} is the latest, of the progress's round or a later one. */
@@ -186,13 +206,17 @@ public final class SiteStateMachine {
     if (progress.records() == RecordsState.UNAVAILABLE) {
       throw new RefusedException(Reason.RECORDS_UNAVAILABLE, "the site has no valid records");
     }
-    switch (progress.trainer()) {
+    switch (progress.readiness()) {
       case READY -> {}
-      case FAILED ->
+      case TRAINER_FAILED ->
           throw new RefusedException(
               Reason.REASON_UNSPECIFIED,
               "the site's trainer has not passed a trial since it failed");
-      case TOO_SLOW ->
+      case STORAGE_UNAVAILABLE ->
+          throw new RefusedException(
+              Reason.STORAGE_FAILURE, "the site's data directory is full or not writable");
+      case POLICY_OUTDATED -> throw new RefusedException(POLICY_OUTDATED_REFUSAL);
+      case DURATION_TOO_LONG ->
           throw new RefusedException(
               Reason.DEADLINE_MISSED,
               "the site's training duration does not fit the roster's deadline; restart the site");

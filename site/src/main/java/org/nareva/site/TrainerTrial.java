@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
+import org.nareva.model.TensorNames;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.config.ConfigException;
@@ -100,6 +101,7 @@ public final class TrainerTrial {
       throws IOException {
     Settings settings = config.getRoster().getSettings();
     FloatTensors model = readModel(config);
+    TensorNames names = TensorNames.parseMetadata(model.metadata());
     Duration configured = config.getPolicy().trainingDuration();
     Duration limit = ReleaseSchedule.getMaxDuration(settings.schedule().deadline());
     Duration maximum = configured == null ? limit : Comparators.min(configured, limit);
@@ -109,7 +111,7 @@ public final class TrainerTrial {
     Duration trialTime =
         measureTrainer(
             config,
-            new TrainingPlan(trainer, model.layout(), minimum, sharesCores),
+            new TrainingPlan(trainer, model.layout(), names, minimum, sharesCores),
             model,
             createTrialSchedule(config, maximum));
     Duration duration = Comparators.min(selectDuration(trialTime, minimum), maximum);
@@ -126,7 +128,7 @@ public final class TrainerTrial {
                       : "training_duration in policy.toml"));
     }
     return new Result(
-        new TrainingPlan(trainer, model.layout(), duration, sharesCores),
+        new TrainingPlan(trainer, model.layout(), names, duration, sharesCores),
         trialTime,
         schedule.trainerCutoff(),
         schedule.getLatestStart(settings.schedule().deadline()));

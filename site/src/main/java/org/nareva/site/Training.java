@@ -16,6 +16,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.InterceptQuery;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.PatientTrainer;
+import org.nareva.model.TensorNames;
 import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
 import org.nareva.model.TrainingCopy;
@@ -44,7 +45,7 @@ final class Training implements AutoCloseable {
   static final Refusal LAYOUT_REFUSAL =
       RefusedException.createRefusal(
           Reason.INVALID_MODEL,
-          "the model's tensor names or shapes differ from those of the trainer's trial model");
+          "the model's tensor names, order or shapes differ from those of the trainer's trial model");
 
   static final Refusal FAILURE_REFUSAL =
       RefusedException.createRefusal(Reason.REASON_UNSPECIFIED, "the site's trainer failed");
@@ -111,17 +112,19 @@ final class Training implements AutoCloseable {
 
   private FloatTensors readCheckedModel(Path file, float[] buffer) throws IOException {
     FloatTensors model;
+    TensorNames names;
     try {
       model = TrainingCopy.read(file, buffer);
+      names = TensorNames.parseMetadata(model.metadata());
     } catch (InvalidTensorFileException _) {
       throw new RefusedException(
-          Reason.INVALID_MODEL, "the model is neither safetensors nor a training copy");
+          Reason.INVALID_MODEL, "the model is neither valid safetensors nor a training copy");
     }
     if (!isValid(model.values())) {
       throw new RefusedException(
           Reason.INVALID_MODEL, "the model does not consist of " + dimension + " finite values");
     }
-    if (!model.layout().equals(plan.layout())) {
+    if (!model.layout().equals(plan.layout()) || names.findDifference(plan.names()).isPresent()) {
       throw new RefusedException(LAYOUT_REFUSAL);
     }
     // The server step would misread coordinate 0 of a command's update as a response.

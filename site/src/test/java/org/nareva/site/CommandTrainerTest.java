@@ -374,6 +374,41 @@ class CommandTrainerTest {
     }
   }
 
+  @Test
+  void roundDeletesOnlyTheRunsThatHaveEnded() throws Exception {
+    NodeConfig site =
+        createSite("none", COPY_TRAINED + "; cd; mkdir copy; touch copy/rows; chmod 0 copy");
+    Trainer trainer = SiteNode.createTrainer(site);
+    Path runs = getTrainerDirectory(site);
+    long otherPid = ProcessHandle.current().parent().orElseThrow().pid();
+    Path doctorRun = Files.createDirectory(runs.resolve("run-" + otherPid + "-1"));
+    Files.createDirectory(runs.resolve("run-1234"));
+
+    try (var trial = new RunDirectory(runs)) {
+      trial.createDirectory();
+      var _ = trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited());
+
+      try (var remaining = Files.list(runs)) {
+        assertThat(remaining.filter(Files::isDirectory))
+            .containsExactlyInAnyOrder(doctorRun, trial.getPath());
+      }
+    }
+  }
+
+  @Test
+  void deletedDirectoryIsCreatedAgainAndAnUnusableOneIsNoTrainerFailure() throws Exception {
+    NodeConfig site = createSite("none", COPY_TRAINED);
+    Trainer trainer = SiteNode.createTrainer(site);
+    Files.delete(getTrainerDirectory(site));
+    Path obstacle = Files.createFile(getTrainerDirectory(site));
+
+    assertThatThrownBy(() -> trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited()))
+        .isInstanceOf(TrainerSetupException.class);
+
+    Files.delete(obstacle);
+    assertThat(trainer.computeUpdate(MODEL, 2, TimeBudget.createUnlimited())).hasSize(3);
+  }
+
   private NodeConfig createSite(String sandbox, String script, String... trainerLines)
       throws IOException {
     assumeTrue(

@@ -156,7 +156,11 @@ final class FakeRegion implements Upstream {
   @Override
   public void close() {}
 
-  private void reserveHeader(long round, Signed signed) {
+  void awaitDisconnection() throws InterruptedException {
+    subscriberThread.join();
+  }
+
+  synchronized void reserveHeader(long round, Signed signed) {
     Signed reserved = reservations.get(round);
     if (reserved != null) {
       if (!reserved.equals(signed)) {

@@ -40,7 +40,9 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.site.FakeRegion.Stall;
+import org.nareva.storage.DurableFiles;
 
 @Timeout(60)
 class SiteRoundTest {
@@ -193,6 +195,81 @@ class SiteRoundTest {
     assertThat(Ledger.readContents(site.dataDirectory).notes())
         .extracting(LedgerNote::kind)
         .containsOnly(LedgerNote.Kind.LAYOUT_MISMATCH);
+  }
+
+  @Test
+  void declinesOtherTiedNamesAtNoCost() throws Exception {
+    ByteString.Output output = ByteString.newOutput();
+    Safetensors.writeFloats(
+        output,
+        new FloatTensors(
+            TensorLayout.ofVector("weights", DIMENSION),
+            new float[DIMENSION],
+            Map.of("tied_weights", "{\"head\": \"weights\"}")));
+    ByteString model = output.toByteString();
+
+    region.publishView(site.federation.createView(1, Phase.PHASE_COLLECTING, model), model);
+
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.INVALID_MODEL);
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  void declinesAtNoCostIfTheInputOfTheTrainerCannotBeWritten() throws Exception {
+    site.trainer =
+        (_, _) -> {
+          throw new TrainerSetupException(new IOException("No space left on device"));
+        };
+
+    site.publishView(1, Phase.PHASE_COLLECTING);
+
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  void createsDeletedSubdirectoriesAgain() throws Exception {
+    DurableFiles.deleteRecursively(site.dataDirectory.resolve("models"));
+    DurableFiles.deleteRecursively(site.dataDirectory.resolve("outbox"));
+
+    site.completeRound(1);
+  }
+
+  @Test
+  void keepsNoPayloadAfterItsReceipt() throws Exception {
+    site.completeRound(1);
+    site.stopSite();
+
+    assertThat(site.dataDirectory.resolve("outbox")).isEmptyDirectory();
+  }
+
+  @Test
+  void declinesOnlyWhileThePolicyFileIsStricterThanAtTheStart() throws Exception {
+    String policy = "epsilon = %d\ndelta = 1e-6\nplanned_rounds = 3\nmin_sites = 8";
+    Files.writeString(site.federation.site.getPolicyFile(), policy.formatted(1));
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.POLICY_VIOLATION);
+
+    Files.writeString(site.federation.site.getPolicyFile(), policy.formatted(10));
+    site.completeRound(2);
+  }
+
+  @Test
+  void disconnectsOnceACopyOfTheSiteHasReleased() throws Exception {
+    site.completeRound(1);
+    Header first = SiteHeader.parse(region.reservations.get(1L));
+    Signed second =
+        SiteHeader.sign(
+            site.federation.site.getIdentity(),
+            first.toBuilder().setRound(2).setTotalSpent(2 * first.getCost()).build());
+
+    region.reserveHeader(2, second);
+    site.publishView(2, Phase.PHASE_COLLECTING);
+
+    region.awaitDisconnection();
+    site.stopSite();
+    assertThat(region.reports).noneMatch(ChildReport::hasRefusal);
+    assertThat(site.readLedger().getLast().signedHeader()).isEqualTo(second);
   }
 
   @Test

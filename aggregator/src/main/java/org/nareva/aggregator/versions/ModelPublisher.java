@@ -22,6 +22,7 @@ import org.nareva.model.ModelFile;
 import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.TensorLayout;
+import org.nareva.model.TensorNames;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.OperatorApprovals;
 import org.nareva.protocol.RefusedException;
@@ -194,7 +195,7 @@ public final class ModelPublisher {
     } catch (InvalidTensorFileException e) {
       throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
     }
-    checkLayout(state, request, model.layout());
+    checkLayout(state, request, model);
     return versionWriter.putSupplied(model).setOrigin(Version.Origin.SUPPLIED);
   }
 
@@ -202,7 +203,7 @@ public final class ModelPublisher {
       throws IOException, InterruptedException {
     Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
     FloatTensors weights = Safetensors.readFloats(obtainFile(earlier.getWeights()));
-    checkLayout(state, request, weights.layout());
+    checkLayout(state, request, weights);
     // Repairs this replica's copy, from which the others get theirs if they lack one.
     var _ = obtainFile(earlier.getOptimizerState());
     Version.Builder version = versionWriter.createVersion();
@@ -219,8 +220,9 @@ public final class ModelPublisher {
   }
 
   /** Sites decline a layout that their trainers do not expect, which stops training. */
-  private void checkLayout(GroupState state, PublishRequest request, TensorLayout layout)
+  private void checkLayout(GroupState state, PublishRequest request, FloatTensors model)
       throws IOException, InterruptedException {
+    TensorLayout layout = model.layout();
     if (layout.getValueCount() != getDimension()) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
@@ -230,7 +232,8 @@ public final class ModelPublisher {
     if (request.getAllowNewLayout()) {
       return;
     }
-    Optional<String> difference = layout.findMissing(readLayout(Rounds.getLatestVersion(state)));
+    Optional<String> difference =
+        findLayoutChange(obtainFile(Rounds.getLatestVersion(state).getWeights()), model);
     if (difference.isPresent()) {
       throw new RefusedException(
           Reason.INVALID_MODEL,
@@ -240,8 +243,19 @@ public final class ModelPublisher {
     }
   }
 
-  private TensorLayout readLayout(Version version) throws IOException, InterruptedException {
-    return Safetensors.readLayout(obtainFile(version.getWeights()));
+  private static Optional<String> findLayoutChange(Path previous, FloatTensors model)
+      throws IOException {
+    try {
+      TensorNames previousNames = TensorNames.readFile(previous);
+      TensorNames names = TensorNames.parseMetadata(model.metadata());
+      return model
+          .layout()
+          .findMissing(Safetensors.readLayout(previous))
+          .or(() -> names.findDifference(previousNames))
+          .or(() -> previousNames.findDifference(names));
+    } catch (InvalidTensorFileException e) {
+      throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
+    }
   }
 
   /** Peers rarely store a derived file, and asking a silent one first would take seconds. */

@@ -146,7 +146,10 @@ class PublishModelTest {
               Files.writeString(directory.resolve("text"), "not a model"),
               "header size",
               renamed,
-              "--new-layout")
+              "--new-layout",
+              writeModel(
+                  "weights", DIMENSION, 1, Map.of("tied_weights", "{\"head\": \"weights\"}")),
+              "other tied tensors")
           .forEach(
               (file, message) ->
                   assertThatThrownBy(
@@ -172,12 +175,17 @@ class PublishModelTest {
   }
 
   private Path writeModel(String name, int dimension, float value) throws IOException {
+    return writeModel(name, dimension, value, Map.of());
+  }
+
+  private Path writeModel(String name, int dimension, float value, Map<String, String> metadata)
+      throws IOException {
     float[] values = new float[dimension];
     Arrays.fill(values, value);
     Path file = Files.createTempFile(directory, name, ".safetensors");
     try (OutputStream output = Files.newOutputStream(file)) {
       Safetensors.writeFloats(
-          output, new FloatTensors(TensorLayout.ofVector(name, dimension), values, Map.of()));
+          output, new FloatTensors(TensorLayout.ofVector(name, dimension), values, metadata));
     }
     return file;
   }

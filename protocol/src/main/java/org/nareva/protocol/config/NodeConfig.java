@@ -232,6 +232,11 @@ public final class NodeConfig {
         .getOrDefault(target.id(), requirePresent(target.raftAddress(), target, "Raft port"));
   }
 
+  /** Returns the file that {@link #getPolicy} was read from. It may have changed since. */
+  public Path getPolicyFile() {
+    return file.resolveSibling(POLICY_FILE_NAME);
+  }
+
   public SitePolicy getPolicy() {
     return requirePresent(policy, getSelf(), "policy");
   }

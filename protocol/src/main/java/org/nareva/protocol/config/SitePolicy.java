@@ -45,6 +45,16 @@ public record SitePolicy(
     return rosterUnit == PrivacyUnit.HOSPITAL || rosterUnit == unit;
   }
 
+  /** Returns whether every release under {@code other} also keeps this policy. */
+  public boolean permitsPolicy(SitePolicy other) {
+    return budget.getCap() >= other.budget.getCap()
+        && budget.getAllowance() >= other.budget.getAllowance()
+        && minSites <= other.minSites
+        && acceptsUnit(other.unit)
+        && (trustsTrainerClipping || !other.trustsTrainerClipping)
+        && (trainingDuration == null || trainingDuration.equals(other.trainingDuration));
+  }
+
   /** Returns why this policy declines some or all rounds under {@code settings}. */
   public Optional<String> findConflict(Settings settings) {
     if (!acceptsUnit(settings.unit())) {
@@ -66,7 +76,7 @@ public record SitePolicy(
   }
 
   /** Every limit is required: a deleted line must not fall back to a laxer default. */
-  static SitePolicy load(Path file) {
+  public static SitePolicy load(Path file) {
     return TomlTable.read(
         file,
         table ->

@@ -1,0 +1,8 @@
+# K50: two copies of a site wasted its releases
+
+A model tester ran a copied site directory beside the original. The site paid for 14 rounds and was listed in 9. The copy whose header came second declined, and a decline cancels the site's reserved release.
+
+A process that sees its own signature on a release that it did not make, from a round that opened after its start, now logs that cause and disconnects until its restart. Only the loser sees such a header.
+It does not act on `CONFLICTING_HEADER`, which any region could claim. The first round of the two can still be wasted.
+
+Test: `SiteRoundTest.disconnectsOnceACopyOfTheSiteHasReleased`.

@@ -1,0 +1,14 @@
+package org.nareva.site;
+
+/** Whether a site's own machine can produce a release, apart from its records and its budget. */
+public enum Readiness {
+  READY,
+  /** The trainer failed in a round under the patient unit, and has not passed a trial since. */
+  TRAINER_FAILED,
+  /** The public training duration does not fit the roster's deadline. */
+  DURATION_TOO_LONG,
+  /** The data directory is not writable, or lacks the space for a round's files. */
+  STORAGE_UNAVAILABLE,
+  /** The policy file no longer permits all that the running site's policy does. */
+  POLICY_OUTDATED
+}
