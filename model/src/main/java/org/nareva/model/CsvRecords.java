@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 
 /**
  * Records in a CSV file. Every pass parses the file again, in bounded memory; {@link
@@ -110,11 +109,8 @@ public final class CsvRecords implements RecordSource {
     List<String> extraColumns =
         new ArrayList<>(List.of(Objects.requireNonNull(schema.patientId())));
     EvaluationSettings evaluation = schema.evaluation();
-    if (evaluation != null) {
-      extraColumns.addAll(evaluation.subgroups().keySet());
-    }
-    ToIntFunction<List<String>> groupMatcher =
-        evaluation == null ? _ -> 0 : evaluation.createGroupMatcher();
+    extraColumns.addAll(schema.listSubgroups().keySet());
+    var groupMatcher = new SubgroupMatcher(schema);
     return visitRows(
         CsvTable.Mode.BY_PATIENT,
         extraColumns,
@@ -123,7 +119,7 @@ public final class CsvRecords implements RecordSource {
           if (evaluation != null && evaluation.isHeldOut(id)) {
             row.record()
                 .setEvaluationGroups(
-                    groupMatcher.applyAsInt(row.extraCells().subList(1, extraColumns.size())));
+                    groupMatcher.findGroups(row.extraCells().subList(1, extraColumns.size())));
           }
           rows.accept(row.record(), id);
         },

@@ -70,21 +70,26 @@ final class EvaluationQuery {
         <= MAX_MARGIN * minorityCount;
   }
 
-  /** This query's total {@code sums} and its deviation {@code noise} are in clip norms. */
-  PrivateEvaluation estimateQuality(double[] sums, double noise) {
+  /**
+   * This query's total {@code sums} and its deviation {@code noise} are in clip norms.
+   *
+   * @param isMechanism3 reproduces a stored version, whose AUC margin covers only calibration
+   *     slopes from 0 to 2
+   */
+  PrivateEvaluation estimateQuality(double[] sums, double noise, boolean isMechanism3) {
     List<PrivateEvaluation.Group> groups = new ArrayList<>();
     for (String name : groupNames) {
       int start = groups.size() * GROUP_LENGTH;
       double[] counts =
           Arrays.stream(sums, start, start + GROUP_LENGTH).map(sum -> clipNorm * sum).toArray();
-      groups.add(estimateGroup(name, counts, clipNorm * clipNorm * noise * noise));
+      groups.add(estimateGroup(name, counts, clipNorm * clipNorm * noise * noise, isMechanism3));
     }
     return new PrivateEvaluation(0, groups);
   }
 
   /** {@code variance} is that of the noise in each of {@code counts}. */
   private static PrivateEvaluation.Group estimateGroup(
-      String name, double[] counts, double variance) {
+      String name, double[] counts, double variance, boolean isMechanism3) {
     double negativeCount = sumBins(counts, 0);
     double positiveCount = sumBins(counts, BIN_COUNT);
     double count = negativeCount + positiveCount;
@@ -104,7 +109,7 @@ final class EvaluationQuery {
     return new PrivateEvaluation.Group(
         name,
         Math.max(0, Math.round(count)),
-        estimateAuc(counts, negativeCount, positiveCount, variance),
+        estimateAuc(counts, negativeCount, positiveCount, variance, isMechanism3),
         estimateMean(counts[SQUARED_ERROR_SUM], count, variance),
         estimateMean(counts[PREDICTION_SUM], count, variance),
         estimateRate(positiveCount, negativeCount, BIN_COUNT * variance),
@@ -113,10 +118,15 @@ final class EvaluationQuery {
 
   /**
    * Two records in one bin of width w are ordered correctly with probability 1/2 + w/12 at a
-   * calibration slope of 1. The margin grows by that correction, which covers slopes from 0 to 2.
+   * calibration slope of 1. The margin grows by that correction, which covers slopes from 0 to 2,
+   * or by as much as the steepest slope that the counts allow.
    */
   private static @Nullable Estimate estimateAuc(
-      double[] counts, double negativeCount, double positiveCount, double variance) {
+      double[] counts,
+      double negativeCount,
+      double positiveCount,
+      double variance,
+      boolean isMechanism3) {
     // The probability that a pair is ordered correctly, given its negative or its positive's bin.
     double[] conditionalAucs = new double[2 * BIN_COUNT];
     double negativesBelow = 0;
@@ -144,10 +154,57 @@ final class EvaluationQuery {
           (conditionalAucs[cell] - auc) / (cell < BIN_COUNT ? negativeCount : positiveCount);
       aucVariance += derivative * derivative * (variance + Math.max(0, counts[cell]));
     }
+    double maxBias = Math.abs(correction);
+    if (!isMechanism3) {
+      for (int sign : new int[] {1, -1}) {
+        double excess =
+            boundOrderedTies(counts, boundSlope(counts, variance, sign))
+                / (negativeCount * positiveCount);
+        maxBias = Math.max(maxBias, excess - sign * correction);
+      }
+    }
     return isMeasurable(Math.min(negativeCount, positiveCount), BIN_COUNT * variance)
-        ? createEstimate(
-            auc + correction, aucVariance, Math.abs(correction) + Math.abs(unboundedTies) / 2)
+        ? createEstimate(auc + correction, aucVariance, maxBias + Math.abs(unboundedTies) / 2)
         : null;
+  }
+
+  /**
+   * Bounds by how many the correctly ordered pairs within the bounded bins exceed half. They are
+   * most if every score is at a bound of its bin.
+   */
+  private static double boundOrderedTies(double[] counts, double maxSlope) {
+    double pairCount = 0;
+    for (int bin = 1; bin < BIN_COUNT - 1; bin++) {
+      double logOddsRange = maxSlope * (BIN_BOUNDS[bin] - BIN_BOUNDS[bin - 1]);
+      pairCount += counts[bin] * counts[BIN_COUNT + bin] * StrictMath.tanh(logOddsRange / 4) / 2;
+    }
+    return pairCount;
+  }
+
+  /**
+   * Returns an upper confidence limit, at least 0, of {@code sign} times the calibration slope. It
+   * is infinite unless two bins with a gap between them have measurable odds.
+   */
+  private static double boundSlope(double[] counts, double variance, int sign) {
+    double limit = Double.POSITIVE_INFINITY;
+    for (int lower = 0; lower < BIN_COUNT; lower++) {
+      for (int upper = lower + 2; upper < BIN_COUNT; upper++) {
+        double[] cells = {
+          counts[BIN_COUNT + upper], counts[lower], counts[BIN_COUNT + lower], counts[upper]
+        };
+        if (Arrays.stream(cells).allMatch(count -> isMeasurable(count, variance))) {
+          double logVariance = 0;
+          for (double count : cells) {
+            logVariance += (count + variance) / (count * count);
+          }
+          double maxLogOddsRatio =
+              sign * StrictMath.log(cells[0] * cells[1] / (cells[2] * cells[3]))
+                  + Evaluation.NORMAL_QUANTILE * Math.sqrt(logVariance);
+          limit = Math.min(limit, maxLogOddsRatio / (BIN_BOUNDS[upper - 1] - BIN_BOUNDS[lower]));
+        }
+      }
+    }
+    return Math.max(0, limit);
   }
 
   private static @Nullable Estimate estimateRate(

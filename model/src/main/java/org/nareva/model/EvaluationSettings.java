@@ -3,13 +3,10 @@ package org.nareva.model;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /**
  * The table {@code records.evaluation}: which patients evaluate the model instead of training it.
@@ -47,36 +44,5 @@ public record EvaluationSettings(
     subgroups.forEach(
         (column, values) -> values.forEach(value -> names.add(column + " = " + value)));
     return names;
-  }
-
-  /**
-   * Returns a function from a held-out row's cells, in the order of {@code subgroups}, to its
-   * groups.
-   */
-  ToIntFunction<List<String>> createGroupMatcher() {
-    List<Map<String, Integer>> bitsByValue = new ArrayList<>();
-    int bit = 1;
-    for (List<String> values : subgroups.values()) {
-      bitsByValue.add(new HashMap<>());
-      for (String value : values) {
-        bit <<= 1;
-        bitsByValue.getLast().merge(normalizeValue(value), bit, Integer::sum);
-      }
-    }
-    return cells ->
-        1
-            + IntStream.range(0, cells.size())
-                .map(
-                    column ->
-                        bitsByValue.get(column).getOrDefault(normalizeValue(cells.get(column)), 0))
-                .sum();
-  }
-
-  private static String normalizeValue(String cell) {
-    try {
-      return CellEncoding.create(3, /* system= */ null).normalizeCategory(cell);
-    } catch (InvalidCellException e) {
-      throw new AssertionError("only a code system rejects a category", e);
-    }
   }
 }

@@ -67,6 +67,7 @@ public final class NesterovOptimizer {
    * statistics round can also follow a first version of the {@link ServerOptimizer}.
    *
    * @param schema null for synthetic records
+   * @param isMechanism3 reproduces a stored version, which differs in its evaluation and schedule
    */
   public static Checkpoint applyStep(
       FloatTensors previous,
@@ -74,21 +75,31 @@ public final class NesterovOptimizer {
       Calibration calibration,
       int siteCount,
       long remainingRounds,
-      @Nullable RecordSchema schema)
+      @Nullable RecordSchema schema,
+      boolean isMechanism3)
       throws InvalidTensorFileException {
     int dimension = calibration.dimension();
     var query = new StatisticsQuery(dimension, schema);
     NesterovState state = NesterovState.readFrom(previous, dimension, query.getLength());
     var optimizer = new NesterovOptimizer(state, aggregate, calibration, siteCount);
     if (calibration.query() == Query.PATIENT_STATISTICS) {
+      boolean isTrained = !optimizer.isUntrained();
       // After a republished version the sites may have scored the iterate, and version 0 is
       // replaced.
-      if (!NesterovState.hasTrainingCopy(previous) && !optimizer.isUntrained()) {
+      if (!NesterovState.hasTrainingCopy(previous) && isTrained) {
         query
             .findEvaluation()
-            .ifPresent(evaluation -> optimizer.evaluateWeights(evaluation, query.getLength()));
+            .ifPresent(
+                evaluation ->
+                    optimizer.evaluateWeights(evaluation, query.getLength(), isMechanism3));
       }
-      return state.createCheckpoint(optimizer.addStatistics(query));
+      FeatureStatistics statistics = optimizer.addStatistics(query);
+      state.isStatisticsDue =
+          !isMechanism3
+              && isTrained
+              && remainingRounds == 1
+              && optimizer.canEvaluate(query, statistics);
+      return state.createCheckpoint(statistics);
     }
     FeatureStatistics statistics = FeatureStatistics.readFrom(previous, dimension);
     optimizer.applyGradient(statistics);
@@ -97,27 +108,32 @@ public final class NesterovOptimizer {
           new PrivateEvaluation(
               state.evaluation.gradientRoundsSince() + 1, state.evaluation.groups());
     }
-    boolean evaluatesLastModel =
-        remainingRounds == 1
-            && query
-                .findEvaluation()
-                .filter(
-                    evaluation -> evaluation.isInformative(statistics, siteCount, optimizer.noise))
-                .isPresent();
-    state.isStatisticsDue = evaluatesLastModel || state.stepCount % GRADIENT_ROUND_COUNT == 0;
+    boolean evaluatesLastModel = optimizer.canEvaluate(query, statistics);
+    // The last round replaces a periodic one just before it, which would score the same weights.
+    boolean isPostponed = !isMechanism3 && evaluatesLastModel && remainingRounds == 2;
+    state.isStatisticsDue =
+        (evaluatesLastModel && remainingRounds == 1)
+            || (state.stepCount % GRADIENT_ROUND_COUNT == 0 && !isPostponed);
     return state.createCheckpoint(statistics);
+  }
+
+  private boolean canEvaluate(StatisticsQuery query, FeatureStatistics statistics) {
+    return query
+        .findEvaluation()
+        .filter(evaluation -> evaluation.isInformative(statistics, siteCount, noise))
+        .isPresent();
   }
 
   private boolean isUntrained() {
     return IntStream.range(0, state.dimension).allMatch(index -> state.values[index] == 0);
   }
 
-  private void evaluateWeights(EvaluationQuery query, int firstIndex) {
+  private void evaluateWeights(EvaluationQuery query, int firstIndex, boolean isMechanism3) {
     double[] sums =
         Arrays.stream(aggregate, firstIndex, firstIndex + query.getLength())
             .mapToDouble(value -> unit * value)
             .toArray();
-    state.evaluation = query.estimateQuality(sums, noise);
+    state.evaluation = query.estimateQuality(sums, noise, isMechanism3);
   }
 
   private FeatureStatistics addStatistics(StatisticsQuery query) {

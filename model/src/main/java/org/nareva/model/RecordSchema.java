@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param categorical columns with one category in a cell
  * @param numeric columns with a number in a cell
  * @param codeLists columns with any number of codes in a cell
- * @param codeSystems by column, for any of {@code categorical} and {@code codeLists}
+ * @param codeSystems by column, for any of {@code categorical}, {@code codeLists} and the subgroups
  * @param patientId the column that identifies a patient, which only training under the patient unit
  *     reads
  * @param encoding the version of the rules that map cells to features, which weights depend on
@@ -96,10 +96,13 @@ public record RecordSchema(
     }
     Set<String> undeclared = normalizeNames(categorical);
     undeclared.addAll(normalizeNames(codeLists));
+    if (evaluation != null) {
+      undeclared.addAll(normalizeNames(List.copyOf(evaluation.subgroups().keySet())));
+    }
     for (String column : codeSystems.keySet()) {
       if (!undeclared.remove(CellText.normalizeColumnName(column))) {
         throw new IllegalArgumentException(
-            "code_systems column \"%s\" is repeated, or is in neither categorical nor code_lists"
+            "code_systems column \"%s\" is repeated, or is in neither categorical nor code_lists nor evaluation.subgroups"
                 .formatted(column));
       }
     }
@@ -166,6 +169,10 @@ public record RecordSchema(
    */
   boolean hasEncoding4Rules() {
     return encoding >= 4;
+  }
+
+  Map<String, List<String>> listSubgroups() {
+    return evaluation == null ? Map.of() : evaluation.subgroups();
   }
 
   List<String> listFeatureColumns() {

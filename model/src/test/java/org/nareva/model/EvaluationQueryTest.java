@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.model.PrivateEvaluation.Estimate;
 import org.nareva.privacy.Calibration;
@@ -47,7 +48,7 @@ class EvaluationQueryTest {
     double[] expected = {0.7602, population.brierScore(), 0.2, 0.2};
     int[] coverageCounts = new int[expected.length];
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {
-      PrivateEvaluation.Group group = evaluateSample(random, noise);
+      PrivateEvaluation.Group group = evaluateSample(random, noise, 1);
       Estimate[] estimates = {
         group.auc(), group.brierScore(), group.meanPrediction(), group.observedRate()
       };
@@ -61,12 +62,58 @@ class EvaluationQueryTest {
     assertThat(coverageCounts[0]).isLessThan(TRIAL_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {-10, -1, 0.3, 2, 4, 10, 100})
+  void aucIntervalCoversAtAnyCalibrationSlope(double slope) throws IOException {
+    var random = new Random(1);
+    double expected = slope > 0 ? 0.7602 : 1 - 0.7602;
+    int missCount = 0;
+    for (int trial = 0; trial < 100; trial++) {
+      Estimate auc = evaluateSample(random, 0.3, slope).auc();
+      assertThat(auc != null || Math.abs(slope) > 2).isTrue();
+      missCount += auc != null && Math.abs(auc.value() - expected) > auc.margin() ? 1 : 0;
+    }
+
+    assertThat(missCount).isLessThanOrEqualTo(5);
+  }
+
+  /** Each digit of {@code expected} has the bits of a cell's subgroups. */
+  @ParameterizedTest
+  @CsvSource({
+    "text, F M N, F m N no, 1240",
+    "'', F M N, F m N no, 1244",
+    "'', F M, f N 0, 100",
+    "'', T F, true 0 t, 121",
+    "'', yes no 470, Y f 470.0, 124",
+    "'', 250 250.0, 250 250.0 250.00, 120",
+    "icd10, E11.9, E119 E11.9 E11, 110",
+    "ndc, 0002-8215-01, 00002821501 0002821501, 10"
+  })
+  void subgroupHasOnlyItsOwnValue(
+      String system, String values, String cells, String expected, @TempDir Path directory)
+      throws IOException {
+    var settings = new EvaluationSettings(0.5, Map.of("x", List.of(values.split(" ", -1))));
+    Map<String, CodeSystem> systems =
+        system.isEmpty() ? Map.of() : Map.of("x", CodeSystem.parseName(system));
+    var schema =
+        RecordSchema.fromJson(
+            "y", null, null, List.of("a"), null, null, systems, 3, "id", settings);
+    int id = IntStream.range(0, 20).filter(i -> settings.isHeldOut("" + i)).min().orElseThrow();
+    String text = "id,y,a,x" + (" " + cells).replace(" ", "\n" + id + ",1,b,");
+    var groups = new StringBuilder();
+
+    new CsvRecords(Files.writeString(directory.resolve("a.csv"), text), schema, DIMENSION)
+        .readPatientRows((record, _) -> groups.append(record.getEvaluationGroups() >> 1));
+
+    assertThat(groups).hasToString(expected);
+  }
+
   @Test
   void tooMuchNoiseGivesNoEstimateAndIsPredicted() throws IOException {
     var statistics = new FeatureStatistics(625, 1, 0.2f, 1, new int[0], new float[0], new float[0]);
     var query = new EvaluationQuery(SETTINGS);
 
-    assertThat(evaluateSample(new Random(1), 20).auc()).isNull();
+    assertThat(evaluateSample(new Random(1), 20, 1).auc()).isNull();
     assertThat(query.isInformative(statistics, 8, 20)).isFalse();
     assertThat(query.isInformative(statistics, 8, 3)).isTrue();
   }
@@ -112,7 +159,8 @@ class EvaluationQueryTest {
     return random.nextGaussian() + (positive ? 0.5 : -0.5) - Math.log(4);
   }
 
-  private static PrivateEvaluation.Group evaluateSample(Random random, double noise)
+  /** The scores have the calibration slope {@code slope}. */
+  private static PrivateEvaluation.Group evaluateSample(Random random, double noise, double slope)
       throws IOException {
     var query = new EvaluationQuery(SETTINGS);
     var sum =
@@ -121,7 +169,8 @@ class EvaluationQueryTest {
     record.setEvaluationGroups(1);
     for (int patient = 0; patient < 5000; patient++) {
       record.setPositive(random.nextInt(5) == 0);
-      query.addRecord(record, drawLogit(random, record.isPositive()), sum, 0);
+      double centeredLogit = drawLogit(random, record.isPositive()) + Math.log(4);
+      query.addRecord(record, centeredLogit / slope - Math.log(4), sum, 0);
       sum.commitPatient();
     }
     double[] total = new double[query.getLength()];
@@ -131,6 +180,6 @@ class EvaluationQueryTest {
             (index, value) ->
                 total[index] =
                     (double) value / CALIBRATION.getGrid() + noise * random.nextGaussian());
-    return query.estimateQuality(total, noise).groups().getFirst();
+    return query.estimateQuality(total, noise, /* isMechanism3= */ false).groups().getFirst();
   }
 }

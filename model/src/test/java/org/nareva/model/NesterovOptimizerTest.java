@@ -11,6 +11,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,67 @@ class NesterovOptimizerTest {
     assertThat(refusalCount).isGreaterThan(copy.length);
   }
 
+  @Test
+  void finalModelIsEvaluatedUnderEveryPlanAndApproval() throws IOException {
+    for (int roundCount = 3; roundCount <= 24; roundCount++) {
+      for (int approvalRound = 0; approvalRound < roundCount; approvalRound++) {
+        Checkpoint last = runPlan(roundCount, approvalRound, /* isMechanism3= */ false);
+
+        assertThat(PrivateEvaluation.find(last.weights().metadata()))
+            .as("%d rounds, approval after round %d", roundCount, approvalRound)
+            .hasValueSatisfying(result -> assertThat(result.gradientRoundsSince()).isZero());
+      }
+    }
+  }
+
+  /** The hash is from release 0.3.0. */
+  @Test
+  void mechanism3KeepsItsEvaluationAndSchedule() throws Exception {
+    var digest = MessageDigest.getInstance("SHA-256");
+    Safetensors.writeFloats(
+        new DigestOutputStream(OutputStream.nullOutputStream(), digest),
+        runPlan(12, 0, /* isMechanism3= */ true).optimizerState());
+
+    assertThat(HexFormat.of().formatHex(digest.digest()))
+        .isEqualTo("d533fbffbd46fe74a881454565db2648c595c725f2155b8ea56b09994c35b65c");
+  }
+
+  /** An approval's version has no training copy, so a statistics round follows it. */
+  private static Checkpoint runPlan(int roundCount, int approvalRound, boolean isMechanism3)
+      throws IOException {
+    int dimension = 100;
+    RecordSchema schema =
+        RecordSchema.fromJson(
+            "y",
+            null,
+            null,
+            List.of("a"),
+            null,
+            null,
+            null,
+            3,
+            "id",
+            new EvaluationSettings(0.5, Map.of()));
+    Checkpoint checkpoint = ServerOptimizer.createInitial(dimension);
+    for (int round = 1; round <= roundCount; round++) {
+      boolean trains =
+          round > 1 && round != approvalRound + 1 && TrainingCopy.encode(checkpoint).isPresent();
+      int[] aggregate = new int[Release.getLength(dimension)];
+      Arrays.fill(aggregate, trains ? 10 : 100_000_000);
+      Query query = trains ? Query.PATIENT_GRADIENT : Query.PATIENT_STATISTICS;
+      checkpoint =
+          NesterovOptimizer.applyStep(
+              checkpoint.optimizerState(),
+              aggregate,
+              Calibration.compute(query, dimension, SITE_COUNT, SITE_COUNT, 1L << 33),
+              SITE_COUNT,
+              roundCount - round,
+              schema,
+              isMechanism3);
+    }
+    return checkpoint;
+  }
+
   private FloatTensors readCopy(byte[] copy, int dimension) throws IOException {
     return TrainingCopy.read(Files.write(directory.resolve("copy"), copy), dimension);
   }
@@ -97,7 +159,13 @@ class NesterovOptimizerTest {
           Calibration.compute(query, dimension, SITE_COUNT, SITE_COUNT, 1L << 33);
       checkpoint =
           NesterovOptimizer.applyStep(
-              checkpoint.optimizerState(), aggregate, calibration, SITE_COUNT, 9, schema);
+              checkpoint.optimizerState(),
+              aggregate,
+              calibration,
+              SITE_COUNT,
+              9,
+              schema,
+              /* isMechanism3= */ false);
     }
     return checkpoint;
   }

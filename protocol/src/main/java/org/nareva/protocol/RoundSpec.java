@@ -37,7 +37,10 @@ import org.nareva.protocol.v1.Version;
  */
 public final class RoundSpec {
   /** The only mechanism that sites release under. */
-  public static final int CURRENT_MECHANISM = 3;
+  public static final int CURRENT_MECHANISM = 4;
+
+  /** Its evaluation has a narrower AUC interval, and can omit the final model. */
+  static final int FORMAT_3_MECHANISM = 3;
 
   /** Its versions can have the risk_calibration "expected". */
   static final int FORMAT_2_MECHANISM = 2;
@@ -134,7 +137,7 @@ public final class RoundSpec {
         actual.getRosterVersion(),
         roster.getVersion());
     require(
-        List.of(FORMAT_1_MECHANISM, FORMAT_2_MECHANISM, CURRENT_MECHANISM)
+        List.of(FORMAT_1_MECHANISM, FORMAT_2_MECHANISM, FORMAT_3_MECHANISM, CURRENT_MECHANISM)
             .contains(actual.getMechanism()),
         Reason.INVALID_SPEC,
         "the spec has the unknown mechanism %d",

@@ -123,7 +123,8 @@ public final class ServerStep {
           calibration,
           siteCount,
           turnout.remainingRounds(),
-          settings.records());
+          settings.records(),
+          mechanism == RoundSpec.FORMAT_3_MECHANISM);
     }
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
