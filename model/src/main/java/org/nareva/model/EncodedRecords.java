@@ -2,10 +2,12 @@ package org.nareva.model;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -19,6 +21,15 @@ import java.util.function.Consumer;
 public final class EncodedRecords implements RecordSource, Closeable {
   /** Bounds the heap of encoding and training. */
   public static final int MAX_FEATURE_COUNT = 1_000_000;
+
+  /** Parsing a file can take a quarter of this many bytes of heap, mostly for cached cells. */
+  private static final long HEAP_SIZE_PER_PARSER = 128 << 20;
+
+  /** Admits as many of a process's sites at once as the heap allows. */
+  private static final Semaphore PARSER_PERMITS =
+      new Semaphore(
+          Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_SIZE_PER_PARSER, 1, Integer.MAX_VALUE),
+          /* fair= */ true);
 
   private static final int RECORDS_PER_BLOCK = 128;
   private static final int POSITIVE_FLAG = 1;
@@ -73,6 +84,21 @@ public final class EncodedRecords implements RecordSource, Closeable {
    * affect the others. The summary then has the other problems.
    */
   public static EncodedRecords encodeFile(
+      CsvRecords source, Path scratchDirectory, boolean groupedByPatient) throws IOException {
+    try {
+      PARSER_PERMITS.acquire();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted before parsing " + source.getFile());
+    }
+    try {
+      return parseFile(source, scratchDirectory, groupedByPatient);
+    } finally {
+      PARSER_PERMITS.release();
+    }
+  }
+
+  private static EncodedRecords parseFile(
       CsvRecords source, Path scratchDirectory, boolean groupedByPatient) throws IOException {
     var scratchFile = new ScratchFile(scratchDirectory);
     try {

@@ -6,59 +6,78 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PatientGrouperTest {
   @TempDir Path directory;
 
-  /** Groups records.csv of the working directory, and prints the record and patient counts. */
+  /** Each of arguments[0] sites groups records.csv, and prints its record and patient counts. */
   static final class GroupingProgram {
     private GroupingProgram() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws Exception {
+      Callable<String> site = GroupingProgram::countRecords;
+      try (var executor = Executors.newCachedThreadPool()) {
+        for (Future<String> result :
+            executor.invokeAll(Collections.nCopies(Integer.parseInt(arguments[0]), site))) {
+          System.out.println(result.get());
+        }
+      }
+    }
+
+    private static String countRecords() throws IOException {
       RecordSchema schema =
-          RecordSchema.fromJson("y", null, null, List.of("x"), null, null, null, 3, "id", null);
+          RecordSchema.fromJson("y", null, null, null, List.of("x"), null, null, 3, "id", null);
+      var source = new CsvRecords(Path.of("records.csv"), schema, 100);
       var positions = new LongSummaryStatistics();
-      PatientGrouper.groupRecords(
-          new CsvRecords(Path.of("records.csv"), schema, 100),
-          Path.of("."),
-          record -> positions.accept(record.getPosition()));
-      System.out.println(positions.getCount() + " of " + (positions.getMax() + 1));
+      try (var records =
+          EncodedRecords.encodeFile(source, Path.of("."), /* groupedByPatient= */ true)) {
+        records.forEach(record -> positions.accept(record.getPosition()));
+      }
+      return positions.getCount() + " of " + (positions.getMax() + 1);
     }
   }
 
-  @Test
-  void groupsAHospitalsPatientsInASmallHeap() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1, 400000, 1, 24", "6, 70000, 70000, 64"})
+  void groupsAHospitalsPatientsInASmallHeap(
+      int siteCount, int patientCount, int valueCount, int heapMebibytes) throws Exception {
+    int rowCount = patientCount + 1000;
     Files.writeString(
         directory.resolve("records.csv"),
-        IntStream.range(0, 500_000)
-            .mapToObj(row -> row % 400_000 + ",a,1")
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> (row % patientCount) + "," + (row % valueCount) + ",1")
             .collect(Collectors.joining("\n", "id,x,y\n", "")));
     Path output = directory.resolve("output");
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx24m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:+UseSerialGC",
                 "-cp",
                 System.getProperty("java.class.path"),
-                GroupingProgram.class.getName())
+                GroupingProgram.class.getName(),
+                Integer.toString(siteCount))
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(output.toFile())
             .start();
 
     assertThat(process.waitFor()).as(Files.readString(output)).isZero();
-    assertThat(Files.readAllLines(output)).contains("500000 of 400000");
+    assertThat(Files.readAllLines(output)).contains(rowCount + " of " + patientCount);
   }
 
   /** A run has 3 rows or fewer, so 1,000 rows need three levels of merging. */
