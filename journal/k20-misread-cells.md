@@ -15,6 +15,8 @@ The last row has no fix in one cell: `470.0` from pandas must equal `470`, and t
 any pandas export of an integer column with a missing value. A column with one spelling merges nothing. Under the patient unit the rejection is a local alert, since no row may decide whether a site takes part.
 Two hospitals that each have only one of the two values are not detected; `code_systems` prevents that.
 
-The cost: under encodings 1 and 2, a number with one thousands separator and no fraction no longer gets a score.
+A new federation takes the encoding of its `model.initial`, so that a federation file of 0.3.0 still works. `predict` validates the file before it prints, because a rejected file's scores may be wrong.
+
+The cost: `predict` parses its file twice. Under encodings 1 and 2, a number with one thousands separator and no fraction no longer gets a score.
 
 `CellEncodingTest` shows these in `comparesCells`, `numberThatNormalizationWouldChangeIsInvalid`, `namesValuesThatAreMergedOrSplit` and `labelMatchesOnlyItsOwnList`, and `CsvRecordsTest` in `earlierEncodingInfersNoThousandsSeparator`.

@@ -39,27 +39,29 @@ final class PredictCommand extends ScoringCommand {
       throw new IllegalArgumentException(
           "--explain must be 0 to %d, not %d".formatted(MAX_FEATURE_COUNT, featureCount));
     }
+    CsvRecords records = CsvRecords.createUnlabelled(csvFile, schema, weights.length);
+    // The last row can reject the file, and so show that earlier scores would be wrong.
+    records.forEach(_ -> {});
     var output = new CsvOutput(out);
     var explainer = new ScoreExplainer(model);
     try {
       CsvSummary summary =
-          CsvRecords.createUnlabelled(csvFile, schema, weights.length)
-              .readRows(
-                  idColumns,
-                  row -> {
-                    explainer.countCodes(row);
-                    writeRow(
-                        output,
-                        row.record().getPosition(),
-                        Float.toString((float) row.record().computeProbability(weights)),
-                        row.extraCells(),
-                        featureCount == 0 ? List.of() : explainer.listContributions(row));
-                  },
-                  (row, ids) -> {
-                    if (row.kind() != SkippedRow.Kind.ANNOTATION) {
-                      writeRow(output, row.line(), "", ids, List.of());
-                    }
-                  });
+          records.readRows(
+              idColumns,
+              row -> {
+                explainer.countCodes(row);
+                writeRow(
+                    output,
+                    row.record().getPosition(),
+                    Float.toString((float) row.record().computeProbability(weights)),
+                    row.extraCells(),
+                    featureCount == 0 ? List.of() : explainer.listContributions(row));
+              },
+              (row, ids) -> {
+                if (row.kind() != SkippedRow.Kind.ANNOTATION) {
+                  writeRow(output, row.line(), "", ids, List.of());
+                }
+              });
       explainer
           .describeUnseenCodes()
           .map(Output::toSingleLine)

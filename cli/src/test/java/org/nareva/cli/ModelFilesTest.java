@@ -127,6 +127,26 @@ class ModelFilesTest {
   }
 
   @Test
+  void initialModelSuppliesTheDefaultEncoding(@TempDir Path parent) throws IOException {
+    Path earlier = parent.resolve("earlier");
+    Path model = parent.resolve("model");
+    runInit(FEDERATION + "encoding = 3", earlier);
+    runCommand("model", "declare", earlier, undescribed, "--encoding=3", "--public", "-o", model);
+
+    assertThat(runInit(addInitialModel(FEDERATION, model), parent.resolve("new")).status())
+        .isZero();
+  }
+
+  @Test
+  void rejectedFileGetsNoScore(@TempDir Path parent) throws IOException {
+    Path file =
+        Files.writeString(
+            parent.resolve("a.csv"), "ward,diagnosis,stay\n250,A,1\n250.0,A,1\n250.01,A,1");
+
+    assertRefused(runCommand("model", "predict", tuned, file), "export one spelling");
+  }
+
+  @Test
   void initialModelMustNotBeFinetuned() throws IOException {
     Path output = directory.resolve("initial");
 

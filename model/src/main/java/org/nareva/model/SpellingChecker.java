@@ -20,9 +20,9 @@ final class SpellingChecker {
   private static final String MISSING_CODE_WARNING =
       "under this federation's records.encoding, NA in a list is a code; omit missing codes";
   private static final String MERGE_MESSAGE =
-      "the column has two spellings such as %s, which are one feature; if they are different"
-          + " values, the federation must declare the column in records.code_systems, and"
-          + " otherwise export one spelling";
+      "the column has two spellings such as %s, which are one feature of this model; export one"
+          + " spelling to accept that, or keep them apart with records.code_systems in a new"
+          + " federation";
 
   /** A kind of spellings that are one value in some columns, and several in others. */
   private static final class Ambiguity {

@@ -51,7 +51,7 @@ class PatientRowsTest {
       new JsonMapper()
           .readValue(Path.of("../clients/python/tests/patient-cases.json"), Cases.class);
   private static final RecordSchema SCHEMA =
-      RecordSchema.fromJson("label", null, null, List.of("code"), null, null, null, 3, "mrn", null);
+      RecordSchema.fromJson("label", null, null, List.of("code"), null, null, null, 4, "mrn", null);
 
   /** Each comma stands for the separator. */
   private static final List<String> CELL_FRAGMENTS =
@@ -91,6 +91,21 @@ class PatientRowsTest {
             .as(spelling)
             .isEqualTo(entry.getKey());
       }
+    }
+  }
+
+  @Test
+  void errorFromSeveralRowsOnlyRaisesAnAlert() throws IOException {
+    String text = "mrn,code,label\n1,250,1\nx7,250.0,1\n2,250.01,0\n3,250,0";
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+
+    assertThat(describeOtherPatients(bytes))
+        .hasSize(3)
+        .isEqualTo(describeOtherPatients(encodeText(text.replace("x7,250.0,1", ""), 0)));
+    try (var records =
+        EncodedRecords.encodeFile(writeFile(bytes), directory, /* groupedByPatient= */ true)) {
+      assertThat(records.getSummary().getRecordCount()).isEqualTo(4);
+      assertThat(records.getSummary().findProblem().orElseThrow()).contains("code_systems");
     }
   }
 

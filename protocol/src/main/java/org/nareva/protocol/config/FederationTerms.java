@@ -1,6 +1,7 @@
 package org.nareva.protocol.config;
 
 import org.jspecify.annotations.Nullable;
+import org.nareva.model.FloatTensors;
 import org.nareva.model.InvalidTensorFileException;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelFile;
@@ -38,23 +39,31 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
     Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
     Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
     String name = root.get("name").asString();
-    RecordSchema records = readRecords(root, previous);
-    if (previous == null && model.initial() != null) {
-      try {
-        ModelDescription.requirePublishable(model.initial().tensors(), records);
-      } catch (InvalidTensorFileException e) {
-        throw new ConfigException("model.initial: " + e.getMessage(), e);
+    FloatTensors initial =
+        previous == null && model.initial() != null ? model.initial().tensors() : null;
+    RecordSchema records;
+    try {
+      records = readRecords(root, previous == null ? findRecords(initial) : previous.records());
+      if (initial != null) {
+        ModelDescription.requirePublishable(initial, records);
       }
+    } catch (InvalidTensorFileException e) {
+      throw new ConfigException("model.initial: " + e.getMessage(), e);
     }
     return new FederationTerms(name, readSettings(root, privacy, model, records), model.initial());
   }
 
-  /** A running federation keeps its encoding, because its weights depend on it. */
-  private static @Nullable RecordSchema readRecords(TomlTable root, @Nullable Settings previous) {
-    int encoding =
-        previous == null || previous.records() == null
-            ? RecordSchema.LATEST_ENCODING
-            : previous.records().encoding();
+  private static @Nullable RecordSchema findRecords(@Nullable FloatTensors model)
+      throws InvalidTensorFileException {
+    return model == null
+        ? null
+        : ModelDescription.find(model).map(ModelDescription::records).orElse(null);
+  }
+
+  /** The default encoding is that of the running federation's or the initial model's weights. */
+  private static @Nullable RecordSchema readRecords(
+      TomlTable root, @Nullable RecordSchema trained) {
+    int encoding = trained == null ? RecordSchema.LATEST_ENCODING : trained.encoding();
     return root.find("records")
         .map(value -> value.withDefault("encoding", encoding).bind(RecordSchema.class))
         .orElse(null);
