@@ -67,6 +67,9 @@ class _Scanner:
 
     def read_row(self, offset: int, multiline_cell_count: int) -> _Row | None:
         """Return None for a syntax error, or a line break after multiline_cell_count cells."""
+        line = self.text[offset : self.find_next_line(offset)].rstrip("\r\n")
+        if '"' not in line:
+            return _Row(line.split(self.separator), offset + len(line), has_quoted_cell=False)
         cells: list[str] = []
         has_quoted_cell = False
         limit = len(self.text)
@@ -151,10 +154,9 @@ class _Table:
         return row.cells, row.end
 
     def _resembles_separate_rows(self, text: str) -> bool:
-        lines = _LINE_BREAK.split(text)
-        if len(lines) == 1 or self.header.has_quoted_cell:
+        if self.header.has_quoted_cell or not ("\n" in text or "\r" in text):
             return False
-        counts = [line.count(self._scanner.separator) + 1 for line in lines]
+        counts = [line.count(self._scanner.separator) + 1 for line in _LINE_BREAK.split(text)]
         return (
             min(counts[0], counts[-1]) >= self._cell_counts.start
             or sum(count in self._cell_counts for count in counts) > 1
