@@ -8,6 +8,8 @@ Model testers found three faults with `model report`.
 | An AUC of 0.541 ± 0.043 for a model with 0.620 | The margin for pairs within a bin assumed a calibration slope from 0 to 2 | It covers the steepest slope that the odds of two separated bins allow |
 | 12 planned rounds, or an approval two rounds before the end, left the final model unevaluated | Only a gradient round could schedule the last evaluation | A statistics round does so too, and a periodic one just before the last is postponed |
 
+`model evaluate --by` had the first mistake too, which `ModelFilesTest.subgroupsFollowTheColumnsCodeSystem` shows.
+
 Refusing subgroup values that normalize equally was rejected, since stored rosters have them. Adding half of all tied pairs to the margin needs no assumption, but
 with a fifth of the pairs tied it alone reaches the limit of 0.1, so most AUCs would be `null`. A bound for any monotonic risk, from the rates on both sides of a bin, was built first.
 It gave `null` for the calibrated model of `PatientUnitTest`, whose scores fill two bins.

@@ -71,6 +71,8 @@ final class EvaluateCommand extends ScoringCommand {
       throws IOException {
     var evaluation = new Evaluation(weights);
     List<String> columns = subgroupColumns.stream().distinct().toList();
+    List<CodeSystem> systems =
+        columns.stream().map(name -> schema.findCodeSystem(name).orElse(CodeSystem.TEXT)).toList();
     Table<String, String, Evaluation> subgroups = TreeBasedTable.create();
     CsvSummary summary =
         new CsvRecords(csvFile, schema, weights.length)
@@ -82,7 +84,7 @@ final class EvaluateCommand extends ScoringCommand {
                     Map<String, Evaluation> byValue = subgroups.row(columns.get(index));
                     byValue
                         .computeIfAbsent(
-                            row.normalizeExtraCell(index, CodeSystem.TEXT),
+                            row.normalizeExtraCell(index, systems.get(index)),
                             _ -> new Evaluation(weights))
                         .addRecord(row.record());
                     if (byValue.size() > MAX_SUBGROUP_COUNT) {

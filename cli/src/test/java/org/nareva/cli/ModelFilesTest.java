@@ -138,6 +138,12 @@ class ModelFilesTest {
   }
 
   @Test
+  void subgroupsFollowTheColumnsCodeSystem() {
+    assertThat(runCommand("model", "evaluate", tuned, csv, "--by=diagnosis").out())
+        .containsPattern("diagnosis = e119 +2 ");
+  }
+
+  @Test
   void rejectedFileGetsNoScore(@TempDir Path parent) throws IOException {
     Path file =
         Files.writeString(

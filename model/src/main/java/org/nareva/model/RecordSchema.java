@@ -186,7 +186,7 @@ public record RecordSchema(
         .toList();
   }
 
-  Optional<CodeSystem> findCodeSystem(String column) {
+  public Optional<CodeSystem> findCodeSystem(String column) {
     return Optional.ofNullable(normalizeCodeSystems().get(CellText.normalizeColumnName(column)));
   }
 

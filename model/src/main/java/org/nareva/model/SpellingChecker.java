@@ -19,10 +19,6 @@ final class SpellingChecker {
           + " export the plain spelling";
   private static final String MISSING_CODE_WARNING =
       "under this federation's records.encoding, NA in a list is a code; omit missing codes";
-  private static final String MERGE_MESSAGE =
-      "the column has two spellings such as %s, which are one feature of this model; export one"
-          + " spelling to accept that, or keep them apart with records.code_systems in a new"
-          + " federation";
 
   /** A kind of spellings that are one value in some columns, and several in others. */
   private static final class Ambiguity {
@@ -41,7 +37,12 @@ final class SpellingChecker {
     Ambiguity(String spellings, String evidence, String examples) {
       this.spellings = Pattern.compile(spellings);
       this.evidence = Pattern.compile(evidence);
-      message = MERGE_MESSAGE.formatted(examples);
+      message =
+          "the column has two spellings such as "
+              + examples
+              + ", which are one feature of this model; export one"
+              + " spelling to accept that, or keep them apart with records.code_systems in a new"
+              + " federation";
     }
   }
 
