@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RosterRequest;
@@ -48,8 +49,20 @@ final class RosterFetcher {
     }
   }
 
-  /** Adopts the replica's roster if it is higher. A failure leaves the current one. */
+  /**
+   * Adopts the replica's roster if it is higher. A failure leaves the current one. During a round,
+   * an aggregator asks only national replicas: a new regional machine starts with a roster that is
+   * not active yet.
+   */
   void fetchRoster(Replica replica, Duration timeout) {
+    if (config.isRosterDeferred()
+        && config
+            .getRoster()
+            .findMember(replica.id())
+            .filter(source -> source.role() == Role.REGION)
+            .isPresent()) {
+      return;
+    }
     String selfId = config.getSelf().id();
     try {
       ByteString content =

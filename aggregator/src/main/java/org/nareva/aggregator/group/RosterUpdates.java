@@ -14,10 +14,12 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.RefusedException;
@@ -55,6 +57,7 @@ public final class RosterUpdates implements AutoCloseable {
     this.replica = replica;
     peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
     replica.config.addRosterListener(this::requestExchange);
+    replica.config.setRosterDeferral(this::isRosterDeferred);
     startLoop(
         "ExchangeRosters",
         () -> {
@@ -77,6 +80,19 @@ public final class RosterUpdates implements AutoCloseable {
     if (callerVersion > replica.getRoster().getVersion()) {
       requestExchange();
     }
+  }
+
+  /** A replica without a leader, or with an overdue round, may need the roster to continue. */
+  private boolean isRosterDeferred() {
+    AppliedState.TimedState timed = replica.applied.getCurrent();
+    Round round = timed.state().getRound();
+    Duration maxAge = replica.getSchedule().deadline().plus(replica.getSchedule().grace());
+    return Rounds.isInProgress(round)
+        && !round.getSpec().isEmpty()
+        && round.getRosterVersion() == replica.getRoster().getVersion()
+        && (replica.tier == Tier.REGIONAL || Rosters.hasPendingRoster(timed.state()))
+        && replica.group.findLeaderId().isPresent()
+        && System.nanoTime() - timed.openedAtNanos() < maxAge.toNanos();
   }
 
   private void requestExchange() {

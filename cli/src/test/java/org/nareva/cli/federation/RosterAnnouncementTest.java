@@ -2,25 +2,73 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.client.GroupClient;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.transport.Channels;
 
 class RosterAnnouncementTest {
+  @Test
+  void replicaThatStartsWithThePendingRosterCostsNoRound(@TempDir Path path) throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
+      FederationDirectory directory = federation.directory;
+      federation.isMethodBlocked = "Upload"::equals;
+      federation.startNodes();
+      federation.resumeTraining();
+      waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+
+      var draft =
+          new RosterDraft(RootKey.load(directory.getRootKeyFile()), directory.getRosterFile());
+      Files.delete(directory.getRosterFile());
+      draft.signRoster(directory.getRosterFile());
+      ByteString roster = ByteString.copyFrom(Files.readAllBytes(directory.getRosterFile()));
+      federation.control(ControlRequest.newBuilder().setPublishRoster(roster));
+      String followerId =
+          federation.getAggregator("region-0-replica-0").getStatus().getLeader()
+              ? "region-0-replica-1"
+              : "region-0-replica-0";
+      federation.stopNode(followerId);
+      federation.startNode(followerId);
+      for (Member member : federation.roster.getMembers()) {
+        if (member.role().isAggregator() && !member.id().equals(followerId)) {
+          NodeConfig config = federation.getStartedConfig(member.id());
+          try (var region = new GroupClient(config, "region-0", List.of())) {
+            region.refreshRoster(TIMEOUT);
+          }
+          assertThat(config.getRoster().getVersion()).as(member.id()).isOne();
+        }
+      }
+
+      federation.isMethodBlocked = _ -> false;
+      assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+      waitUntil(
+          () -> federation.getStartedConfig("region-0-replica-2").getRoster().getVersion() == 2);
+    }
+  }
+
   /** Otherwise a child misses a roster that its leader adopts between two of its streams. */
   @Test
   void acknowledgementHasTheLeadersRosterVersion(@TempDir Path path) throws Exception {

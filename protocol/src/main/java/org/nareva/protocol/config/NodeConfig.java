@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.FloatTensors;
@@ -38,6 +39,7 @@ public final class NodeConfig {
 
   private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
+  private volatile BooleanSupplier rosterDeferral = () -> false;
 
   /**
    * A roster and the keys that this node uses under it.
@@ -158,6 +160,15 @@ public final class NodeConfig {
     membership = createMembership(next);
     rosterListeners.forEach(Runnable::run);
     return true;
+  }
+
+  /** Returns whether a newer roster would now refuse a round for which sites may have paid. */
+  public boolean isRosterDeferred() {
+    return rosterDeferral.getAsBoolean();
+  }
+
+  public void setRosterDeferral(BooleanSupplier deferral) {
+    rosterDeferral = deferral;
   }
 
   /** {@code listener} runs after each adopted roster, and must not block. */
