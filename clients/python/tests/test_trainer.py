@@ -1,6 +1,7 @@
 import json
 from collections.abc import Mapping
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import numpy as np
@@ -229,6 +230,7 @@ def test_state_modified_by_a_forward_pass_does_not_affect_the_next_patient() -> 
         state_dict=lambda: dict(state),
         load_state_dict=lambda saved: np.copyto(state["weight"], saved["weight"]),
         named_parameters=lambda: [("weight", parameter)],
+        modules=list,
     )
 
     def compute_loss(patient: float) -> Mock:
@@ -238,3 +240,23 @@ def test_state_modified_by_a_forward_pass_does_not_affect_the_next_patient() -> 
 
     updates = nareva.compute_patient_updates(network, [10.0, 3.0], compute_loss)
     assert list(updates) == [{"weight": -20}, {"weight": -6}]
+
+
+def test_state_outside_the_state_dict_does_not_affect_the_next_patient() -> None:
+    layer = SimpleNamespace(_buffers={"total": np.zeros(())}, history=[], hidden=0.0)
+    parameter = Mock()
+    network = Mock(
+        state_dict=dict, named_parameters=lambda: [("weight", parameter)], modules=lambda: [layer]
+    )
+
+    def compute_loss(patient: float) -> Mock:
+        total = vars(layer)["_buffers"]["total"]
+        total += patient
+        layer.history.append(patient)
+        layer.hidden += patient
+        cached = vars(layer).setdefault("cached", patient)
+        parameter.grad = float(total) + sum(layer.history) + layer.hidden + cached
+        return Mock()
+
+    updates = nareva.compute_patient_updates(network, [10.0, 3.0], compute_loss)
+    assert list(updates) == [{"weight": -40}, {"weight": -12}]

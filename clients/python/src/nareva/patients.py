@@ -4,6 +4,7 @@ import copy
 import os
 import sys
 import traceback
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -86,12 +87,17 @@ def compute_patient_updates(
 ) -> Iterator[dict[str, Any]]:
     """Yield the negative gradient of compute_loss(patient) in a PyTorch module's parameters.
 
-    Each patient gets the module in evaluation mode and with its initial state_dict, so that no
-    update depends on another. A patient whose loss raises an exception is logged and skipped.
+    Each patient gets the module in evaluation mode and with its initial state_dict, buffers and
+    attributes, so that no update depends on another. A patient whose loss raises an exception is
+    logged and skipped.
     """
     network.eval()
     initial_state = copy.deepcopy(network.state_dict())
+    initial_attributes = [(module, _copy_attributes(vars(module))) for module in network.modules()]
     for patient in patients:
+        for module, attributes in initial_attributes:
+            vars(module).clear()
+            vars(module).update(_copy_attributes(attributes))
         # A forward pass can modify the state in evaluation mode too, as Embedding's max_norm does.
         network.load_state_dict(initial_state)
         network.zero_grad(set_to_none=True)
@@ -105,6 +111,19 @@ def compute_patient_updates(
             for name, parameter in network.named_parameters()
             if parameter.grad is not None
         }
+
+
+def _copy_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
+    """Copy a module's buffers, arrays and containers, and share its parameters and submodules."""
+    copies = dict(attributes)
+    for name, value in attributes.items():
+        if name == "_buffers" and isinstance(value, dict):
+            copies[name] = _copy_attributes(value)
+        elif isinstance(value, dict | list | set | deque | np.ndarray):
+            copies[name] = copy.copy(value)
+        elif hasattr(value, "data_ptr") and not value.requires_grad:
+            copies[name] = value.clone()
+    return copies
 
 
 def _merge_tied_tensors(

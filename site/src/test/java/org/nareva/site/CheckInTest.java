@@ -28,6 +28,8 @@ class CheckInTest {
         assertThat(site.region.reports.getLast().getCheckIn().getSiteCount()).isZero();
       }
 
+      assertThat(site.region.reports.getLast().getRefusal().getDetail()).contains("trial");
+
       site.trainer = workingTrainer;
       site.publishView(2, Phase.PHASE_ENDED);
 
