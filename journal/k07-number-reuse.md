@@ -13,7 +13,7 @@ missing region within the 30 s.
 ## Fix
 
 `RecoveryQuorum` first looks for evidence of a national loss: a marker file on an emptied or restored disk, a record or generation that the
-group lacks, an interrupted recovery, or a later round at any region or key holder. With evidence, only regions whose leader has stored the whole
+group lacks, an interrupted recovery, or a later round at any region, key holder or connected site. With evidence, only regions whose leader has stored the whole
 chain in its current term can form the majority. Otherwise all must answer, or the operator passes `--accept-data-loss`. Without evidence,
 a region with the marker does not count.
 
@@ -29,16 +29,17 @@ Rejected:
 
 ## Cost
 
-After a national restore, a silent region blocks `latest` unless a majority has kept its leaders. Each version takes one more immediate call to each region.
+After a national restore, a silent region blocks `latest` unless a majority has kept its leaders. One dishonest site, region or key holder can cause that wait in a restart too.
+Each version takes one more immediate call to each region.
 
 ## What remains
 
-- Plain disk copies at a national majority and at a region, with no answering region or key holder that saw anything later, have the same bytes as an
-  ordinary restart. A site's later round is not used as evidence, since sites do not take part in a recovery.
+- Plain disk copies at a national majority and at a region, with no answering region, site or key holder that saw anything later, have the same bytes as an
+  ordinary restart.
 - An empty group, with only empty regions answering and no key holder in a round, is taken for a first start. The simulation assumes a key holder that remembers.
 - After an accepted loss, a returning region's conflict is only logged; `status` does not show it.
 
 ## Tests
 
 `RecoveryQuorumTest`; `RestoreSimulationTest`, which now uses the product's rule; `NationalRestoreTest.restoredRegionsDoNotCompleteARecovery`, which now
-restores with `nareva restore` and outlasts the 30 s; `MissingRegionTest.latestIsTheWitnessedVersionWhileTheNextOneWaits`.
+restores with `nareva restore` and outlasts the 30 s; `MissingRegionTest.latestIsTheWitnessedVersionWhileTheNextOneWaits` and `receiptOfASiteRevealsThatBothTiersHaveOldDiskCopies`.

@@ -55,6 +55,7 @@ public final class NationalRecovery {
   /** How long the other regions may take after a quorum. They may have evidence of a loss. */
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration SITE_ROUND_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FILE_RETRY_DELAY = Duration.ofSeconds(1);
   private static final String WAIVER_ADVICE = "; start them, or see 'nareva waive --help'";
 
@@ -70,7 +71,7 @@ public final class NationalRecovery {
   private final KeyHolders keyHolders;
   private final FileRepair files;
   private final Map<BlobRef, Roster> rostersByFile = new ConcurrentHashMap<>();
-  private final List<Long> holderRounds = new ArrayList<>();
+  private final List<Long> reportedRounds = new ArrayList<>();
 
   public NationalRecovery(
       LocalReplica replica,
@@ -147,7 +148,8 @@ public final class NationalRecovery {
                     || replica.confirmation.getWaivedIds().containsAll(survey.getUnansweredIds()),
             STRAGGLER_TIMEOUT);
         if (!survey.getUnansweredIds().isEmpty()) {
-          holderRounds.addAll(keyHolders.fetchRounds());
+          reportedRounds.addAll(keyHolders.fetchRounds());
+          reportedRounds.addAll(fetchSiteRounds(survey.getReplies().keySet()));
         }
         // A straggler may have sent a roster with other regions, or evidence of a loss.
         RecoveryQuorum quorum = createQuorum(state, survey);
@@ -164,6 +166,18 @@ public final class NationalRecovery {
     }
   }
 
+  /** Sites may have connected since their region's answer. */
+  private Collection<Long> fetchSiteRounds(Set<String> regionIds) throws InterruptedException {
+    try (var survey =
+        new RegionSurvey<Long>(
+            replica,
+            "ReadChain",
+            id -> fetchPage(regions.getClient(id), Long.MAX_VALUE).getSiteRound())) {
+      survey.waitUntil(replies -> replies.keySet().containsAll(regionIds), SITE_ROUND_TIMEOUT);
+      return survey.getReplies().values();
+    }
+  }
+
   private RecoveryQuorum createQuorum(GroupState state, RegionSurvey<Answer> survey) {
     // An answer's roster is adopted before the answer is listed.
     List<Answer> answers = List.copyOf(survey.getReplies().values());
@@ -172,7 +186,7 @@ public final class NationalRecovery {
         replica.getRoster(),
         answers,
         replica.dataLossMarker.isPresent() || replica.confirmation.hasMajorityLostData(),
-        holderRounds);
+        reportedRounds);
   }
 
   /** Returns whether enough regions have answered, and updates the progress that operators see. */

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Supplier;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.WitnessTransitions;
@@ -23,6 +25,7 @@ import org.nareva.protocol.v1.ChainPage;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.CopyVersionReply;
 import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.GenerationClaim;
@@ -42,11 +45,17 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
   private final LocalReplica replica;
   private final GroupClient national;
   private final VersionFileCopier copier;
+  private final Supplier<Liveness> liveness;
 
   /** The last term in which this process, as the leader, stored the whole national chain. */
   private volatile long confirmedTerm = -1;
 
-  public WitnessService(LocalReplica replica, GroupClient national, VersionFileCopier copier) {
+  public WitnessService(
+      LocalReplica replica,
+      GroupClient national,
+      VersionFileCopier copier,
+      Supplier<Liveness> liveness) {
+    this.liveness = liveness;
     this.copier = copier;
     this.replica = replica;
     this.national = national;
@@ -65,6 +74,10 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
               .toBuilder()
               .setIsConfirmed(term == replica.group.getTerm())
               .setHasLostData(hasLostData)
+              .setSiteRound(
+                  liveness.get().reports().values().stream()
+                      .mapToLong(ChildReport::getDeliveredRound)
+                      .reduce(0, Math::max))
               .build();
         });
   }

@@ -197,7 +197,7 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public BindableService getService() {
-    return new WitnessService(replica, national, copier);
+    return new WitnessService(replica, national, copier, () -> liveness);
   }
 
   @Override

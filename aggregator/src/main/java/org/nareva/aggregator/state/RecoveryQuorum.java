@@ -13,14 +13,14 @@ import org.nareva.protocol.config.Roster;
  * Decides whether a recovery may stop waiting for the regions that have not answered.
  *
  * @param hasLostData whether the leader, or a majority of its group, was emptied or restored
- * @param holderRounds the round of each key holder that answered
+ * @param reportedRounds the rounds that key holders and sites are known to have reached
  */
 public record RecoveryQuorum(
     GroupState state,
     Roster roster,
     Collection<Answer> answers,
     boolean hasLostData,
-    List<Long> holderRounds) {
+    List<Long> reportedRounds) {
 
   /** Returns the evidence that the national group has lost log entries. */
   public Optional<String> findLossEvidence() {
@@ -35,13 +35,13 @@ public record RecoveryQuorum(
     long ownRound = OpeningPolicy.getPreviousRound(state);
     boolean hasForgottenRound =
         Stream.concat(
-                    holderRounds.stream(),
+                    reportedRounds.stream(),
                     answers.stream().map(answer -> answer.getStatus().getRound()))
                 .anyMatch(round -> round > ownRound)
             || (Rounds.isInProgress(state.getRound())
                 && RecoveryPlanner.isRoundOutdated(state, answers));
     return hasForgottenRound
-        ? Optional.of("a region or a key holder is ahead of the national group's round")
+        ? Optional.of("a region, a key holder or a site is ahead of the national group's round")
         : Optional.empty();
   }
 

@@ -17,13 +17,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
+import org.nareva.client.GroupClient;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.storage.DurableFiles;
 
 /** Federations of 3 regions that start, restart and serve while some regions are down. */
 class MissingRegionTest {
@@ -102,6 +108,55 @@ class MissingRegionTest {
         waitUntil(() -> fetchLatest(federation).statusCode() == 200);
         assertThat(readLatestNumber(federation)).isZero();
       }
+    }
+  }
+
+  @Test
+  void receiptOfASiteRevealsThatBothTiersHaveOldDiskCopies() throws Exception {
+    try (var federation = createFederation("disk-copies")) {
+      federation.startNodes();
+      waitUntil(() -> fetchLatest(federation).statusCode() == 200);
+      List<String> restoredIds = List.of(NATIONAL_ID, REGION_0, REGION_1);
+      for (String id : restoredIds) {
+        federation.stopNode(id);
+        InProcessFederation.copyDirectory(
+            federation.directory.loadNode(id).getDataDirectory(), directory.resolve(id));
+        federation.startNode(id);
+      }
+      federation.resumeTraining();
+      federation.awaitRoundEnd(1);
+      Version served = federation.getLatestVersion();
+      try (var region =
+          new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-2", List.of())) {
+        waitUntil(
+            () ->
+                region
+                    .callLeader(
+                        WitnessGrpc.getReadChainMethod(),
+                        ChainPageRequest.getDefaultInstance(),
+                        InProcessFederation.TIMEOUT)
+                    .getFilesList()
+                    .containsAll(Derivations.getInputFiles(served)));
+      }
+
+      federation.stopNode(REGION_2);
+      for (String id : restoredIds) {
+        federation.stopNode(id);
+      }
+      for (Member holder : federation.roster.getKeyHolders()) {
+        restartNodes(federation, holder.id());
+      }
+      for (String id : restoredIds) {
+        Path dataDirectory = federation.directory.loadNode(id).getDataDirectory();
+        DurableFiles.deleteRecursively(dataDirectory);
+        InProcessFederation.copyDirectory(directory.resolve(id), dataDirectory);
+        federation.startNode(id);
+      }
+
+      awaitStatus(federation, "a site is ahead");
+      assertNotServing(federation);
+      federation.startNode(REGION_2);
+      assertThat(federation.getLatestVersion()).isEqualTo(served);
     }
   }
 
