@@ -27,7 +27,8 @@ The header is now the row that ends first, since a patient's cell could close a 
 
 No reader serves both dialects; the proof page has the argument. An export that contradicts its header is outside the guarantee. There are two such cases.
 A comma-separated export without quoting loses the rows between a cell that starts with a quote and a later cell of that column that ends with one, if no quote lies between them.
-A tab-separated export that quotes cells but not its header gains a patient if a cell's middle line is a complete valid row. In both, the site's log names the lines and the remedy.
+A tab-separated export that quotes cells but not its header gains a patient if a cell's middle line is a complete valid row. In both, the built-in trainer logs the lines and the remedy.
+`test_export_that_contradicts_its_header_keeps_other_patients` has both as expected failures. Release 0.3.0 read the first correctly, and valid RFC 4180 wrongly.
 
 ## Cost
 

@@ -84,3 +84,13 @@ def test_logs_a_skipped_row_without_its_cells(
 ) -> None:
     read_text(tmp_path, 'Export\nmrn,note\n1,"a\r\nb"\n2,secret,\n')
     assert capsys.readouterr().err.endswith("line 5: it has 3 fields and the header has 2\n")
+
+
+@pytest.mark.xfail(strict=True, reason="the file is also valid in its header's dialect")
+@pytest.mark.parametrize(
+    "text",
+    ['mrn,note,code\n7,"a,Z\n8,b,A\n7,2",Z\n', 'mrn\tnote\tcode\n7\t"a\n9\tx\tZ\nb"\tZ\n8\tb\tA\n'],
+    ids=["commas_without_quoting", "tabs_with_quoting"],
+)
+def test_export_that_contradicts_its_header_keeps_other_patients(tmp_path: Path, text: str) -> None:
+    assert {rows[0]["mrn"] for rows in read_text(tmp_path, text)} - {"7"} == {"8"}
