@@ -73,6 +73,7 @@ final class NationalLeader extends Leader {
         new NationalPolicy.Inputs(
             world.roster,
             keyRound == NationalPolicy.getKeyRound(state) ? keyReport : null,
+            /* reachesWitnesses= */ true,
             liveness,
             TimeUnit.MILLISECONDS.toNanos(openedAtMillis),
             TimeUnit.MILLISECONDS.toNanos(phaseStartedAtMillis),

@@ -91,9 +91,13 @@ final class ActionRunner {
     }
   }
 
-  /** Returns whether a round waits for {@code action}, and another leader might not fail in it. */
+  /** Returns whether {@code failure} arose on this replica, so that another leader may succeed. */
   private static boolean isOwnFailure(Action action, Exception failure) {
-    return !(action instanceof Action.CopyVersionFiles)
+    boolean dependsOnOtherGroup =
+        action instanceof Action.CopyVersionFiles
+            || action instanceof Action.UpdateWitness
+            || action instanceof Action.Recover;
+    return !dependsOnOtherGroup
         && switch (failure) {
           case RefusedException refusal -> refusal.getReason() == Reason.STORAGE_FAILURE;
           case UnavailableException _, StatusRuntimeException _, NotLeaderException _ -> false;

@@ -86,7 +86,7 @@ public final class NationalRole implements TierRole {
   public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
-    keys = new RoundKeyMonitor(replica, keyHolders);
+    keys = new RoundKeyMonitor(replica, keyHolders, this);
     versionWriter = new VersionWriter(replica);
     deriver = new VersionDeriver(replica);
     derivationScheduler = new DerivationScheduler(replica, deriver);
@@ -227,7 +227,13 @@ public final class NationalRole implements TierRole {
     return NationalPolicy.decide(
         timed.state(),
         new NationalPolicy.Inputs(
-            roster, keyReport, liveness, timed.openedAtNanos(), inPhaseSinceNanos, clock));
+            roster,
+            keyReport,
+            keys.reachesWitnesses(),
+            liveness,
+            timed.openedAtNanos(),
+            inPhaseSinceNanos,
+            clock));
   }
 
   @Override

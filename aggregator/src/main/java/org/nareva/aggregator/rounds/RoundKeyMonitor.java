@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.PaidRounds;
@@ -12,6 +13,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.replication.Futures;
 
 /** Keeps the national leader's knowledge of the round's keys current. Thread-safe. */
 final class RoundKeyMonitor {
@@ -33,9 +35,12 @@ final class RoundKeyMonitor {
 
   private final LocalReplica replica;
   private final KeyHolders keyHolders;
+  private final TierRole role;
   private volatile @Nullable TimedReport latest;
+  private volatile boolean reachesWitnesses;
 
-  RoundKeyMonitor(LocalReplica replica, KeyHolders keyHolders) {
+  RoundKeyMonitor(LocalReplica replica, KeyHolders keyHolders, TierRole role) {
+    this.role = role;
     this.replica = replica;
     this.keyHolders = keyHolders;
   }
@@ -59,6 +64,14 @@ final class RoundKeyMonitor {
         && PaidRounds.confirmsSpec(round, getReport(round.getNumber()));
   }
 
+  /**
+   * Returns whether enough regions answered while the keys were last fetched. Their subscriptions
+   * do not show that, since a record travels on connections in the other direction.
+   */
+  boolean reachesWitnesses() {
+    return reachesWitnesses;
+  }
+
   /** Fetches the keys for the spec of {@code round}, until the thread is interrupted. */
   void collectKeys(long round) throws InterruptedException {
     long firstNanos = System.nanoTime();
@@ -68,7 +81,11 @@ final class RoundKeyMonitor {
       long startNanos = System.nanoTime();
       long rosterVersion = replica.getRoster().getVersion();
       Duration linger = usesShortLinger ? SHORT_LINGER : KeyHolders.KEY_TIMEOUT;
+      CompletableFuture<Boolean> probe =
+          Futures.startTask(
+              () -> role.reachesWitnesses(/* recovering= */ false, KeyHolders.KEY_TIMEOUT));
       List<Signed> keys = keyHolders.fetchRoundKeys(round, linger);
+      reachesWitnesses = LocalReplica.awaitResult(probe);
       // A refresh must not drop a holder that has already answered, and is only slow.
       usesShortLinger &= keys.size() < Roster.KEY_HOLDER_COUNT && attempt == 1;
       // Each key missing from the spec is one failure fewer that the round survives, so a holder

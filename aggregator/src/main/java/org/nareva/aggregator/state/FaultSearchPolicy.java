@@ -28,13 +28,19 @@ final class FaultSearchPolicy {
 
   private FaultSearchPolicy() {}
 
-  /** Adds the exclusions of {@code round} and the failure limit to its opening. */
-  static void completeOpening(Open.Builder open, GroupState state, Roster roster, long round) {
+  /**
+   * Adds the exclusions of {@code round} and the failure limit to its opening.
+   *
+   * @param availableCount an upper bound on the sites that would join it without exclusions
+   */
+  static void completeOpening(
+      Open.Builder open, GroupState state, Roster roster, long round, int availableCount) {
     int plannedRounds = Ints.saturatedCast(roster.getSettings().budget().plannedRounds());
     open.setIntegrityFailureLimit(
         Math.clamp(FAILURE_LIMIT_FOR_ONE_SITE, plannedRounds / 20, plannedRounds / 3));
     if (state.getFaultSearch().getSuspectsCount() > 0) {
-      selectExclusions(state, roster, round).forEach(id -> open.putSuspendedSites(id, 0));
+      selectExclusions(state, roster, round, availableCount)
+          .forEach(id -> open.putSuspendedSites(id, 0));
     }
   }
 
@@ -50,16 +56,20 @@ final class FaultSearchPolicy {
     return search.getSavedRoundCount() % (2 * TEST_GROUP_COUNT + 1) == 2 * TEST_GROUP_COUNT;
   }
 
-  private static Set<String> selectExclusions(GroupState state, Roster roster, long round) {
+  private static Set<String> selectExclusions(
+      GroupState state, Roster roster, long round, int availableCount) {
     FaultSearch search = state.getFaultSearch();
     Set<String> active = new HashSet<>(search.getClearedSitesList());
     active.addAll(search.getUnclearedSitesList());
     int seenCount = active.size();
     active.removeIf(id -> !roster.hasSite(id) || state.getBarredSitesList().contains(id));
     active.removeAll(Suspensions.getActive(state, round).keySet());
+    int spareCount =
+        Math.min(
+            availableCount - getMinSiteCount(roster),
+            active.size() - countRequiredSites(search, roster, seenCount));
     int maxCount =
-        Math.max(0, active.size() - countRequiredSites(search, roster, seenCount))
-            >> Math.min(search.getBelowFloorCount(), Integer.SIZE - 1);
+        Math.max(0, spareCount) >> Math.min(search.getBelowFloorCount(), Integer.SIZE - 1);
 
     Map<String, Set<String>> remainingByRegion =
         active.stream()
@@ -117,10 +127,14 @@ final class FaultSearchPolicy {
 
   /** Returns the sites that reach the floor at the observed rate of dropouts, with a margin. */
   private static int countRequiredSites(FaultSearch search, Roster roster, int seenCount) {
-    int floor = Math.max(Roster.MIN_REGION_SITES, roster.getSettings().minSites());
+    int floor = getMinSiteCount(roster);
     int baselineCount = search.getBaselineSiteCount();
     double margin = 3 * Math.sqrt(Math.max(0, seenCount - baselineCount));
     return (int) Math.ceil((floor + margin) * seenCount / baselineCount);
+  }
+
+  private static int getMinSiteCount(Roster roster) {
+    return Math.max(Roster.MIN_REGION_SITES, roster.getSettings().minSites());
   }
 
   private static String getRegionId(Roster roster, String siteId) {

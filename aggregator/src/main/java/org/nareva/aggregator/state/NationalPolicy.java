@@ -15,6 +15,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.Versions;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.CheckIn;
@@ -37,12 +38,14 @@ public final class NationalPolicy {
    * What the leader knows beyond the replicated state.
    *
    * @param keyReport null unless the key holders have just been asked about {@link #getKeyRound}
+   * @param reachesWitnesses whether enough regions to store a version have just answered a call
    * @param openedAtNanos when this replica applied the round's opening
    * @param inPhaseSinceNanos since when this leader has held a quorum in the round's current phase
    */
   public record Inputs(
       Roster roster,
       PaidRounds.@Nullable KeyReport keyReport,
+      boolean reachesWitnesses,
       Liveness liveness,
       long openedAtNanos,
       long inPhaseSinceNanos,
@@ -116,7 +119,11 @@ public final class NationalPolicy {
             state.getBarredSitesList())
             .toBuilder();
     FaultSearchPolicy.completeOpening(
-        builder.getOpenBuilder(), state, inputs.roster(), builder.getRound());
+        builder.getOpenBuilder(),
+        state,
+        inputs.roster(),
+        builder.getRound(),
+        countAvailableSites(state.getRound(), inputs));
     Command open = builder.build();
     Round previous = state.getRound();
     GroupState opened = GroupTransitions.apply(Tier.NATIONAL, state, open);
@@ -130,6 +137,25 @@ public final class NationalPolicy {
             .map(spec -> Commands.attachSpec(open, spec))
             .orElse(open)
         : open;
+  }
+
+  /** A region's check-in omits the sites that were suspended in the {@code previous} round. */
+  private static int countAvailableSites(Round previous, Inputs inputs) {
+    int totalCount = 0;
+    for (String regionId : inputs.roster().getRegionIds()) {
+      List<Member> sites = inputs.roster().getSites(regionId);
+      CheckIn checkIn = inputs.liveness().getReport(regionId).getCheckIn();
+      long suspendedCount =
+          sites.stream().filter(site -> previous.containsSuspendedSites(site.id())).count();
+      int count =
+          checkIn.getIsComplete()
+              ? Math.clamp(checkIn.getSiteCount() + suspendedCount, 0, sites.size())
+              : sites.size();
+      if (count >= Roster.MIN_REGION_SITES && !inputs.liveness().silentIds().contains(regionId)) {
+        totalCount += count;
+      }
+    }
+    return totalCount;
   }
 
   /** Returns the spec or the refusal of a round that opened without a spec. */
@@ -258,8 +284,9 @@ public final class NationalPolicy {
               "%d key holders answered; %d are required"
                   .formatted(report.keys().size(), Roster.KEY_THRESHOLD)));
     }
-    return WitnessQuorum.create(state, inputs.roster())
-            .isWriteQuorum(inputs.liveness().reports().keySet())
+    return (report == null || inputs.reachesWitnesses())
+            && WitnessQuorum.create(state, inputs.roster())
+                .isWriteQuorum(inputs.liveness().reports().keySet())
         ? Optional.empty()
         : Optional.of(
             RefusedException.createRefusal(

@@ -51,7 +51,7 @@ class BudgetExhaustionTest {
     var clock = new PolicyClock(FailureDetector.ABSENCE_TIMEOUT.toNanos());
     var inputs =
         new NationalPolicy.Inputs(
-            roster, null, new Liveness(reports, Set.of(), Set.of()), 0, 0, clock);
+            roster, null, true, new Liveness(reports, Set.of(), Set.of()), 0, 0, clock);
 
     for (Action action : NationalPolicy.decide(group.state, inputs)) {
       if (action instanceof Action.Propose proposal) {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.aggregator.v1.FaultSearch;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.Schedule;
@@ -157,6 +158,24 @@ class EarlySpecTest {
     assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_SEALED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, false", "6, true"})
+  void faultSearchExcludesOnlyTheSitesThatAnOutageLeavesAboveTheFloor(
+      int spareCount, boolean excludesSites) {
+    List<String> ids = fixture.roster.getSites().stream().map(site -> site.id()).toList();
+    var search =
+        FaultSearch.newBuilder()
+            .addAllSuspects(ids.reversed())
+            .addAllUnclearedSites(ids)
+            .setBaselineSiteCount(60);
+    national.state = national.state.toBuilder().setFaultSearch(search).build();
+    reportCounts(fixture.roster.getSettings().minSites() - 10 + spareCount, 10);
+    silentIds = Set.of("region-2");
+    openNextRound();
+    assertThat(national.getRound().getSuspendedSitesCount())
+        .isBetween(excludesSites ? 1 : 0, spareCount);
+  }
+
   private void recordHeader(String siteId) {
     Header header = Header.newBuilder().setSiteId(siteId).setRound(1).build();
     var batch =
@@ -205,7 +224,7 @@ class EarlySpecTest {
             fixture.createRoundKeys(NationalPolicy.getKeyRound(national.state)), 0);
     var inputs =
         new NationalPolicy.Inputs(
-            fixture.roster, keys, new Liveness(reports, silentIds, absentIds), 0, 0, clock);
+            fixture.roster, keys, true, new Liveness(reports, silentIds, absentIds), 0, 0, clock);
     getProposals(NationalPolicy.decide(national.state, inputs))
         .forEach(command -> national.apply(command.toBuilder()));
     return clock.getTimeToDeadline();

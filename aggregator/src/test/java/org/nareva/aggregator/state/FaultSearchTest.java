@@ -172,7 +172,8 @@ class FaultSearchTest {
     void runRound() {
       Round.Builder round = Round.newBuilder().setNumber(state.getRound().getNumber() + 1);
       Open.Builder open = Open.newBuilder();
-      FaultSearchPolicy.completeOpening(open, state, roster, round.getNumber());
+      FaultSearchPolicy.completeOpening(
+          open, state, roster, round.getNumber(), roster.getSites().size() - offlineIds.size());
       Offer.Builder offer = round.addChildrenBuilder().setAccepted(true).getOfferBuilder();
       for (String regionId : roster.getRegionIds()) {
         List<String> ids =

@@ -48,6 +48,7 @@ class NationalPolicyTest {
   private int keyCount = Roster.KEY_HOLDER_COUNT;
   private int lostKeyCount;
   private boolean hasKeyReport = true;
+  private boolean reachesWitnesses = true;
   private final Map<String, ChildReport> reports = new HashMap<>();
 
   @BeforeAll
@@ -165,6 +166,14 @@ class NationalPolicyTest {
     openAndReport(true, 10, 10);
     roster.getRegionIds().forEach(reports::remove);
 
+    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
+    assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_REGIONS);
+  }
+
+  @Test
+  void specNeedsRegionsThatAnswerTheLeadersOwnCalls() {
+    openAndReport(true, 10, 10);
+    reachesWitnesses = false;
     assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
     assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_REGIONS);
   }
@@ -324,6 +333,7 @@ class NationalPolicyTest {
             hasKeyReport
                 ? new PaidRounds.KeyReport(roundKeys.subList(0, keyCount), lostKeyCount)
                 : null,
+            reachesWitnesses,
             new Liveness(reports, Set.of(), Set.of()),
             -sinceOpening.toNanos(),
             -inPhase.toNanos(),
