@@ -276,6 +276,9 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   @Override
   public void close() {
     boolean first = stopping.compareAndSet(false, true);
+    if (first) {
+      node.prepareRestart();
+    }
     closeAll(resources);
     if (first) {
       termination.complete(null);

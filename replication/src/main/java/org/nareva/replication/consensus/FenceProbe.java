@@ -19,16 +19,22 @@ final class FenceProbe {
    * A peer's reply.
    *
    * @param startId random, and new at each start of that peer
+   * @param isCallerCurrent whether that peer held the caller's {@link RestartTokens token}
    */
-  record ChildAnswer(long startId, HistoryCheck.Report report) {
+  record ChildAnswer(long startId, boolean isCallerCurrent, HistoryCheck.Report report) {
     byte[] encode() {
       byte[] body = report.encode();
-      return ByteBuffer.allocate(Long.BYTES + body.length).putLong(startId).put(body).array();
+      return ByteBuffer.allocate(Long.BYTES + 1 + body.length)
+          .putLong(startId)
+          .put((byte) (isCallerCurrent ? 1 : 0))
+          .put(body)
+          .array();
     }
 
     static ChildAnswer decode(byte[] message) {
       ByteBuffer buffer = ByteBuffer.wrap(message);
-      return new ChildAnswer(buffer.getLong(), HistoryCheck.Report.readFrom(buffer));
+      return new ChildAnswer(
+          buffer.getLong(), buffer.get() != 0, HistoryCheck.Report.readFrom(buffer));
     }
   }
 

@@ -5,11 +5,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.util.function.CheckedSupplier;
@@ -17,16 +19,17 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.consensus.HistoryCheck.Report;
+import org.nareva.replication.consensus.RestartTokens.Caller;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Obtains the {@link Fence}'s mark: from a {@link FenceProbe} of all peers, or from an entry that
- * the leader appends and commits on request while this replica still acknowledges nothing. Either
- * answer must pass the {@link HistoryCheck}. One thread calls {@link #runStep}; the other methods
- * are thread-safe.
+ * Obtains the {@link Fence}'s mark: from a {@link FenceProbe} of all peers, from the holder of its
+ * {@link RestartTokens token}, or from an entry that the leader appends and commits on request
+ * while this replica still acknowledges nothing. Each answer must pass the {@link HistoryCheck}.
+ * One thread calls {@link #runStep}; the other methods are thread-safe.
  */
 final class FenceProber {
   private static final Logger LOGGER = LoggerFactory.getLogger(FenceProber.class);
@@ -36,12 +39,21 @@ final class FenceProber {
   private final GroupConfig config;
   private final List<PeerClient> peers;
   private final long startId = new SecureRandom().nextLong();
+  private final Caller self;
+  private final byte[] groupPrefix;
+  private final RestartTokens peerTokens = new RestartTokens();
   private volatile Fence fence = Fence.CLOSED;
   private volatile @Nullable String refusal;
   private FenceProbe probe;
+
+  /** Of a running peer that has shown this disk to be current. */
+  private final Map<String, Report> tokenHolderReports = new HashMap<>();
+
   private long lastWarningNanos = System.nanoTime();
 
-  FenceProber(GroupConfig config, List<PeerClient> peers) {
+  FenceProber(GroupConfig config, List<PeerClient> peers, long restartToken) {
+    self = new Caller(config.selfId(), startId, restartToken);
+    groupPrefix = (config.groupId() + " ").getBytes(StandardCharsets.UTF_8);
     this.config = config;
     this.peers = peers;
     probe = createProbe(config);
@@ -58,10 +70,50 @@ final class FenceProber {
   /** Answers a peer's request with {@code report}, whatever this replica's own fence says. */
   byte[] answerRequest(ByteBuffer request, CheckedSupplier<Report, IOException> report)
       throws IOException {
-    if (!request.equals(ByteBuffer.wrap(createRequest(config.selfId())))) {
-      throw new IOException("the request is not addressed to " + config.selfId());
+    boolean isCallerCurrent = peerTokens.recordStart(readCaller(request));
+    return new FenceProbe.ChildAnswer(startId, isCallerCurrent, report.get()).encode();
+  }
+
+  /** A caller that gets its mark from the leader may not reach the peer that holds its token. */
+  void forwardStart(ByteBuffer request) throws IOException {
+    Caller caller = readCaller(request);
+    for (PeerClient peer : peers) {
+      if (usesTokens() && !peer.getId().equals(caller.id())) {
+        var _ = peer.call(PeerMethod.GET_LOG_POSITION, createRequest(caller), CALL_TIMEOUT);
+      }
     }
-    return new FenceProbe.ChildAnswer(startId, report.get()).encode();
+  }
+
+  byte[] storePeerToken(ByteBuffer request) throws IOException {
+    if (!peerTokens.storeToken(readCaller(request))) {
+      throw new IOException("another process of that replica has started");
+    }
+    return new byte[0];
+  }
+
+  /** Offers each peer its own token, and returns the first that is stored. */
+  OptionalLong leaveToken() {
+    if (!usesTokens()) {
+      return OptionalLong.empty();
+    }
+    var result = new CompletableFuture<OptionalLong>();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (PeerClient peer : peers) {
+      long token = new SecureRandom().nextLong();
+      byte[] request = createRequest(new Caller(config.selfId(), startId, token));
+      calls.add(
+          peer.startCall(PeerMethod.STORE_RESTART_TOKEN, request, CALL_TIMEOUT)
+              .thenRun(() -> result.complete(OptionalLong.of(token))));
+    }
+    var _ =
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+            .whenComplete((_, _) -> result.complete(OptionalLong.empty()));
+    return result.join();
+  }
+
+  /** Only with 3 replicas does every start need all peers. 5 tolerate a restart by the leader. */
+  private boolean usesTokens() {
+    return peers.size() == 2;
   }
 
   /**
@@ -73,12 +125,16 @@ final class FenceProber {
       probe = createProbe(config);
       return;
     }
+    tokenHolderReports.clear();
     while (askUnansweredPeers()) {
       Optional<Map<String, Report>> reports = probe.finishPass();
       if (reports.isPresent()) {
         checkReports(reports.get(), ownReport);
         return;
       }
+    }
+    if (fence.mark() == null && !tokenHolderReports.isEmpty()) {
+      checkReports(tokenHolderReports, ownReport);
     }
     if (fence.mark() == null && refusal == null) {
       requestStartEntry(ownReport);
@@ -112,15 +168,18 @@ final class FenceProber {
     Map<String, CompletableFuture<byte[]>> calls = new LinkedHashMap<>();
     for (PeerClient peer : peers) {
       if (probe.getUnansweredPeers().contains(peer.getId())) {
-        byte[] request = createRequest(peer.getId());
+        byte[] request = createRequest(self);
         calls.put(peer.getId(), peer.startCall(PeerMethod.GET_LOG_POSITION, request, CALL_TIMEOUT));
       }
     }
     calls.forEach(
         (peerId, call) -> {
           try {
-            probe.recordAnswer(
-                peerId, FenceProbe.ChildAnswer.decode(Futures.await(call, CALL_TIMEOUT)));
+            var answer = FenceProbe.ChildAnswer.decode(Futures.await(call, CALL_TIMEOUT));
+            probe.recordAnswer(peerId, answer);
+            if (answer.isCallerCurrent() && answer.report().mark() != null) {
+              tokenHolderReports.put(peerId, answer.report());
+            }
           } catch (IOException e) {
             logUnanswered(e);
           }
@@ -134,8 +193,7 @@ final class FenceProber {
         continue;
       }
       try {
-        byte[] reply =
-            peer.call(PeerMethod.COMMIT_START_ENTRY, createRequest(peer.getId()), CALL_TIMEOUT);
+        byte[] reply = peer.call(PeerMethod.COMMIT_START_ENTRY, createRequest(self), CALL_TIMEOUT);
         checkReports(
             Map.of(peer.getId(), FenceProbe.ChildAnswer.decode(reply).report()), ownReport);
         return;
@@ -145,9 +203,16 @@ final class FenceProber {
     }
   }
 
-  /** A request names its recipient, so that a wrong dial address cannot count one peer twice. */
-  private byte[] createRequest(String recipientId) {
-    return (config.groupId() + " " + recipientId).getBytes(StandardCharsets.UTF_8);
+  private byte[] createRequest(Caller caller) {
+    byte[] body = caller.encode();
+    return ByteBuffer.allocate(groupPrefix.length + body.length).put(groupPrefix).put(body).array();
+  }
+
+  private Caller readCaller(ByteBuffer request) throws IOException {
+    if (request.mismatch(ByteBuffer.wrap(groupPrefix)) != groupPrefix.length) {
+      throw new IOException("the request is not addressed to group " + config.groupId());
+    }
+    return Caller.decode(request.slice().position(groupPrefix.length));
   }
 
   private void setMark(LogPosition mark) {

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,7 @@ public final class RaftNode implements AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Semaphore changeSignals = new Semaphore(0);
   private final StaleMarker staleMarker;
+  private final RestartTokenFile tokenFile;
   private final FenceProber prober;
   private final QuorumTracker quorum;
   private final ElectionGate electionGate = new ElectionGate(this::isCandidate);
@@ -60,6 +62,8 @@ public final class RaftNode implements AutoCloseable {
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private volatile Leadership leadership = new Leadership(0, "", false, false);
   private volatile boolean ready;
+  private volatile boolean hasCaughtUp;
+  private volatile OptionalLong restartToken = OptionalLong.empty();
   private volatile boolean closed;
   private int silentCandidateCheckCount;
   private long identifiedTerm;
@@ -80,8 +84,12 @@ public final class RaftNode implements AutoCloseable {
     Path directory = config.dataDirectory().resolve("raft").toAbsolutePath();
     DurableFiles.createDirectories(directory);
     staleMarker = new StaleMarker(config.dataDirectory());
+    tokenFile = new RestartTokenFile(directory);
+    long token = tokenFile.takeToken();
     MetadataRecovery.repairEmptyFiles(directory, config.selfId(), staleMarker);
-    prober = new FenceProber(config, network.getPeers());
+    prober =
+        new FenceProber(
+            config, network.getPeers(), staleMarker.isPresent() ? RestartTokens.NO_TOKEN : token);
     quorum = new QuorumTracker(config.getMajority(), changeSignals::release);
     transport =
         new RatisTransport(
@@ -134,7 +142,11 @@ public final class RaftNode implements AutoCloseable {
     handlers.put(PeerMethod.GET_LOG_POSITION, request -> prober.answerRequest(request, report));
     handlers.put(
         PeerMethod.COMMIT_START_ENTRY,
-        request -> prober.answerRequest(request, () -> commitStartEntry(report)));
+        request -> {
+          prober.forwardStart(request);
+          return prober.answerRequest(request, () -> commitStartEntry(report));
+        });
+    handlers.put(PeerMethod.STORE_RESTART_TOKEN, prober::storePeerToken);
     handlers.put(PeerMethod.GET_READ_INDEX, _ -> calls.handleReadIndex());
     handlers.put(
         PeerMethod.GET_FAILOVER_STATUS,
@@ -194,6 +206,7 @@ public final class RaftNode implements AutoCloseable {
     while (!ready || findLeaderId().isEmpty()) {
       Thread.sleep(FENCE_PROBE_INTERVAL);
     }
+    hasCaughtUp = true;
     staleMarker.deleteMarker();
   }
 
@@ -338,6 +351,13 @@ public final class RaftNode implements AutoCloseable {
     return calls;
   }
 
+  /** Precedes a clean {@link #close}, and lets the next start do without a peer that is down. */
+  public void prepareRestart() {
+    if (hasCaughtUp) {
+      restartToken = prober.leaveToken();
+    }
+  }
+
   @Override
   public void close() throws IOException {
     closed = true;
@@ -348,6 +368,10 @@ public final class RaftNode implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
+    }
+    OptionalLong token = restartToken;
+    if (token.isPresent()) {
+      tokenFile.writeToken(token.getAsLong());
     }
   }
 }

@@ -28,6 +28,10 @@ public final class StaleMarker {
     }
   }
 
+  boolean isPresent() {
+    return Files.exists(file);
+  }
+
   void deleteMarker() throws IOException {
     if (Files.deleteIfExists(file)) {
       DurableFiles.syncDirectory(dataDirectory);
@@ -36,7 +40,7 @@ public final class StaleMarker {
 
   /** Throws unless the fence may be overridden. */
   void requireAbsent() throws IOException {
-    if (Files.exists(file)) {
+    if (isPresent()) {
       throw new IOException(
           ("--override-fence could lose committed data: %s %s, and has not caught up since. Start"
                   + " this replica without the option, and start every peer; a lost peer may start"

@@ -74,7 +74,7 @@ class FenceTest {
 
   private static FenceProbe.ChildAnswer createAnswer(long startId, LogPosition position) {
     return new FenceProbe.ChildAnswer(
-        startId, new HistoryCheck.Report(position, null, new LogHistory()));
+        startId, false, new HistoryCheck.Report(position, null, new LogHistory()));
   }
 
   private static LogPosition createPosition(long term, long entryTerm, long entryIndex) {

@@ -1,0 +1,57 @@
+package org.nareva.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.replication.TestCluster.Node;
+
+/** One of three replicas is down, and another stops cleanly and starts again. */
+class CleanRestartTest {
+  @TempDir Path directory;
+
+  @Test
+  void eachSurvivorRestartsWithoutTheThirdReplica() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node absent = cluster.nodes.getLast();
+      absent.stop();
+      for (Node node : cluster.getOthers(absent)) {
+        node.stop();
+        node.start();
+
+        cluster.commit("after-" + node.id);
+        node.awaitCommand("after-" + node.id);
+      }
+    }
+  }
+
+  @Test
+  void tokenOfEarlierStopDoesNotAdmitVolumeSnapshot() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      Node restarted = cluster.getOthers(leader).getFirst();
+      Node holder = cluster.getOthers(leader).getLast();
+      // The holder answers calls, but cannot become the leader.
+      holder.links.values().forEach(link -> link.setCut(true));
+      restarted.links.get(leader.id).setCut(true);
+      restarted.stop();
+      // The next start reaches the token's holder only through the leader.
+      restarted.links.get(leader.id).setCut(false);
+      restarted.links.get(holder.id).setCut(true);
+      restarted.backUpDisk();
+      holder.setIsolated(true);
+      cluster.commit("saved");
+      leader.stop();
+      restarted.rollBackDisk();
+      Files.delete(restarted.getDirectory().resolve(DataDirectory.INODE_FILE_NAME));
+      holder.setIsolated(false);
+      restarted.start();
+
+      TestCluster.assertRemainsTrue(() -> !restarted.group.isReady(), TestCluster.ELECTION_WINDOW);
+      leader.start();
+      assertThat(cluster.commit("later").state.getCommands()).contains("saved");
+    }
+  }
+}
