@@ -8,6 +8,7 @@ import static org.nareva.replication.TestCluster.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.replication.TestCluster.Node;
 import org.nareva.replication.consensus.EntryFormat;
+import org.nareva.replication.consensus.LogReplay;
 import org.nareva.replication.consensus.RaftSettings;
 import org.nareva.storage.BlobId;
 
@@ -64,6 +66,32 @@ class SnapshotTest {
 
       assertThat(TestLogs.findFiles(node.getDirectory(), "snapshot\\.[0-9_]+")).isNotEmpty();
     }
+  }
+
+  @Test
+  void replayOfSnapshotAndSegmentsYieldsAppliedStateOrNamesDamage() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      commitUntilPurged(cluster);
+      Node node = cluster.commit("last");
+      node.stop();
+      var replayed = new TestState(Duration.ZERO);
+
+      LogReplay.replayLog(node.getDirectory(), replayed);
+
+      assertThat(replayed.getCommands()).isEqualTo(node.state.getCommands());
+      for (Path file : TestLogs.findFiles(node.getDirectory(), "snapshot\\.[0-9_]+|log_.*")) {
+        flipBit(file);
+        assertThatThrownBy(() -> LogReplay.replayLog(node.getDirectory(), replayed))
+            .isInstanceOf(IOException.class);
+        flipBit(file);
+      }
+    }
+  }
+
+  private static void flipBit(Path file) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 2] ^= 1;
+    Files.write(file, content);
   }
 
   @Test
@@ -126,10 +154,7 @@ class SnapshotTest {
       throws Exception {
     Node wiped = cluster.getOthers(cluster.awaitLeader()).getFirst();
     for (Node node : cluster.getOthers(wiped)) {
-      Path file = TestLogs.findFiles(node.getDirectory(), namePattern).getFirst();
-      byte[] content = Files.readAllBytes(file);
-      content[content.length / 2] ^= 1;
-      Files.write(file, content);
+      flipBit(TestLogs.findFiles(node.getDirectory(), namePattern).getFirst());
     }
     wiped.wipeDisk();
     wiped.start();

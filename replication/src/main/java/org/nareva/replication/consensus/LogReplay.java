@@ -3,6 +3,7 @@ package org.nareva.replication.consensus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -69,7 +70,7 @@ public final class LogReplay {
     return LogRecovery.listFiles(group.resolve("current"), "log_*").stream()
         .map(LogSegmentPath::matchLogSegment)
         .filter(Objects::nonNull)
-        .sorted()
+        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
         .toList();
   }
 
