@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.consensus.RaftSettings;
 import org.nareva.storage.BlobId;
 
@@ -59,15 +60,36 @@ class FailureTest {
   }
 
   @Test
+  void groupOfOneCutsTornAppendButNoCommittedEntry() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.commit("saved");
+      node.stop();
+      TestLogs.appendEntries(node.getDirectory(), EntryFormat.encode(new byte[5000], -1), 1);
+      zeroLogTail(node);
+
+      node.start();
+
+      assertThat(cluster.commit("later").state.getCommands()).endsWith("saved", "later");
+      node.stop();
+      zeroLogTail(node);
+      assertThatThrownBy(node::start).hasMessageContaining("no other replica");
+    }
+  }
+
+  private static void zeroLogTail(Node node) throws IOException {
+    try (FileChannel segment =
+        FileChannel.open(TestLogs.findOpenSegment(node.getDirectory()), WRITE)) {
+      segment.write(ByteBuffer.allocate(4096), segment.size() - 30);
+    }
+  }
+
+  @Test
   void tornLogEntryIsCutOffAndFetchedAgain() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node follower = cluster.getOthers(cluster.commit("saved")).getFirst();
       follower.awaitCommand("saved");
       follower.stop();
-      try (FileChannel segment =
-          FileChannel.open(TestLogs.findOpenSegment(follower.getDirectory()), WRITE)) {
-        segment.write(ByteBuffer.allocate(4096), segment.size() - 30);
-      }
+      zeroLogTail(follower);
       follower.start();
       cluster.commit("later");
       follower.awaitCommand("later");

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -44,30 +45,39 @@ final class LogRecovery {
   /**
    * Deletes an open segment that an installed snapshot supersedes, and cuts off a torn write.
    *
-   * @param hasPeers a torn write cannot be told from damage to an acknowledged entry. With peers,
-   *     cutting either off is a rollback, which the fence covers. Without, Ratis refuses to start.
+   * @param requiredIndex the last entry that must not be cut off, or empty if that is unknown. With
+   *     peers it is -1, since the fence covers any rollback.
    */
   static void repairOpenSegment(
-      RaftStorage storage, long snapshotIndex, boolean hasPeers, StaleMarker staleMarker)
+      RaftStorage storage, long snapshotIndex, OptionalLong requiredIndex, StaleMarker staleMarker)
       throws IOException {
     for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
-      if (!segment.getPath().getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX)) {
+      String name = segment.getPath().getFileName().toString();
+      if (!name.startsWith(OPEN_SEGMENT_PREFIX)) {
         continue;
       }
       AtomicLong validSize = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
-      AtomicLong lastIndex = new AtomicLong();
+      AtomicLong lastIndex =
+          new AtomicLong(Long.parseLong(name.substring(OPEN_SEGMENT_PREFIX.length())) - 1);
       int entryCount =
           LogSegment.readSegmentFile(
               segment.getPath().toFile(),
               segment.getStartEnd(),
               SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
-              hasPeers ? Log.CorruptionPolicy.WARN_AND_RETURN : Log.CorruptionPolicy.EXCEPTION,
+              requiredIndex.isPresent()
+                  ? Log.CorruptionPolicy.WARN_AND_RETURN
+                  : Log.CorruptionPolicy.EXCEPTION,
               null,
               entry -> {
                 validSize.addAndGet(computeStoredSize(entry));
                 lastIndex.set(entry.getIndex());
               });
       if (hasDataAfter(segment.getPath(), validSize.get())) {
+        if (lastIndex.get() < requiredIndex.orElse(-1)) {
+          throw new IOException(
+              "committed entry %d in %s is damaged, and the group has no other replica"
+                  .formatted(lastIndex.get() + 1, segment.getPath()));
+        }
         staleMarker.writeCause("had a torn or damaged log entry");
       }
       if (entryCount == 0 || lastIndex.get() < snapshotIndex) {

@@ -94,7 +94,13 @@ public final class RaftNode implements AutoCloseable {
     transport =
         new RatisTransport(
             config, network, application, this::allowsCandidacy, quorum, electionGate);
-    state = new StateAdapter(application, staleMarker, fatalErrorHandler, changeSignals::release);
+    state =
+        new StateAdapter(
+            application,
+            staleMarker,
+            network.getPeers().isEmpty() ? new CommitIndexFile(config.dataDirectory()) : null,
+            fatalErrorHandler,
+            changeSignals::release);
     RaftGroup group = RaftSettings.createGroup(config);
     server =
         RaftServer.newBuilder()

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -58,6 +59,10 @@ public final class StateAdapter extends BaseStateMachine {
 
   private final ReplicatedState state;
   private final StaleMarker staleMarker;
+
+  /** Null if this replica has peers. */
+  private final @Nullable CommitIndexFile commitIndexFile;
+
   private final Consumer<Throwable> fatalErrorHandler;
   private final Runnable changeListener;
   private final SimpleStateMachineStorage snapshots = new SnapshotStorage();
@@ -73,16 +78,19 @@ public final class StateAdapter extends BaseStateMachine {
   private final Object historyLock = new Object();
   private final Object appliedMonitor = new Object();
   private volatile @Nullable RaftStorageDirectory directory;
+  private volatile RaftServer.@Nullable Division division;
   private volatile boolean applyFailed;
   private Set<String> syncedLogFiles = Set.of();
 
   StateAdapter(
       ReplicatedState state,
       StaleMarker staleMarker,
+      @Nullable CommitIndexFile commitIndexFile,
       Consumer<Throwable> fatalErrorHandler,
       Runnable changeListener) {
     this.state = state;
     this.staleMarker = staleMarker;
+    this.commitIndexFile = commitIndexFile;
     this.fatalErrorHandler = fatalErrorHandler;
     this.changeListener = changeListener;
   }
@@ -154,14 +162,20 @@ public final class StateAdapter extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage storage)
       throws IOException {
     super.initialize(server, groupId, storage);
+    division = server.getDivision(groupId);
     directory = storage.getStorageDir();
     LogRecovery.restoreSnapshotDirectory(getDirectory());
     // A backup has no empty directories, and Ratis creates this one only when it formats.
     DurableFiles.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
     snapshots.init(storage);
     reinitialize();
-    boolean hasPeers = server.getDivision(groupId).getGroup().getPeers().size() > 1;
-    LogRecovery.repairOpenSegment(storage, getAppliedIndex(), hasPeers, staleMarker);
+    LogRecovery.repairOpenSegment(
+        storage,
+        getAppliedIndex(),
+        commitIndexFile == null
+            ? OptionalLong.of(RaftLog.INVALID_LOG_INDEX)
+            : commitIndexFile.readIndex(),
+        staleMarker);
     if (snapshots.getLatestSnapshot() == null
         && LogSegmentPath.getLogSegmentPaths(storage).isEmpty()) {
       staleMarker.writeCause("started with an empty log");
@@ -274,12 +288,16 @@ public final class StateAdapter extends BaseStateMachine {
     }
     byte[] result;
     try {
+      if (commitIndexFile != null) {
+        RaftLog log = Objects.requireNonNull(division).getRaftLog();
+        commitIndexFile.writeIndex(log.getLastCommittedIndex());
+      }
       synchronized (stateLock) {
         result = EntryFormat.readCommand(entry).map(state::apply).orElseGet(() -> new byte[0]);
         addAppliedEntry(entry);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
       }
-    } catch (RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       // Thrown, it would make Ratis's thread spin if the server is closing, and block that close.
       applyFailed = true;
       fatalErrorHandler.accept(e);
