@@ -14,9 +14,6 @@ final class CarrierWatchdog {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_CARRIER_COUNT = 256;
 
-  /** Resolved at the start, like the scheduler: no class can be loaded during that deadlock. */
-  private static final Runnable EMPTY_TASK = () -> {};
-
   private CarrierWatchdog() {}
 
   /** Starts the watchdog's thread, which runs until it is interrupted. */
@@ -29,12 +26,14 @@ final class CarrierWatchdog {
   }
 
   private static void watchCarriers(VirtualThreadSchedulerMXBean scheduler) {
+    // Resolved now, like the scheduler: no class can be loaded during that deadlock.
+    Runnable emptyTask = () -> {};
     int configuredCount = scheduler.getParallelism();
     try {
       while (true) {
-        if (!Thread.startVirtualThread(EMPTY_TASK).join(START_TIMEOUT)) {
+        if (!Thread.startVirtualThread(emptyTask).join(START_TIMEOUT)) {
           scheduler.setParallelism(Math.max(configuredCount, MAX_CARRIER_COUNT));
-          Thread.startVirtualThread(EMPTY_TASK); // Only a submission creates a carrier.
+          Thread.startVirtualThread(emptyTask); // Only a submission creates a carrier.
         }
         try {
           Thread.sleep(CHECK_INTERVAL);
