@@ -106,7 +106,8 @@ final class LogHistory {
 
   private static long computeNonce(ByteString clientId) {
     ByteBuffer bytes = clientId.asReadOnlyByteBuffer();
-    return bytes.getLong() ^ bytes.getLong();
+    long highBits = bytes.getLong();
+    return highBits ^ bytes.getLong();
   }
 
   void markCommitted(long index) {
