@@ -282,6 +282,16 @@ def test_a_fork_cannot_be_linked_with_records_of_the_seen_history(
     assert reader.get_highest_seen() == 2
 
 
+def test_reports_a_fork_that_is_shorter(replica: FakeReplica, state_file: Path) -> None:
+    reader = nareva.ModelReader(replica.url, state_file)
+    reader.get_latest_version()
+    replica.publish_versions(8)
+    reader.get_latest_version()
+    replica.publish_versions(5, fork_number=4)
+    with pytest.raises(nareva.ForkError):
+        reader.get_latest_version()
+
+
 def test_keeps_the_versions_of_a_format_1_state_file(replica: FakeReplica, tmp_path: Path) -> None:
     seen_hash = nareva.ModelReader(replica.url, tmp_path / "new.db").get_latest_version().hash
     with closing(sqlite3.connect(tmp_path / "old.db")) as database, database:

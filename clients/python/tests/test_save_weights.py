@@ -4,6 +4,7 @@ import resource
 
 import numpy as np
 import pytest
+from safetensors import safe_open
 from safetensors.numpy import load_file
 
 import nareva
@@ -43,3 +44,12 @@ def test_writes_through_a_symbolic_link_and_keeps_the_mode(tmp_path):
 
     assert list(load_file(target)) == ["weight"]
     assert target.stat().st_mode & 0o777 == 0o600
+
+
+def test_freezes_the_names_of_an_iterator(tmp_path):
+    weights = {"backbone": np.ones(3, np.float32), "head": np.ones(3, np.float32)}
+
+    nareva.save_weights(weights, tmp_path / "model", frozen=iter(["backbone"]))
+
+    with safe_open(tmp_path / "model", "numpy") as file:
+        assert file.metadata() == {"frozen_tensors": '["backbone"]'}

@@ -60,7 +60,8 @@ def encode_weights(
         frozen = _find_untrained(weights, isinstance(model, Module))
     if isinstance(frozen, str):
         raise TypeError(f"frozen must be a collection of tensor names, got the string {frozen!r}")
-    if unknown_names := set(frozen) - weights.keys():
+    frozen = set(frozen)  # An iterator can be read only once.
+    if unknown_names := frozen - weights.keys():
         raise ValueError(f"frozen names {min(unknown_names)!r}, which is not in the model")
     frozen_names = {
         ties.get(name, name)

@@ -150,6 +150,9 @@ class ModelReader:
             highest = self._seen.get_highest()
             version = self._fetch_signed(endpoint, "latest")
             if highest is not None and version.number < highest:
+                number, seen_hash = self._seen.find_neighbor(version.number) or (highest, "")
+                if number == version.number and seen_hash != version.hash:
+                    raise ConflictError(f"version {number} had another hash before")
                 raise InvalidAnswerError(
                     f"the latest version is {version.number}, but {highest} was already seen"
                 )
