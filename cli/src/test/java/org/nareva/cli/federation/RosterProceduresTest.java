@@ -10,12 +10,14 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.storage.DurableFiles;
 
 /** Follows docs/reference/enrolment.md on stopped nodes. */
@@ -109,6 +111,19 @@ class RosterProceduresTest {
     consortium.installRoster(consortium.signRoster("--add", request), List.of(request));
 
     assertThat(consortium.getNode("new-site").resolve("policy.toml")).exists();
+  }
+
+  @Test
+  void firstInstallWritesThePolicyDurablyBeforeTheRoster() throws IOException {
+    Path request = consortium.requestSite("new-site", "north");
+    List<String> durableNames = new ArrayList<>();
+
+    NodeDirectory.open(consortium.getNode("new-site"))
+        .installRoster(
+            consortium.signRoster("--add", request),
+            (file, _) -> durableNames.add(file.getFileName().toString()));
+
+    assertThat(durableNames).containsExactly("policy.toml", "roster");
   }
 
   /** The occupied port ends the command after it has selected its nodes. */

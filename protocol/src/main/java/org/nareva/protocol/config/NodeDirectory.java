@@ -5,6 +5,8 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,9 +116,8 @@ public final class NodeDirectory {
     boolean hasRun =
         Files.exists(dataDirectory) && (Files.exists(rosterFile) || hasEntries(dataDirectory));
     if (self.role() == Role.SITE && Files.notExists(policyFile) && !hasRun) {
-      ConfigFiles.createPrivate(
-          policyFile,
-          SitePolicy.create(roster.getSettings(), /* trustsTrainerClipping= */ false).toToml());
+      var policy = SitePolicy.create(roster.getSettings(), /* trustsTrainerClipping= */ false);
+      writer.write(policyFile, policy.toToml().getBytes(StandardCharsets.UTF_8));
     }
     writer.write(rosterFile, roster.toBytes().toByteArray());
     return roster;
@@ -157,7 +158,13 @@ public final class NodeDirectory {
   }
 
   void storeRoster(Roster roster, FileWriter writer) throws IOException {
-    Files.createDirectories(dataDirectory);
+    if (!Files.isDirectory(dataDirectory)) {
+      // A key holder or an operator has no other file that would make this entry durable.
+      Files.createDirectories(dataDirectory);
+      try (var parent = FileChannel.open(dataDirectory.resolve(".."))) {
+        parent.force(true);
+      }
+    }
     writer.write(dataDirectory.resolve(ROSTER_FILE_NAME), roster.toBytes().toByteArray());
   }
 
