@@ -210,6 +210,22 @@ class BlobStoreTest {
     assertThat(blob.getFile()).hasBinaryContent(content);
   }
 
+  /** Expected to fail: a prefix has one checksum, so nothing locates its damage. */
+  @Test
+  void knownIssueCorruptPrefixLosesItsIntactPartToo() throws IOException {
+    int prefixSize = 4 << 20;
+    Blob blob = createBlob("replica", new byte[prefixSize + 1]);
+    blob.append(0, ByteBuffer.allocate(prefixSize), Origin.create(-1));
+    Path prefix = directory.resolve("replica/uploads").resolve(blob.getId().toFileName());
+    Files.write(prefix, ByteBuffer.allocate(prefixSize).put(prefixSize - 1, (byte) 1).array());
+    assertThatThrownBy(() -> blob.append(prefixSize, ByteBuffer.allocate(1)))
+        .isInstanceOf(CorruptPayloadException.class);
+
+    assertThatThrownBy(() -> assertThat(prefixSize - blob.getLength()).isLessThanOrEqualTo(2 << 20))
+        .as("the known issue is fixed, so this test must assert its promise directly")
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void unreadablePrefixIsDeleted() throws IOException {
     Blob blob = createBlob("replica", new byte[2]);
