@@ -24,7 +24,6 @@ import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.unmasking.KeyHolders;
-import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.FinishRecovery;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.RecoveryCommand;
@@ -139,7 +138,7 @@ public final class NationalRecovery {
         new RegionSurvey<Answer>(replica, "ReadChain", id -> fetchAnswer(state, id))) {
       while (true) {
         if (!survey.waitUntil(_ -> checkQuorum(createQuorum(state, survey)), STRAGGLER_TIMEOUT)) {
-          adoptPendingRoster(survey.getUnansweredIds());
+          PendingRosters.adoptForAwaitedNodes(replica, survey.getUnansweredIds());
           continue;
         }
         survey.waitUntil(
@@ -212,28 +211,8 @@ public final class NationalRecovery {
       String risk = new TreeSet<>(ids) + " may have the only copy of a missing file";
       replica.confirmation.setWaiverRisk(risk);
       replica.confirmation.setDetail(risk + WAIVER_ADVICE);
-      adoptPendingRoster(ids);
+      PendingRosters.adoptForAwaitedNodes(replica, ids);
       Thread.sleep(FILE_RETRY_DELAY);
-    }
-  }
-
-  /**
-   * A pending roster waits for the round's end, which waits for this recovery. So one that renews,
-   * replaces or removes a region or a replica of {@code awaitedIds} takes effect now.
-   */
-  private void adoptPendingRoster(Collection<String> awaitedIds) throws IOException {
-    Roster current = replica.getRoster();
-    CommittedRoster last = Rosters.getLast(replica.getState());
-    if (last.getVersion() <= current.getVersion()) {
-      return;
-    }
-    Roster pending = RosterUpdates.readRoster(replica, last);
-    if (awaitedIds.stream()
-        .anyMatch(
-            id ->
-                !pending.getReplicas(id).equals(current.getReplicas(id))
-                    || !pending.findMember(id).equals(current.findMember(id)))) {
-      replica.config.adoptRoster(pending.toBytes(), DurableFiles::write);
     }
   }
 

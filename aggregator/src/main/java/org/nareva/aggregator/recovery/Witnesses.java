@@ -23,6 +23,7 @@ import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.WitnessedPrefix;
+import org.nareva.client.UnavailableException;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
@@ -109,6 +110,11 @@ public final class Witnesses {
         Thread.ofVirtual().name("CopyVersion").start(() -> copies.requestCopies(regionId));
     try {
       repeatUpdates(regionId);
+    } catch (UnavailableException e) {
+      if (!WitnessPolicy.mayExtendChain(replica.getState())) {
+        PendingRosters.adoptForAwaitedNodes(replica, List.of(regionId));
+      }
+      throw e;
     } finally {
       copyThread.interrupt();
     }

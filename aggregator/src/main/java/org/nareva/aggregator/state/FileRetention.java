@@ -3,8 +3,11 @@ package org.nareva.aggregator.state;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.nareva.aggregator.v1.WitnessState;
 import org.nareva.protocol.v1.BlobRef;
 
 /** Decides which versions' files a region keeps for a restore of the national group. */
@@ -70,6 +73,30 @@ public final class FileRetention {
               replayFiles, modelSize <= MAX_MODEL_SIZE || isNewest ? modelFiles : List.of()));
     }
     return versions;
+  }
+
+  /**
+   * Returns the stored files that are not in {@code versions}, of no version that waits to be
+   * served, and of none that the national tier has lost.
+   */
+  public static Set<BlobRef> selectRemovableFiles(WitnessState witness, List<Selection> versions) {
+    if (!witness.getHead().getIsLatest()) {
+      // A record that has not arrived yet may list a loss.
+      return Set.of();
+    }
+    Set<BlobRef> files = new LinkedHashSet<>(witness.getFilesList());
+    for (Selection version : versions) {
+      version.replayFiles().forEach(files::remove);
+      version.modelFiles().forEach(files::remove);
+    }
+    Set<Long> lostNumbers = new HashSet<>();
+    for (int number = witness.getRecordsCount() - 1; number >= 0 && !files.isEmpty(); number--) {
+      lostNumbers.addAll(Rounds.parseVersion(witness.getRecords(number)).getLostVersionsList());
+      if (number >= witness.getWitnessedCount() || lostNumbers.contains((long) number)) {
+        RecordChains.getFiles(witness.getRecords(number)).forEach(files::remove);
+      }
+    }
+    return files;
   }
 
   private static long sumSizes(List<BlobRef> files) {

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -272,15 +271,7 @@ public final class VersionFileCopier {
 
   private void removeOtherFiles() throws InterruptedException {
     WitnessState witness = getWitness();
-    Set<BlobRef> otherFiles = new LinkedHashSet<>(witness.getFilesList());
-    for (Selection version : selectVersions(witness)) {
-      version.replayFiles().forEach(otherFiles::remove);
-      version.modelFiles().forEach(otherFiles::remove);
-    }
-    // The national leader may have requested a copy of these.
-    witness.getRecordsList().stream()
-        .skip(witness.getWitnessedCount())
-        .forEach(record -> StoredFiles.listReplayFiles(record).forEach(otherFiles::remove));
+    Set<BlobRef> otherFiles = FileRetention.selectRemovableFiles(witness, selectVersions(witness));
     if (!otherFiles.isEmpty()) {
       removeFiles(otherFiles);
     }

@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.aggregator.v1.WitnessState;
 import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
 
 class FileRetentionTest {
   @ParameterizedTest
@@ -40,6 +42,20 @@ class FileRetentionTest {
 
     assertThat(FileRetention.selectVersions(records, regionIds, "third", Set.of())).isEmpty();
     assertThat(FileRetention.selectVersions(records, regionIds, "third", files)).hasSize(1);
+  }
+
+  @Test
+  void regionKeepsTheFilesOfALostVersion() {
+    List<ByteString> records = TestChains.createChain(2, 1000);
+    WitnessState.Builder witness =
+        WitnessState.newBuilder().addAllRecords(records).setWitnessedCount(2);
+    records.forEach(record -> witness.addAllFiles(RecordChains.getFiles(record)));
+    assertThat(FileRetention.selectRemovableFiles(witness.build(), List.of())).isEmpty();
+
+    witness.addRecords(Version.newBuilder().setNumber(2).addLostVersions(1).build().toByteString());
+    witness.getHeadBuilder().setIsLatest(true);
+    assertThat(FileRetention.selectRemovableFiles(witness.build(), List.of()))
+        .containsExactlyElementsOf(RecordChains.getFiles(records.getFirst()));
   }
 
   @ParameterizedTest

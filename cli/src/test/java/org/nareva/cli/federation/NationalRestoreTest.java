@@ -27,6 +27,8 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.recovery.GenerationSignatures;
 import org.nareva.aggregator.state.StoredFiles;
@@ -422,8 +424,9 @@ class NationalRestoreTest {
     }
   }
 
-  @Test
-  void recoveryAdoptsAPendingRosterThatRenewsASilentRegion() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryAdoptsAPendingRosterThatRenewsASilentRegion(boolean isWaived) throws Exception {
     federation = new InProcessFederation(directory, List.of(8), 1, 1);
     federation.startNodes(SITE_ID);
     try (var site = new ScriptedSite(federation, SITE_ID)) {
@@ -433,6 +436,10 @@ class NationalRestoreTest {
     }
     federation.stopNode("region-0-replica-0");
     startNationalGroup();
+    if (isWaived) {
+      federation.awaitLeaderStatus(status -> status.getRecoveryProgress().contains("no answer"));
+      runSuccessfully("waive", federation.directory.path(), "region-0", "--timeout=120");
+    }
 
     publishRoster(
         "--replace",
