@@ -1,8 +1,8 @@
 """Write format-FORMAT.zip: a stopped federation of an old release, and what it reported.
 
 Usage: generate.py CHECKOUT FORMAT, where CHECKOUT is this project at commit 5d5af29 for format 1,
-or 2dc7599 for format 2. It needs the ports from 9100 to 9140 and the Python package's
-dependencies, and takes under 10 minutes.
+2dc7599 for format 2, or 7ac1c93 for format 3. It needs the ports from 9100 to 9140 and the Python
+package's dependencies, and takes under 10 minutes.
 """
 
 import hashlib
@@ -20,6 +20,8 @@ from pathlib import Path
 
 CHECKOUT = Path(sys.argv[1]).resolve()
 FORMAT = f"format-{sys.argv[2]}"
+# Format 3 added the patient unit, with its own optimizer and evaluation.
+HAS_PATIENT_UNIT = FORMAT == "format-3"
 ROOT = Path(tempfile.mkdtemp())
 FEDERATION = ROOT / "federation"
 EXPECTED = ROOT / "expected"
@@ -60,18 +62,24 @@ def write_records(name, count):
         ward = generator.choice(["01", "1", "A", "-", "Na", "", "yes"])
         label = int(generator.random() < days / 30)
         lines.append(f"{label},{ward},{days},{' '.join(generator.sample(codes, 3))}")
+    if HAS_PATIENT_UNIT:
+        lines = [f"{index or 'id'},{line}" for index, line in enumerate(lines)]
     (ROOT / "records").mkdir(exist_ok=True)
     (ROOT / f"records/{name}.csv").write_text("\n".join(lines) + "\n")
     return f"records/{name}.csv"
 
 
 def write_settings(period):
+    privacy, records = "epsilon = 8", ""
+    if HAS_PATIENT_UNIT:
+        privacy = 'unit = "patient", epsilon = 50'
+        records = 'patient_id = "id"\nevaluation.held_out_fraction = 0.3\n'
     text = f"""name = "{FORMAT}"
 base_port = 9100
 model.dimension = 256
-privacy = {{ epsilon = 8, planned_rounds = 8 }}
+privacy = {{ {privacy}, planned_rounds = 8 }}
 [records]
-label = "readmitted"
+{records}label = "readmitted"
 categorical = ["ward"]
 numeric = ["days"]
 code_lists = ["diagnoses"]
@@ -80,7 +88,8 @@ period = "{period}"
 start_paused = true
 """
     for region, count in SITE_COUNTS.items():
-        files = [write_records(f"{region}-{index}", 100) for index in range(count)]
+        record_count = 600 if HAS_PATIENT_UNIT else 100
+        files = [write_records(f"{region}-{index}", record_count) for index in range(count)]
         sites = ", ".join(f'{{ csv = "{file}" }}' for file in files)
         text += f'[[regions]]\nid = "{region}"\nreplicas = {REPLICA_COUNTS[region]}\n'
         text += f"sites = [{sites}]\n"
@@ -120,7 +129,8 @@ def publish_second_roster():
 
 def fill_logs():
     jdk = subprocess.check_output([CHECKOUT / "bin/find-jdk"], text=True).strip()
-    source = Path(__file__).with_name("FillLogs.java")
+    name = "FillFormat3Logs.java" if FORMAT == "format-3" else "FillLogs.java"
+    source = Path(__file__).with_name(name)
     command = [f"{jdk}/bin/java", "-cp", CHECKOUT / "cli/target/lib/*", source, FEDERATION]
     subprocess.run(command, check=True)
 
@@ -190,6 +200,8 @@ def main():
     for node in list_nodes("*-site-*"):
         file = node / "node.toml"
         file.write_text(file.read_text().replace(str(ROOT), "../../.."))
+    for file in FEDERATION.glob("nodes/*/data/cache/*/*"):
+        file.touch()  # A verified copy is dated 1970, which ZIP cannot store.
     shutil.make_archive(str(Path(__file__).with_name(FORMAT)), "zip", ROOT)
     shutil.rmtree(ROOT)
 

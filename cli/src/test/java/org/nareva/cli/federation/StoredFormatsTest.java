@@ -24,11 +24,12 @@ import org.nareva.cli.CommandResult;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
+import org.nareva.storage.DurableFiles;
 import tools.jackson.databind.JsonNode;
 
 /** The upgrade from each released format: what that release stored keeps its meaning. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 3})
 @Timeout(600)
 class StoredFormatsTest {
   private static final int LATEST_VERSION = 7;
@@ -41,8 +42,13 @@ class StoredFormatsTest {
   @BeforeEach
   void extractFixture() throws IOException {
     fixture = Format1Fixture.extract(directory.resolve("fixture"), format);
-    if (format > 1) {
+    if (format == 2) {
       deleteDerivedFiles();
+    }
+    // Format 3 has its derived files there.
+    for (Member member : fixture.getDirectory().loadOperator().getRoster().getMembers()) {
+      DurableFiles.deleteRecursively(
+          fixture.getDirectory().getNodeFile(member.id()).resolveSibling("data/cache"));
     }
   }
 
@@ -90,7 +96,7 @@ class StoredFormatsTest {
 
   @Test
   void servesScoresAndAuditsSameVersionsWhilePaused() throws Exception {
-    try (var federation = new InProcessFederation(fixture.getDirectory())) {
+    try (var federation = createFederation()) {
       federation.startNodes();
       Path records = fixture.root().resolve("records/held-out.csv");
 
@@ -115,7 +121,7 @@ class StoredFormatsTest {
 
   @Test
   void continuesWithSameSpend() throws Exception {
-    try (var federation = new InProcessFederation(fixture.getDirectory())) {
+    try (var federation = createFederation()) {
       federation.startNodes();
       federation.resumeTraining();
 
@@ -137,7 +143,7 @@ class StoredFormatsTest {
 
   @Test
   void republishedVersionKeepsItsWarning() throws Exception {
-    try (var federation = new InProcessFederation(fixture.getDirectory())) {
+    try (var federation = createFederation()) {
       federation.startNodes();
 
       runSuccessfully("model", "republish", federation.directory.path(), 1, "--timeout=120");
@@ -145,6 +151,12 @@ class StoredFormatsTest {
       assertDownloadWarns(LATEST_VERSION + 1);
       assertAuditsPass(federation);
     }
+  }
+
+  private InProcessFederation createFederation() {
+    var federation = new InProcessFederation(fixture.getDirectory());
+    federation.usesBuiltInTrainer = format == 3; // It has the patient unit.
+    return federation;
   }
 
   private void assertDownloadWarns(int number) {
@@ -159,7 +171,7 @@ class StoredFormatsTest {
             directory.resolve("model"),
             "--timeout=120");
     assertThat(download.err())
-        .contains("risk_calibration is " + (format == 1 ? "uncalibrated" : "unreliable"));
+        .contains("risk_calibration is " + (format == 2 ? "unreliable" : "uncalibrated"));
   }
 
   private JsonNode readLedger(Member site) {
