@@ -20,6 +20,9 @@ a region with the marker does not count.
 `waive` now waits for `latest`, and exits with 1 and the reason if it is not served. Regions learn at once that a record is witnessed, and log any
 signed record that they discard.
 
+My first version took any selected regional chain as evidence. Rerunning the `waive` case showed that this includes an unwitnessed record that
+the group has too, so an ordinary restart waited for every region.
+
 Rejected:
 
 - All regions after every restore. One of 36 is often down, and a majority that kept running has every record.

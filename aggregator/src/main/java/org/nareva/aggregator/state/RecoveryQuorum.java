@@ -28,7 +28,10 @@ public record RecoveryQuorum(
       return Optional.of("national replicas were emptied or restored");
     }
     if (state.getRecovery().getInProgress()
-        || RecoveryPlanner.selectChain(state, roster, answers).isPresent()
+        || RecoveryPlanner.selectChain(state, roster, answers)
+            .map(source -> source.page().getRecordsList().getLast())
+            .filter(record -> !state.getVersionsList().contains(record))
+            .isPresent()
         || answers.stream().anyMatch(each -> RecoveryPlanner.isBehind(state, each.getStatus()))) {
       return Optional.of("the national group lacked records or files");
     }

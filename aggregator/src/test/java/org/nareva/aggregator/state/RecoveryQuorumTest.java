@@ -49,6 +49,13 @@ class RecoveryQuorumTest {
   }
 
   @Test
+  void unwitnessedRecordThatTheGroupHasIsNoEvidence() {
+    firstPage.addAllRecords(state.getVersionsList());
+
+    assertThat(createQuorum().findLossEvidence()).isEmpty();
+  }
+
+  @Test
   void regionThatLostDataDoesNotCountAtARestart() {
     firstPage.setHasLostData(true);
 
