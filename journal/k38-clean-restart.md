@@ -8,6 +8,8 @@
 
 **Rejected.** A token in the machine's tmpfs stays valid while the replica runs on another machine. A marker on the disk alone is part of every copy of that disk.
 
+The first version passed in one process and failed as separate ones: Ratis deletes its lock file when the JVM exits, which changed the hash.
+
 **Cost.** A stop waits for one peer's answer, for at most 2 s.
 
 **What remains.** After a crash, nothing distinguishes the disk from an earlier snapshot of it, so that restart must still wait. Groups of other sizes use no tokens, since a start there need not reach the holder. Nor need a start with `--override-fence`.

@@ -19,6 +19,8 @@ class CleanRestartTest {
       absent.stop();
       for (Node node : cluster.getOthers(absent)) {
         node.stop();
+        // As the exit of its process does.
+        Files.delete(TestLogs.findFiles(node.getDirectory(), "in_use\\.lock").getFirst());
         node.start();
 
         cluster.commit("after-" + node.id);

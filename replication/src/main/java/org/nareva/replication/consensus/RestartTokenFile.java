@@ -33,13 +33,18 @@ record RestartTokenFile(Path raftDirectory) {
   private byte[] encodeToken(long token) throws IOException {
     MessageDigest digest = BlobId.createDigest();
     try (Stream<Path> paths = Files.walk(raftDirectory, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+      for (Path file : paths.filter(RestartTokenFile::isDataFile).sorted().toList()) {
         String line = BlobId.compute(file).hash() + " " + raftDirectory.relativize(file) + "\n";
         digest.update(line.getBytes(UTF_8));
       }
     }
     byte[] hash = digest.digest();
     return ByteBuffer.allocate(Long.BYTES + hash.length).putLong(token).put(hash).array();
+  }
+
+  /** Ratis deletes its lock file when the JVM exits, after the token is written. */
+  private static boolean isDataFile(Path path) {
+    return Files.isRegularFile(path) && !path.endsWith("in_use.lock");
   }
 
   private Path getFile() {
