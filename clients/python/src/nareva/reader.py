@@ -133,9 +133,9 @@ class ModelReader:
     def _download_weights(self, version: Version) -> bytes:
         if version.risk_calibration:
             warnings.warn(
-                f"version {version.number} has risk_calibration '{version.risk_calibration}': its "
-                "calibration was not measured, and its predicted risks may be far from your "
-                "patients' rates; see 'nareva model evaluate' and 'nareva model recalibrate'",
+                f"version {version.number} has risk_calibration '{version.risk_calibration}': "
+                "training does not ensure calibration, and its predicted risks may be far from "
+                "your patients' rates; see 'nareva model evaluate' and 'nareva model recalibrate'",
                 stacklevel=3,
             )
         path = f"models/{version.number}/weights"

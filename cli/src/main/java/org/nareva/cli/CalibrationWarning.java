@@ -16,7 +16,7 @@ final class CalibrationWarning {
           calibration.getLabel(),
           calibration == RiskCalibration.UNRELIABLE
               ? "the privacy noise is high"
-              : "calibration was not measured");
+              : "training does not ensure calibration");
     }
   }
 }

@@ -69,8 +69,13 @@ abstract class PublishCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "Saved version %d (SHA-256 %s). The next round trains from it.%n",
-            version.getNumber(), Hashes.toHex(version.getWeights().getHash()));
+            "Saved version %d (SHA-256 %s). %s.%n",
+            version.getNumber(),
+            Hashes.toHex(version.getWeights().getHash()),
+            version.getApprovedVersion() > 0
+                ? "It records the approval of version %d, and leaves the model in training unchanged"
+                    .formatted(version.getApprovedVersion())
+                : "The next round trains from it");
     return ExitCode.OK;
   }
 

@@ -163,7 +163,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static List<List<String>> createFailureTable(FederationStatus status) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NO STATUS FROM", "CAUSE"));
+    rows.add(List.of("FAILING SERVER", "CAUSE"));
     status
         .failures()
         .forEach(each -> rows.add(createRow(each.id(), Output.toSingleLine(each.cause()))));

@@ -2,6 +2,7 @@ package org.nareva.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -20,7 +21,9 @@ import org.nareva.client.ProbeFailure.State;
 import org.nareva.client.status.FederationStatus;
 import org.nareva.client.status.FederationStatus.Holder;
 import org.nareva.client.status.FederationStatus.Replica;
+import org.nareva.client.status.Problem;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Provisioner;
@@ -33,6 +36,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Spec;
 
 class FederationStatusTest {
   private final Map<String, ReplicaStatus> replicas = new HashMap<>();
@@ -109,6 +113,70 @@ class FederationStatusTest {
     assertThat(createStatus().getNationalGroup().replicas())
         .map(Replica::safeToRestart)
         .containsExactly(false, false, true);
+  }
+
+  @Test
+  void cutLinkBetweenFollowersIsAProblemAndMakesEveryReplicaUnsafe() {
+    Map.of("national-1", "national-2", "national-2", "national-1")
+        .forEach(
+            (id, peerId) -> {
+              ReplicaStatus.Builder status =
+                  ReplicaStatus.newBuilder().setNodeId(id).setReady(true);
+              status.getDetailsBuilder().addUnreachablePeers(peerId);
+              replicas.put(id, status.build());
+            });
+
+    assertThat(createStatus().getNationalGroup().replicas()).noneMatch(Replica::safeToRestart);
+    assertThat(createStatus().problems())
+        .map(Problem::summary)
+        .contains(
+            "Calls fail on 2 Raft links: national-1 to national-2, national-2 to national-1.");
+  }
+
+  @Test
+  void unreadyReplicaIsAProblem() {
+    replicas.put("national-2", ReplicaStatus.getDefaultInstance());
+
+    assertThat(createStatus().problems())
+        .anyMatch(problem -> problem.summary().endsWith("unfinished on 1 replica: national-2."));
+  }
+
+  @Test
+  void keyThatTheSpecLacksMakesNoOtherHolderSafe() {
+    Spec.Builder spec = Spec.newBuilder();
+    for (int index = 0; index < Roster.KEY_THRESHOLD; index++) {
+      ByteString body = ByteString.copyFromUtf8("key " + index);
+      spec.addRoundKeysBuilder().setBody(body);
+      holders.put(
+          "keyholder-" + index,
+          KeyHolderStatus.newBuilder().setRound(4).setKeyHash(Hashes.compute(body)).build());
+    }
+    ReplicaStatus.Builder leader = createLeader(Phase.PHASE_COLLECTING);
+    leader.getViewBuilder().setSpec(spec.build().toByteString());
+    replicas.put("national-0", leader.build());
+
+    assertThat(createStatus().keyHolders())
+        .filteredOn(Holder::safeToRestart)
+        .map(Holder::id)
+        .containsExactly("keyholder-5", "keyholder-6");
+  }
+
+  @Test
+  void holderWithAnOlderRosterIsNamedAndDoesNotCount() {
+    replicas.put("national-0", createLeader(Phase.PHASE_ENDED).setRosterVersion(2).build());
+    for (int index = 0; index < 7; index++) {
+      holders.put(
+          "keyholder-" + index,
+          KeyHolderStatus.newBuilder().setRosterVersion(index < 5 ? 2 : 1).build());
+    }
+
+    assertThat(createStatus().keyHolders())
+        .filteredOn(Holder::safeToRestart)
+        .map(Holder::state)
+        .containsExactly("old roster", "old roster");
+    assertThat(createStatus().problems())
+        .map(Problem::summary)
+        .contains("Roster 2 has not reached 2 key holders: keyholder-5, keyholder-6.");
   }
 
   @Test

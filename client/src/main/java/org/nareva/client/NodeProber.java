@@ -24,11 +24,17 @@ import org.nareva.transport.Channels;
 
 /** Requests the status of every replica and key holder. One thread at a time may probe. */
 public final class NodeProber implements AutoCloseable {
+  /** Bounds what a reply to the dashboard holds for one site. */
+  private static final int MAX_SIZE_PER_SITE = 2048;
+
   private final NodeConfig config;
   private final int maxReplySize;
   private final Map<Member, ManagedChannel> channels = new ConcurrentHashMap<>();
 
-  /** A replica whose reply exceeds {@code maxReplySize} bytes counts as unreachable. */
+  /**
+   * A replica whose reply exceeds {@code maxReplySize} bytes, plus an allowance for each of its
+   * sites, counts as unreachable.
+   */
   public NodeProber(NodeConfig config, int maxReplySize) {
     this.config = config;
     this.maxReplySize = maxReplySize;
@@ -54,7 +60,7 @@ public final class NodeProber implements AutoCloseable {
               member.id(),
               AggregatorGrpc.newFutureStub(getChannel(member))
                   .withDeadlineAfter(timeout)
-                  .withMaxInboundMessageSize(maxReplySize)
+                  .withMaxInboundMessageSize(computeSizeLimit(roster, member))
                   .getStatus(StatusRequest.newBuilder().setIncludeDetails(true).build()));
         } else if (member.role() == Role.KEY_HOLDER) {
           holders.put(
@@ -89,6 +95,12 @@ public final class NodeProber implements AutoCloseable {
   @Override
   public void close() {
     channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private int computeSizeLimit(Roster roster, Member replica) {
+    List<Member> sites =
+        replica.role() == Role.NATIONAL ? roster.getSites() : roster.getSites(replica.group());
+    return maxReplySize + MAX_SIZE_PER_SITE * sites.size();
   }
 
   private ManagedChannel getChannel(Member member) {

@@ -1,5 +1,6 @@
 package org.nareva.client;
 
+import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,20 @@ public record NodeStatuses(
     if (status.getDiskFailed()) {
       return "disk failed";
     }
-    return status.getLeader() ? "leader" : status.getReady() ? "follower" : "starting";
+    if (status.getLeader()) {
+      return "leader";
+    }
+    if (status.getIsolated()) {
+      return "isolated";
+    }
+    return status.getReady()
+        ? "follower"
+        : status.getFailedStepsCount() > 0 ? "failing" : "starting";
+  }
+
+  /** Returns the key holders that have the national tier's roster, by id. No other issues a key. */
+  public Map<String, KeyHolderStatus> getCurrentHolders() {
+    long rosterVersion = getNewest(Roster.NATIONAL_GROUP).getRosterVersion();
+    return Maps.filterValues(holders, holder -> holder.getRosterVersion() >= rosterVersion);
   }
 }

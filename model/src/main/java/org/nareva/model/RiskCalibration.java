@@ -12,11 +12,11 @@ import java.util.Map;
 public enum RiskCalibration {
   /** The model does not have the built-in layout, or its record is from format 1. */
   UNASSESSED,
-  /** Calibration was not measured. */
+  /** Training does not ensure calibration. */
   UNCALIBRATED,
   /** Stands for {@link #UNCALIBRATED} in the versions of mechanism 2. */
   EXPECTED,
-  /** Calibration was not measured, and the privacy noise alone is likely to prevent it. */
+  /** The privacy noise alone is likely to prevent calibration. */
   UNRELIABLE;
 
   private static final String KEY = "risk_calibration";

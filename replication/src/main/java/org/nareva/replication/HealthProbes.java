@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -101,6 +102,22 @@ public final class HealthProbes {
         config.getMajority() - 1,
         peer ->
             peer.callBulk(PeerMethod.DISCARD_PROBE, () -> Unpooled.wrappedBuffer(COPY_CONTENT)));
+  }
+
+  /** Returns the peers that do not answer an empty call within {@code timeout}. */
+  public List<String> findUnreachablePeers(Duration timeout) {
+    Map<String, CompletableFuture<Boolean>> failures = new TreeMap<>();
+    for (var peer : network.getPeers()) {
+      failures.put(
+          peer.getId(),
+          peer.startCall(PeerMethod.DISCARD_PROBE, new byte[0], timeout)
+              .handle((_, failure) -> failure != null)
+              .completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS));
+    }
+    return failures.entrySet().stream()
+        .filter(entry -> entry.getValue().join())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the total size of this replica's requests that its peers have answered. */

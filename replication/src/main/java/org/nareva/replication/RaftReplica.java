@@ -228,6 +228,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   }
 
   @Override
+  public boolean isIsolated() {
+    return isReady() && node.isIsolated();
+  }
+
+  @Override
   public Optional<String> findRefusal() {
     return node.findRefusal();
   }

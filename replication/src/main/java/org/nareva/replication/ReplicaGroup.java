@@ -39,6 +39,9 @@ public interface ReplicaGroup extends AutoCloseable {
    */
   boolean isReady();
 
+  /** Returns whether this replica is ready, but neither leads nor has heard a leader in 5 s. */
+  boolean isIsolated();
+
   /**
    * Returns whether this replica is ready and a whole copy. It becomes ready without payloads that
    * no reachable peer has. New payloads that are still on their way here do not count.

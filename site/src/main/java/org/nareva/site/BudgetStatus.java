@@ -35,8 +35,7 @@ public record BudgetStatus(
     Budget budget = policy.budget();
     long cap = budget.getCap();
     long remaining = Math.max(0, cap - totalSpent);
-    long releaseCount =
-        remaining / Math.min(budget.getAllowance(), settings.budget().getAllowance());
+    long releaseCount = countRemainingReleases(budget, settings, totalSpent);
     Duration period = settings.schedule().period();
     boolean hasForecast =
         releaseCount > 0 && period.isPositive() && releaseCount <= MAX_FORECAST.dividedBy(period);
@@ -52,6 +51,11 @@ public record BudgetStatus(
             ? now.plus(period.multipliedBy(releaseCount)).truncatedTo(ChronoUnit.MINUTES)
             : null,
         policy.findConflict(settings).orElse(null));
+  }
+
+  static long countRemainingReleases(Budget budget, Settings settings, long totalSpent) {
+    return Math.max(0, budget.getCap() - totalSpent)
+        / Math.min(budget.getAllowance(), settings.budget().getAllowance());
   }
 
   public String describeForecast() {

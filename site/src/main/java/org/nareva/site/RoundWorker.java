@@ -16,6 +16,7 @@ import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SiteBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -169,6 +170,9 @@ final class RoundWorker implements Runnable {
       throw failure;
     }
     release.awaitEnd();
+    // An earlier report would reveal when the payload was complete.
+    SiteBudget budget = site.createBudgetReport();
+    site.subscription().updateReport(report -> report.setBudget(budget));
   }
 
   private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms)

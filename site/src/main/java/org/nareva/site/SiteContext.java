@@ -12,6 +12,7 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.SiteBudget;
 
 /** The parts of a site that outlive a round. */
 record SiteContext(
@@ -51,8 +52,19 @@ record SiteContext(
             ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
             : CheckIn.getDefaultInstance();
     long deliveredRound = ledger.getDeliveredRound();
+    SiteBudget budget = createBudgetReport();
     subscription.updateReport(
-        report -> report.setCheckIn(checkIn).setDeliveredRound(deliveredRound));
+        report -> report.setCheckIn(checkIn).setDeliveredRound(deliveredRound).setBudget(budget));
+  }
+
+  SiteBudget createBudgetReport() throws IOException {
+    long totalSpent = ledger.getState().totalSpent();
+    return SiteBudget.newBuilder()
+        .setTotalSpent(totalSpent)
+        .setRemainingReleases(
+            BudgetStatus.countRemainingReleases(
+                config.getPolicy().budget(), config.getRoster().getSettings(), totalSpent))
+        .build();
   }
 
   boolean isLedgerReconciled() {

@@ -1,32 +1,71 @@
 package org.nareva.aggregator.health;
 
+import com.google.protobuf.UnknownFieldSet;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.state.PaidRounds;
+import org.nareva.aggregator.state.RoundHistory;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.History;
-import org.nareva.protocol.SiteHeader;
+import org.nareva.client.status.Cause;
+import org.nareva.client.status.SiteStatus;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.protocol.config.Address;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Role;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.SiteContact;
 import org.nareva.protocol.v1.StatusDetails;
 
 /** The part of a replica's status that only {@code status} and the dashboard request. */
 final class DetailsReport {
+  /** Below the dashboard's timeout for the whole status call. */
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
+
   private DetailsReport() {}
 
-  static StatusDetails createDetails(NodeConfig config, GroupState state, ChildMonitor children) {
+  static StatusDetails createDetails(LocalReplica replica, ChildMonitor children) {
+    List<String> unreachableIds =
+        replica.group.getHealthProbes().findUnreachablePeers(PEER_TIMEOUT);
     StatusDetails.Builder details =
-        config.getSelf().role() == Role.NATIONAL
-            ? createNational(config, state)
+        replica.tier == Tier.NATIONAL
+            ? createNational(replica.config, replica.getState())
             : createRegional(children);
-    return details.setSoftwareVersion(SoftwareVersion.CURRENT).build();
+    return details
+        .setSoftwareVersion(SoftwareVersion.CURRENT)
+        .addAllUnreachablePeers(unreachableIds)
+        .build();
+  }
+
+  /**
+   * Bounds the size of {@code status} by keeping only what the dashboard shows: the start of each
+   * refusal's text, and only the newest refusal of each site.
+   */
+  static void trimRefusals(ReplicaStatus.Builder status, Tier tier) {
+    Set<String> keptIds = new HashSet<>();
+    for (RoundResult.Builder result : status.getRecentRoundsBuilderList().reversed()) {
+      Map<String, Refusal> refusals = Map.copyOf(result.getRefusedChildrenMap());
+      result.clearRefusedChildren();
+      refusals.forEach(
+          (id, refusal) -> {
+            if (tier == Tier.NATIONAL
+                || (refusal.getReason() != Reason.FAULT_SEARCH && keptIds.add(id))) {
+              result.putRefusedChildren(
+                  id, refusal.toBuilder().setDetail(new Cause(refusal).detail()).build());
+            }
+          });
+    }
   }
 
   private static StatusDetails.Builder createRegional(ChildMonitor children) {
@@ -35,14 +74,21 @@ final class DetailsReport {
     children
         .getContacts()
         .forEach(
-            (id, contact) ->
-                details.putSiteContacts(
-                    id,
-                    SiteContact.newBuilder()
-                        .setConnected(connectedIds.contains(id))
-                        .setAgeMillis(contact.age().toMillis())
-                        .setSoftwareVersion(contact.softwareVersion())
-                        .build()));
+            (id, contact) -> {
+              SiteContact.Builder entry =
+                  details
+                      .putSiteContactsBuilderIfAbsent(id)
+                      .setConnected(connectedIds.contains(id))
+                      .setReconnecting(contact.isReconnecting())
+                      .setAgeMillis(contact.age().toMillis())
+                      .setSoftwareVersion(
+                          SiteStatus.truncateVersion(contact.report().getSoftwareVersion()));
+              if (contact.report().hasBudget()) {
+                entry.setBudget(
+                    contact.report().getBudget().toBuilder()
+                        .setUnknownFields(UnknownFieldSet.getDefaultInstance()));
+              }
+            });
     return details;
   }
 
@@ -50,12 +96,20 @@ final class DetailsReport {
     History history = state.getHistory();
     List<EndedRound> rounds = history.getRoundsList();
     long periodMillis = config.getRoster().getSettings().schedule().period().toMillis();
+    long savedRoundMillis =
+        rounds.reversed().stream()
+            .filter(round -> round.getVersion() > 0)
+            .mapToLong(EndedRound::getDurationMillis)
+            .findFirst()
+            .orElse(0);
     StatusDetails.Builder details =
         StatusDetails.newBuilder()
             .setDashboardUrl(getDashboardUrl(config))
             .setOpenedAtMillis(history.getOpenedAtMillis())
             .setVersionSavedAtMillis(history.getVersionSavedAtMillis())
-            .setRoundIntervalMillis(
+            .setServedVersionSavedAtMillis(RoundHistory.getServedVersionSavedAtMillis(state))
+            .setRoundIntervalMillis(Math.max(periodMillis, savedRoundMillis))
+            .setNextIntervalMillis(
                 Math.max(
                     periodMillis * PaidRounds.getPeriodCount(state),
                     rounds.isEmpty() ? 0 : rounds.getLast().getDurationMillis()))
@@ -66,11 +120,12 @@ final class DetailsReport {
         .forEach(round -> details.putEndedAtMillis(round.getRound(), round.getEndedAtMillis()));
     state
         .getHighestHeadersMap()
+        .keySet()
         .forEach(
-            (id, header) ->
+            id ->
                 details
                     .putSiteHistoriesBuilderIfAbsent(id)
-                    .setTotalSpent(SiteHeader.parse(header).getTotalSpent()));
+                    .setTotalSpent(RoundHistory.getTotalSpent(state, id)));
     return details;
   }
 

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.health;
 
 import java.time.Duration;
+import org.nareva.aggregator.state.Tier;
 
 /** What a leader must be able to do, most important first. Any replica can try each step. */
 public enum LeaderStep {
@@ -32,6 +33,14 @@ public enum LeaderStep {
   LeaderStep(String description, Duration threshold) {
     this.description = description;
     this.threshold = threshold;
+  }
+
+  /** As {@link #description}, without what only the other tier does. */
+  String getDescription(Tier tier) {
+    if (this != UPSTREAM) {
+      return description;
+    }
+    return tier == Tier.NATIONAL ? "reach 5 key holders" : "reach the national leader";
   }
 
   boolean isTimed() {

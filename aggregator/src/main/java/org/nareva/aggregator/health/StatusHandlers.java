@@ -20,6 +20,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.StatusDetails;
 import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.transport.Callers;
 
@@ -62,9 +63,12 @@ public final class StatusHandlers {
       children.recordProbe();
     }
     if (isMonitor && request.getIncludeDetails()) {
-      return createStatus().toBuilder()
-          .setDetails(DetailsReport.createDetails(replica.config, replica.getState(), children))
-          .build();
+      StatusDetails details = DetailsReport.createDetails(replica, children);
+      ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
+      if (caller.role() == Role.NATIONAL) {
+        DetailsReport.trimRefusals(status, replica.tier);
+      }
+      return status.build();
     }
     return isMonitor ? createStatus() : createLeaderStatus().build();
   }
@@ -93,12 +97,18 @@ public final class StatusHandlers {
             cause -> status.setJoinRefusal(cause).addFailedSteps("join its group: " + cause));
     for (LeaderStep step : getReportedSteps()) {
       if (health.hasFailed(step)) {
-        status.addFailedSteps(step.description);
+        status.addFailedSteps(step.getDescription(replica.tier));
       }
     }
     return status
         .setDiskFailed(health.hasFailed(LeaderStep.DISK))
-        .setReady(status.getReady() && !status.getDiskFailed() && replica.group.hasAllPayloads())
+        .setIsolated(replica.group.isIsolated())
+        .setReady(
+            status.getReady()
+                && !status.getDiskFailed()
+                && !status.getIsolated()
+                && !health.hasFailed(LeaderStep.WORK)
+                && replica.group.hasAllPayloads())
         .setView(Rounds.createView(round))
         .setCheckedInSites(
             round.getSpec().isEmpty()

@@ -2,12 +2,15 @@ package org.nareva.aggregator.http;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.client.status.FederationStatus;
+import org.nareva.client.status.SiteStatus;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Roster;
@@ -17,7 +20,10 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The dashboard's data. Where a region's reply and the national state differ, the state wins. */
+/**
+ * The dashboard's data. Where a region's reply and the national state differ, the state wins,
+ * except over a higher spend.
+ */
 record DashboardJson(
     Roster roster, GroupState state, FederationStatus status, ValidationScores.Scores scores) {
   private static final JsonMapper MAPPER =
@@ -38,6 +44,7 @@ record DashboardJson(
                 "sites", status.sites()));
     json.put("federation", roster.getFederation())
         .put("latest_version", Math.max(0, state.getRecovery().getWitnessed().getCount() - 1))
+        .put("version_saved_at_millis", RoundHistory.getServedVersionSavedAtMillis(state))
         .put("paused", status.paused())
         .put("finished", status.finishCause() != null)
         .put(
@@ -65,11 +72,22 @@ record DashboardJson(
 
   private void addBudget(ObjectNode json) {
     Budget budget = roster.getSettings().budget();
-    long spent = state.getHistory().getHighestTotalSpent();
+    long spent =
+        roster.getSites().stream()
+            .mapToLong(site -> RoundHistory.getTotalSpent(state, site.id()))
+            .reduce(state.getHistory().getHighestTotalSpent(), Math::max);
+    double epsilon = Accountant.computeEpsilonForUnits(spent, budget.delta());
+    long remainingCount = Math.max(0, budget.getCap() - spent) / budget.getAllowance();
+    for (SiteStatus site : status.sites()) {
+      epsilon = Math.max(epsilon, Objects.requireNonNullElse(site.epsilonSpent(), epsilon));
+      remainingCount =
+          Math.min(
+              remainingCount, Objects.requireNonNullElse(site.remainingReleases(), remainingCount));
+    }
     json.put("epsilon_cap", budget.epsilon())
-        .put("epsilon_spent", Accountant.computeEpsilonForUnits(spent, budget.delta()))
+        .put("epsilon_spent", epsilon)
         .put("planned_releases", budget.plannedRounds())
-        .put("remaining_releases", Math.max(0, budget.getCap() - spent) / budget.getAllowance());
+        .put("remaining_releases", remainingCount);
   }
 
   private void addRegion(ObjectNode json, FederationStatus.Group region) {

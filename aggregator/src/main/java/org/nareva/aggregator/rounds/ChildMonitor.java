@@ -57,7 +57,10 @@ public final class ChildMonitor {
   }
 
   public synchronized Map<String, FailureDetector.Contact> getContacts() {
-    return detector == null ? Map.of() : detector.getContacts(System.nanoTime());
+    if (detector != null) {
+      return detector.getContacts(System.nanoTime());
+    }
+    return replica.group.isLeader() ? createDetector().getContacts(System.nanoTime()) : Map.of();
   }
 
   synchronized void recordReport(long term, String childId, ChildReport report) {
@@ -97,14 +100,19 @@ public final class ChildMonitor {
   /** A child's first report can precede the leader loop's start of the term. */
   private FailureDetector getDetector(long term) {
     if (detector == null || term > detectorTerm) {
-      boolean hasFollowers = !replica.group.getHealthProbes().getPeerIds().isEmpty();
-      detector =
-          new FailureDetector(replica.tier, replica.getSchedule(), System.nanoTime(), hasFollowers);
-      detector.inheritSilences(
-          getChildIds(), Rounds.parseCommitted(Silences.parser(), ByteString.copyFrom(inherited)));
+      detector = createDetector();
       detectorTerm = term;
     }
     return detector;
+  }
+
+  private FailureDetector createDetector() {
+    boolean hasFollowers = !replica.group.getHealthProbes().getPeerIds().isEmpty();
+    var created =
+        new FailureDetector(replica.tier, replica.getSchedule(), System.nanoTime(), hasFollowers);
+    created.inheritSilences(
+        getChildIds(), Rounds.parseCommitted(Silences.parser(), ByteString.copyFrom(inherited)));
+    return created;
   }
 
   private List<String> getChildIds() {

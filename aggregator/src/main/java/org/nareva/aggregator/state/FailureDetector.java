@@ -55,7 +55,12 @@ public final class FailureDetector {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
 
   /** What an operator sees of a child that this leader or its predecessor has heard. */
-  public record Contact(Duration age, String softwareVersion) {}
+  public record Contact(Duration age, ChildReport report) {
+    /** Returns whether the child was heard recently, but has sent this leader no report yet. */
+    public boolean isReconnecting() {
+      return report.equals(ChildReport.getDefaultInstance()) && age.compareTo(ABSENCE_TIMEOUT) < 0;
+    }
+  }
 
   private static final class ChildState {
     boolean wasHeard;
@@ -180,10 +185,7 @@ public final class FailureDetector {
     return Map.copyOf(
         Maps.transformValues(
             Maps.filterValues(children, child -> child.wasHeard),
-            child ->
-                new Contact(
-                    Duration.ofNanos(nowNanos - child.heardAtNanos),
-                    child.report.getSoftwareVersion())));
+            child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report)));
   }
 
   /** Returns the silences for a successor, without the time in which no child was heard. */

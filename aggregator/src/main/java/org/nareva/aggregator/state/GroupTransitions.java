@@ -1,6 +1,8 @@
 package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -32,6 +34,9 @@ public final class GroupTransitions {
       GroupState.newBuilder().setFormatVersion(1).build();
 
   private static final int RECENT_ROUND_COUNT = 32;
+
+  private static final Set<Reason> MISSING_SITE_REASONS =
+      EnumSet.of(Reason.REGION_TOO_SMALL, Reason.BELOW_FLOOR, Reason.DEADLINE_MISSED);
 
   private GroupTransitions() {}
 
@@ -262,6 +267,12 @@ public final class GroupTransitions {
     } else {
       round.setRefusal(refusal);
       result.setRefusal(refusal);
+      // The national tier may have accepted the summary. Entries before 0.4.0 count no child, so
+      // their results stay the same, here and below.
+      if (state.getRound().getPhase() == Phase.PHASE_SEALED
+          && round.getChildrenList().stream().anyMatch(Child::getIsCounted)) {
+        result.setSiteCount(Rounds.countAcceptedSites(state.getRound()));
+      }
     }
     for (Child child : round.getChildrenList()) {
       if (child.hasRefusal()) {
@@ -272,6 +283,14 @@ public final class GroupTransitions {
             RefusedException.createRefusal(
                 Reason.DEADLINE_MISSED,
                 child.getAnswered() ? "did not deliver before the seal" : "did not check in"));
+      } else if (!child.getAccepted()
+          && child.getIsCounted()
+          && MISSING_SITE_REASONS.contains(result.getRefusal().getReason())) {
+        result.putRefusedChildren(
+            child.getId(),
+            RefusedException.createRefusal(
+                Reason.DEADLINE_MISSED,
+                "checked in, but did not deliver before the round was refused"));
       }
     }
     GroupState.Builder next = state.toBuilder().setRound(round).addRecentRounds(result);

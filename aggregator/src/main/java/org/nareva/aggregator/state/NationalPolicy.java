@@ -315,8 +315,8 @@ public final class NationalPolicy {
     return Commands.createRefusal(
         round.getNumber(),
         Reason.BELOW_FLOOR,
-        "%d sites checked in and %d cannot pay; the floor is %d"
-            .formatted(checkedIn, exhaustedSiteCount, floor));
+        "%d sites checked in and %d cannot pay; the floor is %d, and a region counts only with %d sites"
+            .formatted(checkedIn, exhaustedSiteCount, floor, Roster.MIN_REGION_SITES));
   }
 
   private static Optional<Command> decideSeal(GroupState state, Inputs inputs) {

@@ -36,7 +36,8 @@ public final class OpeningPolicy {
   /** Returns why the next round does not open one period after the last. */
   public static Optional<String> findDelayCause(GroupState state) {
     if (!PaidRounds.isBaseVersionServed(state)) {
-      return Optional.of("version %d is not served yet".formatted(state.getVersionsCount() - 1));
+      return Optional.of(
+          "version %d is not served yet".formatted(Math.max(0, state.getVersionsCount() - 1)));
     }
     return Optional.of(PaidRounds.getPeriodCount(state))
         .filter(periodCount -> periodCount > 1)

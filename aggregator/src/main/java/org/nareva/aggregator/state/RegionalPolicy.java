@@ -151,7 +151,7 @@ public final class RegionalPolicy {
           Commands.createRefusal(
               number,
               Reason.REGION_TOO_SMALL,
-              "%d sites can deliver; %d are required"
+              "at most %d sites can deliver; %d are required"
                       .formatted(possibleCount, Roster.MIN_REGION_SITES)
                   + uncounted.values().stream().findFirst().map(cause -> "; " + cause).orElse("")));
     }

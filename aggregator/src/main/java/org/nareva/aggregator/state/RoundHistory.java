@@ -8,6 +8,7 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteHistory;
 
 /**
@@ -40,6 +41,30 @@ public final class RoundHistory {
       history.setVersionSavedAtMillis(command.getProposedAtMillis());
     }
     return after.toBuilder().setHistory(history).build();
+  }
+
+  /** Returns when the newest served version was saved, or 0 if that is no longer known. */
+  public static long getServedVersionSavedAtMillis(GroupState state) {
+    long servedCount = state.getRecovery().getWitnessed().getCount();
+    if (servedCount == state.getVersionsCount()) {
+      return state.getHistory().getVersionSavedAtMillis();
+    }
+    return state.getHistory().getRoundsList().reversed().stream()
+        .filter(round -> round.getVersion() > 0 && round.getVersion() == servedCount - 1)
+        .mapToLong(EndedRound::getEndedAtMillis)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns the highest spend that {@code siteId} has signed, in units of 1e-12 rho. */
+  public static long getTotalSpent(GroupState state, String siteId) {
+    return Math.max(
+        state
+            .getHistory()
+            .getSitesOrDefault(siteId, SiteHistory.getDefaultInstance())
+            .getTotalSpent(),
+        SiteHeader.parse(state.getHighestHeadersOrDefault(siteId, Signed.getDefaultInstance()))
+            .getTotalSpent());
   }
 
   private static void addEndedRound(History.Builder history, GroupState state, long endedAtMillis) {

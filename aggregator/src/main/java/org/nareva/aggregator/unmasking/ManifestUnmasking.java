@@ -107,7 +107,7 @@ public final class ManifestUnmasking implements AutoCloseable {
     List<Header> headers = SiteHeader.parseAll(Rounds.getAcceptedHeaders(round));
     Approvals.Builder approvals = Approvals.newBuilder();
     Map<Integer, int[]> shareSums = new HashMap<>();
-    Map<String, Reason> failures = new TreeMap<>();
+    Map<String, String> failures = new TreeMap<>();
     int activeCount = threads.size();
     long endNanos = System.nanoTime() + replica.getSchedule().grace().toNanos();
     while (activeCount > 0 && activeCount + shareSums.size() >= Roster.KEY_THRESHOLD) {
@@ -138,7 +138,9 @@ public final class ManifestUnmasking implements AutoCloseable {
         case Unopenable report -> shareReports.put(report.holderId(), report.siteIds());
         case Failed failed -> {
           shareReports.remove(failed.holderId(), Set.<String>of());
-          failures.put(failed.holderId(), failed.reason());
+          failures.put(
+              failed.holderId(),
+              failed.reason() == Reason.BUSY ? "unreachable or busy" : failed.reason().name());
           activeCount -= failed.isFinal() ? 1 : 0;
         }
       }

@@ -9,8 +9,8 @@ const MAX_AGE_MS = 8000;
 /** A replica answers at once, unless it has stopped collecting after 10 s without a request. */
 const MAX_RESPONSE_MS = 3000;
 const UP_STATES = ["leader", "follower", "idle", "key issued", "approved", "unmasked"];
-const BAD_STATES = ["no leader", "refused", "offline", "barred", "suspended", "down", "unreachable", "expired", "outdated"];
-const WARNING_STATES = ["left out", "unknown", "starting"];
+const GOOD_STATES = [...UP_STATES, "online", "checking in", "collecting", "sending", "delivered"];
+const WARNING_STATES = ["left out", "unknown", "starting", "reconnecting", "budget spent"];
 const TIME_UNITS = [["day", 86400], ["hour", 3600], ["minute", 60], ["second", 1]];
 const RELATIVE_TIME = new Intl.RelativeTimeFormat("en", { numeric: "auto" });
 const ABSOLUTE_TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
@@ -44,7 +44,7 @@ function createTime(time) {
 }
 
 function createBadge(badgeState, text = badgeState) {
-  const level = BAD_STATES.includes(badgeState) ? "critical" : WARNING_STATES.includes(badgeState) ? "warning" : "good";
+  const level = GOOD_STATES.includes(badgeState) ? "good" : WARNING_STATES.includes(badgeState) ? "warning" : "critical";
   return createElement("span", { className: `badge ${level}` }, text);
 }
 
@@ -85,7 +85,8 @@ const refusalTable = new Table("refusals", 6, ({ round, subject, cause }) => [
 
 function renderHealth() {
   const healthy = { severity: "good", summary: "Healthy: every server answers and every site is online.", action: "" };
-  const problems = state.problems.length > 0 ? state.problems : [healthy];
+  const unknown = { severity: "warning", summary: "The federation's health is unknown.", action: "" };
+  const problems = state.problems.length > 0 ? state.problems : [findStaleCause() || isResuming ? unknown : healthy];
   setContent("health", ...problems.map(({ severity, summary, action }) => createElement("p", { className: `problem ${severity}` }, createElement("b", {}, summary), " ", action)));
   document.title = `${problems[0].severity === "critical" ? "(!) " : ""}Nareva: ${state.federation}`;
 }
@@ -107,7 +108,7 @@ function renderSummary() {
   setLines(
     "model-note",
     [saved && formatCount(saved.site_count, "site"), score && `AUC ${score.auc.toFixed(3)}`].filter(Boolean).join(", "),
-    timeline.version_saved_at && ["Saved ", createTime(timeline.version_saved_at)],
+    state.version_saved_at_millis && ["Saved ", createTime(state.version_saved_at_millis)],
   );
   Object.assign(document.getElementById("download"), {
     href: createUrl(`v1/models/${state.latest_version}/weights`),
@@ -121,7 +122,8 @@ function renderSummary() {
     timeline.budget_ends_at && `Ends ${formatDate(timeline.budget_ends_at)}`,
   );
   const end = timeline.training_ends_at;
-  setContent("end", state.finished ? "Finished" : state.paused ? "Paused" : end ? createTime(end) : "Unknown");
+  const forecast = !end ? "Unknown" : end === timeline.round_opened_at ? "Last round" : createTime(end);
+  setContent("end", state.finished ? "Finished" : state.paused ? "Paused" : forecast);
   setLines("end-note", end && formatDate(end), end && !state.finished && "if every site joins every round");
   setContent("national", ...state.national.map(createNodeBadge));
   setContent("holders", ...state.key_holders.map(createNodeBadge));
@@ -151,8 +153,9 @@ function rankRegion(region) {
 function renderTables() {
   regionTable.renderRows(state.regions.toSorted((first, second) => rankRegion(second) - rankRegion(first)));
   const terms = document.getElementById("search").value.toLowerCase().split(/\s+/);
-  const getSearchText = (site) => [site.id, site.region, site.state, site.software_version].join(" ").toLowerCase();
-  siteTable.renderRows(state.sites.filter((site) => terms.every((term) => getSearchText(site).includes(term))));
+  // Every version has digits, so only a term with a dot is compared with it.
+  const matchesTerm = (site, term) => [site.id, site.region, site.state, term.includes(".") ? site.software_version : ""].join(" ").toLowerCase().includes(term);
+  siteTable.renderRows(state.sites.filter((site) => terms.every((term) => matchesTerm(site, term))));
   setContent("refusals-title", `Refused rounds and regions in the last ${formatCount(state.recent_rounds.length, "round")}`);
   refusalTable.renderRows(
     state.recent_rounds.toReversed().flatMap((round) =>

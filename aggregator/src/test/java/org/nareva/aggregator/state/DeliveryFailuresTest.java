@@ -98,6 +98,17 @@ class DeliveryFailuresTest {
     assertThat(createCheckIn().getSiteCountsByMinFloorMap()).isEqualTo(Map.of(9, 1));
   }
 
+  @Test
+  void refusedRoundNamesTheSiteThatDidNotDeliver() {
+    checkInSites(8);
+
+    runRounds(1, Fault.CRASH);
+
+    assertThat(region.state.getRecentRounds(0).hasRefusal()).isTrue();
+    assertThat(region.state.getRecentRounds(0).getRefusedChildrenMap())
+        .containsOnlyKeys(getSiteId(0));
+  }
+
   private void checkInSites(int siteCount) {
     for (int index = 0; index < 10; index++) {
       if (index < siteCount) {

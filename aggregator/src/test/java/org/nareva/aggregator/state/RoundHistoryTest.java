@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.EndedRound;
@@ -33,6 +34,26 @@ class RoundHistoryTest {
     assertThat(group.state.getHistory().getRoundsList())
         .extracting(EndedRound::getDurationMillis)
         .containsExactly(2500L, 0L);
+  }
+
+  @Test
+  void servedVersionKeepsItsSaveTimeWhileTheNextIsUnserved() {
+    var state = group.state.toBuilder().addVersions(ByteString.EMPTY).addVersions(ByteString.EMPTY);
+    state.getRecoveryBuilder().getWitnessedBuilder().setCount(2);
+    state
+        .getHistoryBuilder()
+        .setVersionSavedAtMillis(2000)
+        .addRoundsBuilder()
+        .setVersion(1)
+        .setEndedAtMillis(1000);
+
+    assertThat(RoundHistory.getServedVersionSavedAtMillis(state.build())).isEqualTo(1000);
+  }
+
+  @Test
+  void firstStartAwaitsVersionZero() {
+    assertThat(OpeningPolicy.findDelayCause(GroupTransitions.INITIAL_STATE).orElse(""))
+        .doesNotContain("-1");
   }
 
   @Test

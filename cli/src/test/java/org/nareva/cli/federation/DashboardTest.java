@@ -3,6 +3,7 @@ package org.nareva.cli.federation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.File;
@@ -154,10 +155,66 @@ class DashboardTest {
           .filteredOn(entry -> entry.getLevel().intValue() >= Level.WARNING.intValue())
           .isEmpty();
 
+      new Actions(browser).sendKeys(" 4").perform();
+      waitForText(browser, "#sites-count", "None");
+      Path probeFile =
+          federation
+              .getStartedConfig("region-0-replica-0")
+              .getDataDirectory()
+              .resolve("latency-probe");
+      waitUntil(
+          () -> {
+            Files.deleteIfExists(probeFile);
+            return probeFile.toFile().mkdir();
+          });
+      waitUntil(() -> !federation.getAggregator("region-0-replica-0").checkReadiness());
+      waitForText(browser, "#regions .badge.critical", "disk failed");
+
       federation.stopNode("national-0");
       waitForText(browser, "#stale", "does not answer");
     } finally {
       browser.quit();
+    }
+  }
+
+  @Test
+  void budgetCardAndSiteListEqualTheLedgersAfterAPaidRefusedRound() throws Exception {
+    try (var federation =
+            new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken);
+        var site = new ScriptedSite(federation, DECLINING_SITE)) {
+      federation.startNodes(DECLINING_SITE);
+      federation.resumeTraining();
+      var _ = site.joinRound(1);
+      waitUntil(
+          () ->
+              federation.getAggregator("region-0-replica-0").getStatus().getAcceptedChildren()
+                  == 7);
+      site.declineRound(1, RefusedException.createRefusal(Reason.STORAGE_FAILURE, ""));
+      assertThat(federation.awaitResult(1).hasRefusal()).isTrue();
+      String siteId = "region-0-site-1";
+      JsonNode state =
+          waitUntil(
+              () -> fetchState(federation, "national-0"),
+              each -> each.at("/sites/0/epsilon_spent").isNumber());
+      JsonNode row =
+          state
+              .get("sites")
+              .valueStream()
+              .filter(each -> each.get("id").asString().equals(siteId))
+              .findFirst()
+              .orElseThrow();
+      JsonNode ledger =
+          JsonMapper.shared()
+              .readTree(
+                  runCommand("ledger", federation.getStartedConfig(siteId).getFile(), "--json")
+                      .out());
+
+      assertThat(ledger.findValue("epsilon_spent").asDouble()).isPositive();
+      for (String key : List.of("epsilon_spent", "remaining_releases")) {
+        assertThat(List.of(state.get("budget").get(key), row.get(key)))
+            .as(key)
+            .containsOnly(ledger.findValue(key));
+      }
     }
   }
 

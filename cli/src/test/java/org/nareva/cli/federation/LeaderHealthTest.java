@@ -7,10 +7,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -19,7 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.health.LeaderStep;
+import org.nareva.client.NodeProber;
 import org.nareva.client.NodeStatuses;
+import org.nareva.client.status.FederationStatus;
+import org.nareva.client.status.FederationStatus.Replica;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Member;
@@ -127,12 +133,53 @@ class LeaderHealthTest {
     waitUntil(() -> !faultyIds.isEmpty());
     AggregatorNode leader = federation.getAggregator(faultyIds.getFirst());
 
-    waitUntil(
-        () -> leader.getStatus().getFailedStepsList().contains(LeaderStep.UPSTREAM.description));
+    waitUntil(() -> leader.getStatus().getFailedStepsList().contains("reach 5 key holders"));
     Thread.sleep(Duration.ofSeconds(5));
 
     assertThat(transfers).isEmpty();
     assertThat(leader.checkReadiness()).isTrue();
+  }
+
+  @Test
+  void followerWithoutRaftLinksIsNotReadyAndItsPeersAreUnsafe() throws Exception {
+    createFederation(List.of(8), 1, InProcessFederation.DIMENSION);
+    for (Member replica : federation.roster.getReplicas(Roster.NATIONAL_GROUP)) {
+      federation.startNode(replica.id());
+    }
+    federation.startNode("region-0-replica-0");
+    for (Member holder : federation.roster.getKeyHolders()) {
+      federation.startNode(holder.id());
+    }
+    try (var prober = new NodeProber(federation.directory.loadOperator(), 1 << 20)) {
+      Callable<FederationStatus> probe =
+          () -> FederationStatus.create(prober.probeNodes(Duration.ofSeconds(10)), Instant.now());
+      Predicate<FederationStatus> isSafe =
+          status -> status.getNationalGroup().replicas().stream().allMatch(Replica::safeToRestart);
+      String followerId =
+          waitUntil(probe, isSafe).getNationalGroup().replicas().stream()
+              .filter(replica -> replica.state().equals("follower"))
+              .findFirst()
+              .orElseThrow()
+              .id();
+
+      raftNetwork
+          .findLinks((first, _) -> first.id().equals(followerId))
+          .forEach(link -> link.fault = FaultyNetwork.Fault.REFUSE);
+
+      waitUntil(() -> !federation.getAggregator(followerId).checkReadiness());
+      FederationStatus status =
+          waitUntil(
+              probe,
+              each ->
+                  each.problems()
+                      .toString()
+                      .contains("No leader reaches 1 replica: " + followerId));
+      assertThat(status.problems().toString()).contains("Raft links");
+      assertThat(status.getNationalGroup().replicas()).noneMatch(Replica::safeToRestart);
+
+      raftNetwork.clearFaults();
+      waitUntil(probe, isSafe);
+    }
   }
 
   @Test

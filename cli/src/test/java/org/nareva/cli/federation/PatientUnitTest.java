@@ -99,7 +99,11 @@ class PatientUnitTest {
           .contains("no version is approved");
       assertThat(runCommand("model", "approve", nodes, 99).err()).contains("does not exist");
       for (int approved : new int[] {5, 2}) {
-        assertThat(runCommand("model", "approve", nodes, approved).status()).isZero();
+        var approval = runCommand("model", "approve", nodes, approved);
+        assertThat(approval.status()).isZero();
+        assertThat(approval.out())
+            .contains("approval of version " + approved)
+            .doesNotContain("trains from it");
         assertThat(runCommand("model", "predict", consenting, foreign, "--approved").err())
             .contains("Using version " + approved);
         assertThat(fetchJson(federation, "/v1/models/approved").get("version").asInt())

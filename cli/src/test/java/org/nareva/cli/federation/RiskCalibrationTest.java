@@ -58,7 +58,9 @@ class RiskCalibrationTest {
       assertThat(report.get("mean_prediction").asDouble()).isCloseTo(0.06, withinPercentage(25));
       assertThat(report.get("brier_score").asDouble())
           .isLessThan(report.get("constant_brier_score").asDouble());
-      assertThat(runCommand("model", "predict", nodes, csv).err()).contains("was not measured");
+      assertThat(runCommand("model", "predict", nodes, csv).err())
+          .contains("does not ensure calibration")
+          .doesNotContain("not measured");
 
       assertThat(runCommand("model", "recalibrate", nodes, csv, "-o", model).status()).isZero();
       CommandResult predictions = runCommand("model", "predict", nodes, csv, "--model", model);

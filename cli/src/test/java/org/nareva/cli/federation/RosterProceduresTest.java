@@ -141,6 +141,16 @@ class RosterProceduresTest {
     }
   }
 
+  @Test
+  void statusNamesARevokedSite() throws IOException {
+    Path operator = consortium.directory.loadOperator().getFile().getParent();
+    runSuccessfully("enrol", "install", operator, consortium.signRoster("--revoke", SITE_ID));
+
+    assertThat(runCommand("status", operator).out())
+        .contains("revokes the keys of 1 node: " + SITE_ID)
+        .containsPattern(SITE_ID + " +\\S+ +revoked");
+  }
+
   private void renewKeys(int expectedNumber) {
     runSuccessfully("enrol", "renew", node);
     Path request = node.resolve("keys-" + expectedNumber).resolve(NODE_ID + ".request");

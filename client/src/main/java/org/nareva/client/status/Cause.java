@@ -8,7 +8,7 @@ import org.nareva.protocol.v1.Refusal;
 public record Cause(String reason, String summary, String detail) {
   private static final int MAX_DETAIL_LENGTH = 300;
 
-  Cause(Refusal refusal) {
+  public Cause(Refusal refusal) {
     this(
         refusal.getReason().name(),
         switch (refusal.getReason()) {

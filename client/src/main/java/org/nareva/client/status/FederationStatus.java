@@ -2,6 +2,8 @@ package org.nareva.client.status;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -10,19 +12,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.NodeStatuses;
 import org.nareva.client.ProbeFailure.State;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.StatusDetails;
 
 /**
@@ -151,7 +157,7 @@ public record FederationStatus(
             .map(id -> createGroup(id, roster.getReplicas(id), replies))
             .toList(),
         roster.getKeyHolders().stream()
-            .map(member -> createHolder(member.id(), replies, newest))
+            .map(member -> createHolder(member.id(), replies, national))
             .toList(),
         listFailures(replies),
         replies.expiringCertificates().stream()
@@ -196,7 +202,7 @@ public record FederationStatus(
     return new Round(
         result.getRound(),
         result.getVersion(),
-        result.getSiteCount(),
+        result.hasRefusal() ? 0 : result.getSiteCount(),
         result.hasFailureCount()
             ? new FailedTrainers(
                 result.getFailureCount().getEstimate(),
@@ -209,6 +215,7 @@ public record FederationStatus(
 
   private static Group createGroup(String id, List<Member> members, NodeStatuses replies) {
     ReplicaStatus newest = replies.findNewest(members).orElse(ReplicaStatus.getDefaultInstance());
+    ReplicaStatus national = replies.getNewest(Roster.NATIONAL_GROUP);
     return new Group(
         id,
         newest.getLeader() ? newest.getNodeId() : null,
@@ -219,11 +226,34 @@ public record FederationStatus(
         newest.getAcceptedChildren(),
         members.stream().map(member -> createReplica(member, members, replies)).toList(),
         newest.getRecentRoundsList().stream()
+            .map(
+                result ->
+                    id.equals(Roster.NATIONAL_GROUP)
+                        ? result
+                        : applyNationalResult(result, id, national))
             .map(result -> createRound(result, newest.getDetails()))
             .toList());
   }
 
-  /** The others must be a majority, and the start-up fence needs an answer from each of them. */
+  /** A region that has sealed may never learn whether its summary is in the version. */
+  private static RoundResult applyNationalResult(
+      RoundResult regional, String regionId, ReplicaStatus national) {
+    for (RoundResult result : national.getRecentRoundsList()) {
+      if (result.getRound() == regional.getRound() && regional.getSiteCount() > 0) {
+        if (!result.hasRefusal() && !result.containsRefusedChildren(regionId)) {
+          return regional.toBuilder().clearRefusal().setVersion(result.getVersion()).build();
+        }
+        Refusal refusal = result.getRefusedChildrenOrDefault(regionId, result.getRefusal());
+        return regional.hasRefusal() ? regional : regional.toBuilder().setRefusal(refusal).build();
+      }
+    }
+    return regional;
+  }
+
+  /**
+   * The others must be a connected majority, and the start-up fence needs an answer from each of
+   * them.
+   */
   private static Replica createReplica(Member member, List<Member> group, NodeStatuses replies) {
     Map<String, ReplicaStatus> replicas = replies.replicas();
     boolean arePeersReady =
@@ -231,7 +261,12 @@ public record FederationStatus(
             .filter(peer -> !peer.equals(member))
             .map(peer -> replicas.getOrDefault(peer.id(), ReplicaStatus.getDefaultInstance()))
             .allMatch(ReplicaStatus::getReady);
-    boolean isSafe = group.size() >= 3 && arePeersReady;
+    boolean arePeersReachable =
+        group.stream()
+            .flatMap(each -> Stream.ofNullable(replicas.get(each.id())))
+            .flatMap(each -> each.getDetails().getUnreachablePeersList().stream())
+            .allMatch(member.id()::equals);
+    boolean isSafe = group.size() >= 3 && arePeersReady && arePeersReachable;
     ReplicaStatus status = replicas.get(member.id());
     if (status == null) {
       State state = replies.getFailure(member.id()).state();
@@ -248,47 +283,53 @@ public record FederationStatus(
         Strings.emptyToNull(status.getDetails().getDashboardUrl()));
   }
 
-  /** A restart erases the holder's key, so in a round 5 others must have theirs. */
-  private static Holder createHolder(
-      String id, NodeStatuses replies, Optional<ReplicaStatus> newest) {
-    ReplicaStatus national = newest.orElse(ReplicaStatus.getDefaultInstance());
-    Map<String, KeyHolderStatus> holders = replies.holders();
-    KeyHolderStatus status = holders.get(id);
+  /** A restart erases the holder's key, so 5 others must be able to serve the round. */
+  private static Holder createHolder(String id, NodeStatuses replies, ReplicaStatus national) {
+    KeyHolderStatus status = replies.holders().get(id);
+    Map<String, KeyHolderStatus> currentHolders = replies.getCurrentHolders();
+    // A holder that gave no status may have a key for the round.
+    long keyRound = status == null ? national.getView().getRound() : status.getRound();
+    long usableCount =
+        Maps.filterKeys(currentHolders, otherId -> !otherId.equals(id)).values().stream()
+            .filter(createKeyFilter(keyRound, national.getView()))
+            .count();
+    // Only the leader is sure to know the spec.
+    boolean isSafe = national.getLeader() && usableCount >= Roster.KEY_THRESHOLD;
     if (status == null) {
       State state = replies.getFailure(id).state();
-      RoundView view = national.getView();
-      long usableCount =
-          holders.values().stream()
-              .filter(
-                  other ->
-                      view.getPhase() == Phase.PHASE_ENDED || other.getRound() >= view.getRound())
-              .count();
-      return new Holder(
-          id,
-          state.toString(),
-          0,
-          state == State.DOWN && newest.isPresent() && usableCount >= Roster.KEY_THRESHOLD,
-          null);
+      return new Holder(id, state.toString(), 0, isSafe && state == State.DOWN, null);
     }
-    boolean isKeyInUse =
-        status.getRound() > 0
-            && status.getRound() >= national.getView().getRound()
-            && !(status.getRound() == national.getView().getRound()
-                && national.getView().getPhase() == Phase.PHASE_ENDED);
-    long usableCount =
-        holders.entrySet().stream()
-            .filter(other -> !other.getKey().equals(id))
-            .filter(other -> !isKeyInUse || other.getValue().getRound() == status.getRound())
-            .count();
     String state =
         status.getUnmasked()
             ? "unmasked"
             : status.getApproved() ? "approved" : status.getRound() > 0 ? "key issued" : "idle";
     return new Holder(
         id,
-        state,
+        currentHolders.containsKey(id) ? state : "old roster",
         status.getRound(),
-        usableCount >= Roster.KEY_THRESHOLD,
+        isSafe,
         status.getSoftwareVersion());
+  }
+
+  /** Accepts the holders that can stand in for one that loses its key for {@code keyRound}. */
+  private static Predicate<KeyHolderStatus> createKeyFilter(long keyRound, RoundView view) {
+    boolean isCurrentRound = keyRound == view.getRound();
+    if (keyRound == 0
+        || keyRound < view.getRound()
+        || (isCurrentRound && view.getPhase() == Phase.PHASE_ENDED)) {
+      return _ -> true;
+    }
+    if (!isCurrentRound || view.getSpec().isEmpty()) {
+      return holder -> holder.getRound() == keyRound;
+    }
+    try {
+      List<ByteString> keyHashes =
+          Spec.parseFrom(view.getSpec()).getRoundKeysList().stream()
+              .map(key -> Hashes.compute(key.getBody()))
+              .toList();
+      return holder -> keyHashes.contains(holder.getKeyHash());
+    } catch (InvalidProtocolBufferException _) {
+      return _ -> false;
+    }
   }
 }

@@ -4,17 +4,21 @@ import static org.nareva.client.status.Problem.Severity.CRITICAL;
 import static org.nareva.client.status.Problem.Severity.INFO;
 import static org.nareva.client.status.Problem.Severity.WARNING;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nareva.client.NodeStatuses;
 import org.nareva.client.status.Problem.Severity;
 import org.nareva.client.status.SiteStatus.State;
 import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
@@ -63,13 +67,20 @@ final class ProblemFinder {
               "No national leader answers, so no round can run.",
               "Start every national replica, or repair the network to them."));
     }
-    boolean lacksHolders = replies.holders().size() < Roster.KEY_THRESHOLD;
+    boolean lacksHolders = replies.getCurrentHolders().size() < Roster.KEY_THRESHOLD;
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
         listFailedIds(roster.getKeyHolders().stream()),
         "No answer from",
         "key holder",
         "A round needs %d. Start each, or repair its network.".formatted(Roster.KEY_THRESHOLD));
+    addProblem(
+        lacksHolders ? CRITICAL : WARNING,
+        Sets.difference(replies.holders().keySet(), replies.getCurrentHolders().keySet()).stream()
+            .sorted(),
+        "Roster %d has not reached".formatted(national.getRosterVersion()),
+        "key holder",
+        "Each issues no key until then. If this lasts, run 'nareva enrol install' there.");
     if (2 * downRegionIds.size() > roster.getRegionIds().size()) {
       addCause(CRITICAL, "No round can run", "under half of the regions can store a version", "");
     }
@@ -99,6 +110,40 @@ final class ProblemFinder {
         "A step fails on",
         "replica",
         "Check its log, disk and network.");
+    addProblem(
+        WARNING,
+        listReplicaIds(ReplicaStatus::getIsolated),
+        "No leader reaches",
+        "replica",
+        "Start its peers, or repair the network to its Raft port.");
+    addProblem(
+        WARNING,
+        replies.replicas().values().stream()
+            .flatMap(
+                status ->
+                    status.getDetails().getUnreachablePeersList().stream()
+                        .filter(replies.replicas()::containsKey)
+                        .map(peerId -> status.getNodeId() + " to " + peerId))
+            .sorted(),
+        "Calls fail on",
+        "Raft link",
+        "Repair the network before you restart a replica of that group.");
+    addProblem(
+        WARNING,
+        listReplicaIds(
+            status ->
+                !status.getReady() && !status.getIsolated() && status.getFailedStepsCount() == 0),
+        "Start-up or the fetching of files is unfinished on",
+        "replica",
+        "Restart no other replica of its group. Its log names what it waits for.");
+    addProblem(
+        WARNING,
+        roster.getMembers().stream()
+            .filter(node -> node.isRevoked() && node.role() != Role.OPERATOR)
+            .map(Member::id),
+        "The roster revokes the keys of",
+        "node",
+        "Enrol each again, or remove it from the roster.");
   }
 
   private void checkSites(List<String> downRegionIds) {
@@ -114,6 +159,19 @@ final class ProblemFinder {
         "No contact with",
         "site",
         "Ask each hospital to run 'nareva doctor'.");
+    addProblem(
+        INFO,
+        listSiteIds(State.RECONNECTING),
+        "A new regional leader has yet to hear",
+        "site",
+        "It needs no action.");
+    addProblem(
+        WARNING,
+        listSiteIds(State.BUDGET_SPENT).filter(_ -> national.getFinishCause().isEmpty()),
+        "The privacy budget is spent at",
+        "site",
+        "Each declines every round, and a region needs %d that join."
+            .formatted(Roster.MIN_REGION_SITES));
     addProblem(
         WARNING,
         listSiteIds(State.LEFT_OUT),
@@ -168,12 +226,21 @@ final class ProblemFinder {
 
   /** A region whose roster is too small is not an outage. */
   private boolean lacksSites(String regionId) {
+    long reconnectingCount =
+        sites.stream()
+            .filter(site -> site.state() == State.RECONNECTING && site.region().equals(regionId))
+            .count();
     return roster.getSites(regionId).size() >= Roster.MIN_REGION_SITES
-        && replies.getNewest(regionId).getConnectedChildren() < Roster.MIN_REGION_SITES;
+        && replies.getNewest(regionId).getConnectedChildren() + reconnectingCount
+            < Roster.MIN_REGION_SITES;
   }
 
   private Stream<String> listFailedIds(Stream<Member> servers) {
     return servers.map(Member::id).filter(replies.failures()::containsKey);
+  }
+
+  private Stream<String> listReplicaIds(Predicate<ReplicaStatus> filter) {
+    return Maps.filterValues(replies.replicas(), filter::test).keySet().stream().sorted();
   }
 
   private Stream<String> listSiteIds(State state) {

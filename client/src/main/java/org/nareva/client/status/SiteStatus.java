@@ -12,6 +12,7 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.SiteBudget;
 import org.nareva.protocol.v1.SiteContact;
 import org.nareva.protocol.v1.SiteHistory;
 
@@ -19,8 +20,10 @@ import org.nareva.protocol.v1.SiteHistory;
  * One hospital, as its region and the national tier know it.
  *
  * @param lastContactAt its last message to the region's current leader, or else its last inclusion
- * @param epsilonSpent null if no national replica answered
- * @param remainingReleases against the roster's cap, from which the site's own may differ
+ * @param epsilonSpent the higher of the site's report and its headers; null if no national replica
+ *     answered
+ * @param remainingReleases as the site reports them, or against the roster's cap if it has not
+ *     reported that spend
  * @param lastRefusal the newest reason for which a recent round left it out
  */
 public record SiteStatus(
@@ -39,6 +42,7 @@ public record SiteStatus(
 
   /** In decreasing order of urgency. */
   public enum State {
+    REVOKED,
     BARRED,
     SUSPENDED,
     /** It is connected, but its region's last round left it out. */
@@ -46,6 +50,8 @@ public record SiteStatus(
     OFFLINE,
     /** Its region has no leader that answers. */
     UNKNOWN,
+    /** Its region has a new leader, which it has yet to find. */
+    RECONNECTING,
     BUDGET_SPENT,
     ONLINE;
 
@@ -53,6 +59,10 @@ public record SiteStatus(
     public String toString() {
       return name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
+  }
+
+  public static String truncateVersion(String softwareVersion) {
+    return Ascii.truncate(softwareVersion, MAX_VERSION_LENGTH, "...");
   }
 
   static SiteStatus create(
@@ -68,15 +78,28 @@ public record SiteStatus(
             .filter(
                 result -> result.getRefusedChildrenOrThrow(id).getReason() != Reason.FAULT_SEARCH)
             .findFirst();
-    long remainingCount =
-        Math.max(0, budget.getCap() - history.getTotalSpent()) / budget.getAllowance();
+    SiteBudget reported = contact.getBudget();
+    long totalSpent = Math.max(history.getTotalSpent(), reported.getTotalSpent());
+    long remainingCount = Math.max(0, budget.getCap() - totalSpent) / budget.getAllowance();
+    if (contact.hasBudget()) {
+      long reportedCount = Math.max(0, reported.getRemainingReleases());
+      remainingCount =
+          reported.getTotalSpent() == totalSpent
+              ? reportedCount
+              : Math.min(remainingCount, reportedCount);
+    }
     State state;
-    if (national.getView().getBarredSitesList().contains(id)) {
+    if (site.isRevoked()) {
+      state = State.REVOKED;
+    } else if (national.getView().getBarredSitesList().contains(id)) {
       state = State.BARRED;
     } else if (national.getView().getSuspendedSitesOrDefault(id, 0) > 0) {
       state = State.SUSPENDED;
     } else if (!contact.getConnected()) {
-      state = region.getLeader() ? State.OFFLINE : State.UNKNOWN;
+      state =
+          !region.getLeader()
+              ? State.UNKNOWN
+              : contact.getReconnecting() ? State.RECONNECTING : State.OFFLINE;
     } else if (refused.isPresent()
         && refused.get().equals(region.getRecentRoundsList().getLast())) {
       state = remainingCount == 0 ? State.BUDGET_SPENT : State.LEFT_OUT;
@@ -94,11 +117,10 @@ public record SiteStatus(
         history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
         Timeline.toInstant(history.getIncludedAtMillis()),
         national.hasDetails()
-            ? Accountant.computeEpsilonForUnits(history.getTotalSpent(), budget.delta())
+            ? Accountant.computeEpsilonForUnits(totalSpent, budget.delta())
             : null,
         national.hasDetails() ? remainingCount : null,
-        Strings.emptyToNull(
-            Ascii.truncate(contact.getSoftwareVersion(), MAX_VERSION_LENGTH, "...")),
+        Strings.emptyToNull(truncateVersion(contact.getSoftwareVersion())),
         refused.map(RoundResult::getRound).orElse(null),
         refused.map(result -> new Cause(result.getRefusedChildrenOrThrow(id))).orElse(null));
   }

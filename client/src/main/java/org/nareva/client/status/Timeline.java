@@ -30,19 +30,22 @@ public record Timeline(
     long round = national.getView().getRound();
     long[] remainingCounts =
         sites.stream()
+            .filter(site -> site.state() != SiteStatus.State.REVOKED)
             .mapToLong(site -> Objects.requireNonNullElse(site.remainingReleases(), 0L))
             .sorted()
             .toArray();
     int spareCount = remainingCounts.length - settings.minSites();
-    long roundCount = spareCount < 0 ? 0 : remainingCounts[spareCount];
+    long roundCount = spareCount < 0 ? -1 : remainingCounts[spareCount];
     if (settings.schedule().maxRounds() > 0) {
       roundCount = Math.min(roundCount, settings.schedule().maxRounds() - round);
     }
     return new Timeline(
-        toInstant(details.getVersionSavedAtMillis()),
+        toInstant(details.getServedVersionSavedAtMillis()),
         toInstant(details.getOpenedAtMillis()),
         forecastOpening(national, 1),
-        forecastOpening(national, sites.isEmpty() ? 0 : remainingCounts[0]),
+        remainingCounts.length == 0 || remainingCounts[0] == 0
+            ? null
+            : forecastOpening(national, remainingCounts[0]),
         national.getFinishCause().isEmpty()
             ? forecastOpening(national, roundCount)
             : toInstant(details.getEndedAtMillisOrDefault(round, 0)));
@@ -57,8 +60,16 @@ public record Timeline(
     long intervalMillis = national.getDetails().getRoundIntervalMillis();
     boolean isRunning =
         openedAtMillis > 0 && !national.getPaused() && national.getFinishCause().isEmpty();
-    return isRunning && roundCount > 0 && intervalMillis <= MAX_FORECAST_MILLIS / roundCount
-        ? toInstant(openedAtMillis + roundCount * intervalMillis)
-        : null;
+    if (!isRunning
+        || roundCount < 0
+        || intervalMillis > MAX_FORECAST_MILLIS / Math.max(1, roundCount)) {
+      return null;
+    }
+    // A backoff ends with the next served version, so it delays only the first opening.
+    long delayMillis =
+        roundCount == 0
+            ? 0
+            : Math.max(0, national.getDetails().getNextIntervalMillis() - intervalMillis);
+    return toInstant(openedAtMillis + delayMillis + roundCount * intervalMillis);
   }
 }

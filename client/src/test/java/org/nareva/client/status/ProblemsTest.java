@@ -33,8 +33,10 @@ class ProblemsTest {
   private static final Budget BUDGET = new Budget(8, 1e-6, 100);
   private static Roster roster;
 
-  private final ReplicaStatus.Builder national = ReplicaStatus.newBuilder().setLeader(true);
-  private final ReplicaStatus.Builder region = ReplicaStatus.newBuilder().setLeader(true);
+  private final ReplicaStatus.Builder national =
+      ReplicaStatus.newBuilder().setLeader(true).setReady(true);
+  private final ReplicaStatus.Builder region =
+      ReplicaStatus.newBuilder().setLeader(true).setReady(true);
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
@@ -148,6 +150,80 @@ class ProblemsTest {
 
     assertThat(createStatus().problems()).isEmpty();
     assertThat(createStatus().sites().get(2).lastRefusal()).hasToString("spend in doubt (x)");
+  }
+
+  @Test
+  void backoffDelaysOnlyTheNextRound() {
+    national.getDetailsBuilder().setNextIntervalMillis(4 * PERIOD.toMillis());
+
+    assertThat(createStatus().timeline().nextRoundAt()).isEqualTo(NOW.plus(PERIOD.multipliedBy(4)));
+    assertThat(createStatus().timeline().trainingEndsAt())
+        .isEqualTo(NOW.plus(PERIOD.multipliedBy(67)));
+  }
+
+  @Test
+  void lastRoundIsTheEndOfTraining() {
+    for (Member site : roster.getSites()) {
+      national
+          .getDetailsBuilder()
+          .putSiteHistoriesBuilderIfAbsent(site.id())
+          .setTotalSpent(BUDGET.getCap());
+    }
+
+    assertThat(createStatus().timeline().trainingEndsAt()).isEqualTo(NOW);
+  }
+
+  @Test
+  void regionalFailoverRaisesNoAlarmAboutSites() {
+    region.setConnectedChildren(0);
+    for (Member site : roster.getSites()) {
+      region
+          .getDetailsBuilder()
+          .putSiteContactsBuilderIfAbsent(site.id())
+          .setConnected(false)
+          .setReconnecting(true);
+    }
+
+    assertThat(createStatus().problems())
+        .map(Problem::severity)
+        .containsExactly(Problem.Severity.INFO);
+  }
+
+  @Test
+  void siteReportsItsOwnCapButCannotLowerItsSpend() {
+    Double expectedEpsilon = createStatus().sites().getFirst().epsilonSpent();
+    region
+        .getDetailsBuilder()
+        .putSiteContactsBuilderIfAbsent("region-0-site-0")
+        .getBudgetBuilder()
+        .setTotalSpent(1);
+    region
+        .addRecentRoundsBuilder()
+        .putRefusedChildren(
+            "region-0-site-0", RefusedException.createRefusal(Reason.BUDGET_EXHAUSTED, ""));
+
+    assertThat(createStatus().sites().getFirst().remainingReleases()).isZero();
+    assertThat(createStatus().sites().getFirst().epsilonSpent()).isEqualTo(expectedEpsilon);
+    assertThat(createStatus().problems())
+        .map(Problem::summary)
+        .containsExactly("The privacy budget is spent at 1 site: region-0-site-0.");
+  }
+
+  @Test
+  void nationalResultDecidesWhetherASealedRoundWasDelivered() {
+    var refusal = RefusedException.createRefusal(Reason.ROUND_CLOSED, "x");
+    region.addRecentRoundsBuilder().setRound(35).setSiteCount(12);
+    national
+        .addRecentRoundsBuilder()
+        .setRound(35)
+        .setVersion(30)
+        .putRefusedChildren("region-0", refusal);
+    region.addRecentRoundsBuilder().setRound(36).setSiteCount(12).setRefusal(refusal);
+    national.addRecentRoundsBuilder().setRound(36).setVersion(31);
+
+    assertThat(createStatus().groups().getLast().recentRounds())
+        .map(FederationStatus.Round::describeOutcome)
+        .containsExactly("refused: round closed (x)", "saved version 31 with 12 sites");
   }
 
   private FederationStatus createStatus(String... downIds) {

@@ -35,6 +35,10 @@ import org.nareva.storage.DurableFiles;
 public final class RaftNode implements AutoCloseable {
   private static final Duration FENCE_PROBE_INTERVAL = Duration.ofMillis(100);
   private static final Duration REFUSED_PROBE_INTERVAL = Duration.ofSeconds(1);
+
+  /** Over three heartbeat intervals of an idle group, and longer than an election. */
+  private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration SILENT_CANDIDATE_TIMEOUT = Duration.ofSeconds(30);
 
   /** A pause of the process also exceeds that timeout, but makes no checks. */
@@ -63,6 +67,7 @@ public final class RaftNode implements AutoCloseable {
   private volatile Leadership leadership = new Leadership(0, "", false, false);
   private volatile boolean ready;
   private volatile boolean hasCaughtUp;
+  private volatile long leaderContactNanos = System.nanoTime() - ISOLATION_TIMEOUT.toNanos();
   private volatile OptionalLong restartToken = OptionalLong.empty();
   private volatile boolean closed;
   private int silentCandidateCheckCount;
@@ -185,6 +190,7 @@ public final class RaftNode implements AutoCloseable {
         AppendMessage message = AppendMessage.decode(request);
         AppendEntriesReplyProto reply = receiver.handleAppend(message.request());
         if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+          leaderContactNanos = System.nanoTime();
           failover.recordContact(RaftSettings.getHeartbeatInterval(message.isIdle()));
           if (!message.attachment().isEmpty()) {
             application.handleHeartbeatAttachment(message.attachment().toByteArray());
@@ -326,6 +332,10 @@ public final class RaftNode implements AutoCloseable {
 
   public boolean isReady() {
     return ready && !closed;
+  }
+
+  public boolean isIsolated() {
+    return !hasQuorum() && System.nanoTime() - leaderContactNanos >= ISOLATION_TIMEOUT.toNanos();
   }
 
   /** Becomes true only just before the application is told, so no change goes unreported. */
