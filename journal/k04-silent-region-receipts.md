@@ -9,6 +9,9 @@ isolation as its sites' silence, so with under 8 receipts it refused the round o
 That evidence is in the log, so it survives a failover, and it does not apply to the next round. A region that holds a reservation and hears no site refuses nothing,
 and its sites' 30 s start again when it hears the first one.
 
+A live region that could not store the model, as on a full disk, was counted in every spec and awaited until `grace` ended. After 10 failed attempts it now withdraws its check-in until one succeeds
+(`FailingWorkTest.regionThatCannotStoreTheModelIsNeitherAwaitedNorCounted`).
+
 Rejected: awaiting every region that has joined, since a dead one would delay a round in which it has paid nothing; and a count of receipts in the heartbeat, which the last receipt can miss.
 
 **Cost.** A region that dies after a site of it has paid delays that one version until `grace` ends: 18 minutes after the opening by default.

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
@@ -62,6 +63,9 @@ public final class RegionalRole implements TierRole {
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
 
+  /** These attempts take about 10 s, in which a healthy peer takes over the leadership. */
+  private static final int OPENING_FAILURE_LIMIT = 10;
+
   private final LocalReplica replica;
 
   private final SummarySender summaries;
@@ -70,6 +74,7 @@ public final class RegionalRole implements TierRole {
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
+  private final AtomicInteger openingFailureCount = new AtomicInteger();
 
   /** Each term starts with no view, so a restarted region offers no spec on its own authority. */
   private volatile RoundSubscription subscription;
@@ -174,6 +179,7 @@ public final class RegionalRole implements TierRole {
   public void setLeading(boolean leading) {
     subscription.close();
     if (leading) {
+      openingFailureCount.set(0);
       subscription =
           new RoundSubscription(replica.config, national, replica.applied.stateChanged::raise);
       subscription.start();
@@ -187,7 +193,9 @@ public final class RegionalRole implements TierRole {
     this.liveness = liveness;
     RegionalPolicy.Inputs inputs = getInputs();
     ChildReport report = RegionalPolicy.createReport(round, inputs);
-    subscription.updateReport(_ -> report.toBuilder());
+    boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT;
+    subscription.updateReport(
+        _ -> (canOpen ? report : RegionalPolicy.withdrawCheckIn(report)).toBuilder());
     Set<Action> actions =
         Sets.union(
             RegionalPolicy.decide(round, inputs),
@@ -246,6 +254,12 @@ public final class RegionalRole implements TierRole {
         replica.verifySpecOf(open);
         replica.commit(open, List.of(id));
       }
+      openingFailureCount.set(0);
+    } catch (IOException e) {
+      openingFailureCount.incrementAndGet();
+      throw e;
+    } finally {
+      replica.applied.stateChanged.raise();
     }
   }
 }

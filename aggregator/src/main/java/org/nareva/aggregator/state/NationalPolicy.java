@@ -366,8 +366,13 @@ public final class NationalPolicy {
     Liveness liveness = inputs.liveness();
     boolean hasJoined = region.getCheckedInSiteCount() > 0 || region.hasOffer();
     Set<String> failedIds = hasJoined ? liveness.absentIds() : liveness.silentIds();
+    CheckIn checkIn = liveness.getReport(region.getId()).getCheckIn();
+    boolean hasWithdrawn =
+        checkIn.getIsComplete()
+            && checkIn.getSiteCount() == 0
+            && checkIn.getRound() < state.getRound().getNumber();
     return Rounds.isUndecided(region)
-        && (!failedIds.contains(region.getId())
+        && (!(hasWithdrawn || failedIds.contains(region.getId()))
             || hasRecordedHeader(state, region, inputs.roster()));
   }
 

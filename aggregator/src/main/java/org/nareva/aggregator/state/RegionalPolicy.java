@@ -115,6 +115,14 @@ public final class RegionalPolicy {
     return report.build();
   }
 
+  /** Returns the report of a region that cannot store a model: none of its sites can join. */
+  public static ChildReport withdrawCheckIn(ChildReport report) {
+    return report.toBuilder()
+        .setCheckIn(
+            CheckIn.newBuilder().setRound(report.getCheckIn().getRound()).setIsComplete(true))
+        .build();
+  }
+
   /** An ended round needs no model, but sites recover their spend only once it is committed. */
   private static Action decideOpening(Round previous, Inputs inputs) {
     RoundView national = inputs.nationalView();

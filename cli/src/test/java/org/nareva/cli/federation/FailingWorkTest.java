@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -18,11 +19,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Schedule;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
+import org.nareva.protocol.v1.Spec;
 
 /** Leaders that pass every probe, while the round's own work fails or blocks. */
 class FailingWorkTest {
@@ -73,6 +81,28 @@ class FailingWorkTest {
     assertThat(result.getRefusedChildrenMap().values())
         .extracting(Refusal::getReason)
         .containsExactly(Reason.PAYLOAD_LOST);
+  }
+
+  @Test
+  void regionThatCannotStoreTheModelIsNeitherAwaitedNorCounted() throws Exception {
+    Duration deadline = Duration.ofMinutes(15);
+    var schedule = new Schedule(Duration.ZERO, deadline, deadline, null, null, 2, true);
+    Settings settings =
+        Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 2), 8, schedule);
+    var plan = FederationFile.createLocal(settings, List.of(19, 8), 1, 1);
+    try (var federation = new InProcessFederation(Provisioner.create(plan, directory))) {
+      // The region copies version 0 as soon as the national tier has saved it.
+      federation.startNodes("national-0");
+      Files.delete(
+          federation.getStartedConfig("region-1-replica-0").getDataDirectory().resolve("uploads"));
+      federation.startNode("national-0");
+      federation.resumeTraining();
+      ReplicaStatus status = federation.awaitRoundEnd(2);
+      assertThat(status.getRecentRoundsList())
+          .extracting(RoundResult::getSiteCount)
+          .containsExactly(19, 19);
+      assertThat(Spec.parseFrom(status.getView().getSpec()).getCheckedIn()).isEqualTo(19);
+    }
   }
 
   private void assertAllSitesCount(Role role, Fault fault) throws Exception {
