@@ -91,6 +91,17 @@ class _Scanner:
                 return _Row(cells, end, has_quoted_cell)
             offset = end + 1
 
+    def count_cells(self, offset: int, end: int) -> int:
+        """Count the cells of the line [offset, end). A quote is text unless that line closes it."""
+        cell_count = 0
+        while offset <= end:
+            opening = self._opening_quote.match(self.text, offset)
+            closing = self.find_closing_quote(opening.end(), end) if opening else None
+            delimiter = self._delimiter.search(self.text, closing.end() if closing else offset, end)
+            offset = delimiter.end() if delimiter else end + 1
+            cell_count += 1
+        return cell_count
+
     def find_headers(self, column_name: str) -> Iterator[_Row]:
         """Yield the leading rows that have the normalized column_name. Every line is tried."""
         offset = row_count = 0
@@ -138,7 +149,7 @@ class _Table:
             row = None  # The last line of a quoted cell would have a part of that cell as its id.
         else:
             row = scanner.read_row(offset, 0)
-        if row and self._resembles_separate_rows(scanner.text[offset : row.end]):
+        if row and self._resembles_separate_rows(offset, row.end):
             if len(row.cells) in self._cell_counts:
                 return "it may be one row, or several rows between stray quotes", row.end
             row = None
@@ -153,10 +164,15 @@ class _Table:
             return f"it has {len(row.cells)} fields and the header has {expected}", row.end
         return row.cells, row.end
 
-    def _resembles_separate_rows(self, text: str) -> bool:
+    def _resembles_separate_rows(self, offset: int, end: int) -> bool:
+        text = self._scanner.text[offset:end]
         if self.header.has_quoted_cell or not ("\n" in text or "\r" in text):
             return False
-        counts = [line.count(self._scanner.separator) + 1 for line in _LINE_BREAK.split(text)]
+        counts = []
+        for line_break in _LINE_BREAK.finditer(self._scanner.text, offset, end):
+            counts.append(self._scanner.count_cells(offset, line_break.start()))
+            offset = line_break.end()
+        counts.append(self._scanner.count_cells(offset, end))
         return (
             min(counts[0], counts[-1]) >= self._cell_counts.start
             or sum(count in self._cell_counts for count in counts) > 1

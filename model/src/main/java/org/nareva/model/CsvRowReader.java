@@ -56,7 +56,7 @@ final class CsvRowReader {
     return Optional.of(row);
   }
 
-  /** Reads the lines of {@code row} again, with quotes as text. */
+  /** Reads the lines of {@code row} again, each as a row. */
   private boolean resemblesSeparateRows(Position start, Row row) throws IOException {
     scanner.setPosition(start);
     long matchingLineCount = 0;

@@ -113,12 +113,20 @@ final class CsvScanner implements Closeable {
     return Optional.of(row);
   }
 
-  /** Consumes a line, and returns its field count if quotes are text. An empty line has 0. */
+  /**
+   * Consumes a line, and returns its field count if a quote is text unless that line closes it. An
+   * empty line has 0.
+   */
   long skipLine() throws IOException {
     long start = text.getOffset();
     long fieldCount = 0;
     long end;
     do {
+      Position fieldStart = getPosition();
+      skipPadding();
+      if (consumeUnit('"') && skipQuotedText(/* allowsLineBreaks= */ false) < 0) {
+        setPosition(fieldStart);
+      }
       end = skipPlainText();
       fieldCount++;
     } while (consumeUnit(separator));
