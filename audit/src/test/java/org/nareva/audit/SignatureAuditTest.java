@@ -136,6 +136,22 @@ class SignatureAuditTest extends AuditFixture {
   }
 
   @Test
+  void storedDraftGivesNoVerdictOnAnotherRosterOfItsVersion() throws Exception {
+    Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
+    Files.write(history.getFile("roster"), discarded.toBytes().toByteArray());
+    editSignedRecord("latest", signed -> signed.setRosterVersion(2).clearSignatures());
+    assertViolation(1, Rule.SIGNATURE, "signature");
+
+    Roster published = signNextRoster(draft -> draft.revokeMember("national-0"));
+    Files.write(history.getFile("roster"), published.toBytes().toByteArray());
+
+    assertThatThrownBy(this::runAudit)
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("another roster 2");
+  }
+
+  @Test
   void laterAuditRefusesARotatedRootKey() throws Exception {
     RootKey newKey = RootKey.create(directory.resolve("new.key"));
     Roster rotated = signNextRoster(draft -> draft.rotateRootKey(newKey));

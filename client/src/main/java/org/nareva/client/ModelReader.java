@@ -213,7 +213,29 @@ public final class ModelReader implements AutoCloseable {
             "the server uses roster %d, and not yet roster %d: %s"
                 .formatted(signed.getRosterVersion(), known.getVersion(), e.getMessage()));
       }
+      if (known != null
+          && signed.getRosterVersion() == known.getVersion()
+          && hasConflictingRoster(endpoint, known)) {
+        throw new VerificationException(
+            Kind.CONFLICTING_ROSTER,
+            number,
+            "the server uses another roster %d than the one supplied or stored earlier, so one is a discarded draft: %s"
+                .formatted(known.getVersion(), e.getMessage()));
+      }
       throw new VerificationException(Kind.SIGNATURE, number, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean hasConflictingRoster(URI endpoint, Roster known) throws InterruptedException {
+    try {
+      Roster served =
+          known.verifyOtherVersion(
+              ByteString.copyFrom(endpoints.fetchDocument(endpoint, "roster")));
+      return served.getVersion() == known.getVersion()
+          && served.getFederation().equals(known.getFederation())
+          && !served.getHash().equals(known.getHash());
+    } catch (IOException | RefusedException | ConfigException _) {
+      return false;
     }
   }
 }
