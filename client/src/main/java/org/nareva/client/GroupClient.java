@@ -1,5 +1,7 @@
 package org.nareva.client;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import io.grpc.ClientInterceptor;
 import io.grpc.ClientInterceptors;
@@ -53,8 +55,8 @@ import org.nareva.transport.Forwarding;
 import org.nareva.transport.MemberChannel;
 
 /**
- * The gRPC client of one aggregator group. After {@link #close}, or once a roster has moved the
- * caller to another group, calls fail with {@link UnavailableException}.
+ * The gRPC client of one aggregator group. After {@link #close}, or once it {@link #isObsolete},
+ * calls fail with {@link UnavailableException}.
  */
 public final class GroupClient implements Upstream {
   private static final Duration UNARY_TIMEOUT = Duration.ofSeconds(20);
@@ -334,6 +336,15 @@ public final class GroupClient implements Upstream {
     return statuses;
   }
 
+  /** Returns whether a roster has moved the caller, or has removed or recreated the group. */
+  public boolean isObsolete() {
+    return !config.getSelf().group().equals(selfGroupId)
+        || !config.getRoster().getReplicas(groupId).stream()
+            .map(Member::id)
+            .collect(toSet())
+            .equals(tracker.getReplicas().stream().map(Replica::id).collect(toSet()));
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -367,11 +378,6 @@ public final class GroupClient implements Upstream {
 
   private Operation createOperation(String methodName, Duration timeout) {
     String name = methodName + " from " + selfId + " to group " + groupId;
-    return new Operation(
-        name,
-        tracker,
-        () -> closed || !config.getSelf().group().equals(selfGroupId),
-        MAX_RETRY_DELAY,
-        timeout);
+    return new Operation(name, tracker, () -> closed || isObsolete(), MAX_RETRY_DELAY, timeout);
   }
 }

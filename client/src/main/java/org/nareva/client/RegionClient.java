@@ -10,21 +10,20 @@ import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.SpendRecord;
 
 /**
- * A site's client of the region that its current roster names. When a roster moves the site, calls
- * to the previous region fail with {@link UnavailableException} at their next retry.
+ * A site's client of the region that its current roster names. When a roster moves the site or
+ * recreates its region, calls to the previous region fail with {@link UnavailableException} at
+ * their next retry.
  */
 public final class RegionClient implements Upstream {
 
   private final NodeConfig config;
 
-  private String regionId;
   private GroupClient client;
   private boolean closed;
 
   public RegionClient(NodeConfig config) {
     this.config = config;
-    regionId = config.getSelf().group();
-    client = new GroupClient(config, regionId, List.of());
+    client = new GroupClient(config, config.getSelf().group(), List.of());
   }
 
   @Override
@@ -57,10 +56,9 @@ public final class RegionClient implements Upstream {
 
   private synchronized GroupClient getClient() {
     String currentId = config.getSelf().group();
-    if (!closed && !currentId.equals(regionId)) {
+    if (!closed && client.isObsolete() && config.getRoster().getRegionIds().contains(currentId)) {
       client.close();
       client = new GroupClient(config, currentId, List.of());
-      regionId = currentId;
     }
     return client;
   }

@@ -24,7 +24,7 @@ public final class RegionClients implements AutoCloseable {
       throw new RefusedException(Reason.BUSY, "the replica is stopping");
     }
     for (String knownId : List.copyOf(clientsByRegion.keySet())) {
-      if (!config.getRoster().getRegionIds().contains(knownId)) {
+      if (Objects.requireNonNull(clientsByRegion.get(knownId)).isObsolete()) {
         Objects.requireNonNull(clientsByRegion.remove(knownId)).close();
       }
     }
