@@ -223,10 +223,19 @@ final class EnrolCommand {
     @Parameters(index = "1", paramLabel = "ROSTER", description = "The consortium's roster file.")
     Path rosterFile;
 
+    @Option(
+        names = "--now",
+        description =
+            "Have a running replica adopt it without waiting for the round in progress, which may then be refused.")
+    boolean isUrgent;
+
     @Override
     public Integer call() throws IOException {
       NodeDirectory directory = NodeDirectory.open(path);
       Roster roster = directory.installRoster(rosterFile, DurableFiles::write);
+      if (isUrgent) {
+        directory.markRosterUrgent(roster, DurableFiles::write);
+      }
       PrintWriter out = spec.commandLine().getOut();
       out.printf(
           "Installed roster %d of %s as %s.%n",

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RosterRequest;
@@ -55,6 +57,11 @@ final class RosterFetcher {
    * not active yet.
    */
   void fetchRoster(Replica replica, Duration timeout) {
+    fetchRoster(replica, timeout, _ -> {});
+  }
+
+  /** {@code senderCheck} refuses the verified roster with an {@link IllegalArgumentException}. */
+  void fetchRoster(Replica replica, Duration timeout, Consumer<Roster> senderCheck) {
     if (config.isRosterDeferred()
         && config
             .getRoster()
@@ -71,7 +78,11 @@ final class RosterFetcher {
                   RosterRequest.newBuilder().setKnownVersion(getVersion()).build())
               .get()
               .getContent();
-      if (!content.isEmpty() && config.adoptRoster(content, DurableFiles::write)) {
+      if (content.isEmpty()) {
+        return;
+      }
+      senderCheck.accept(config.verifyRoster(content));
+      if (config.adoptRoster(content, DurableFiles::write)) {
         LOGGER.info("{} now uses roster {}", selfId, getVersion());
       }
     } catch (ExecutionException e) {

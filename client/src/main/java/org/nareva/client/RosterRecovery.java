@@ -2,13 +2,16 @@ package org.nareva.client;
 
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Member;
@@ -42,6 +45,11 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
       return;
     }
     Member self = config.getSelf();
+    // During a round, a national minority may be new machines, whose roster is not active yet.
+    boolean isFetchDeferred =
+        config.isRosterDeferred()
+            && servers.stream().filter(server -> server.role() == Role.NATIONAL).count()
+                <= config.getRoster().getReplicas(Roster.NATIONAL_GROUP).size() / 2;
     List<Callable<Object>> attempts = new ArrayList<>();
     for (Identity identity : listValidIdentities()) {
       for (Member server : servers) {
@@ -49,9 +57,10 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
           if (self.role() == Role.NATIONAL) {
             attempts.add(Executors.callable(() -> sendRoster(server, identity)));
           }
-        } else if (self.role() == Role.NATIONAL
-            || server.role() == Role.NATIONAL
-            || server.group().equals(self.group())) {
+        } else if (!isFetchDeferred
+            && (self.role() == Role.NATIONAL
+                || server.role() == Role.NATIONAL
+                || server.group().equals(self.group()))) {
           attempts.add(Executors.callable(() -> fetchRoster(server, identity)));
         }
       }
@@ -69,11 +78,32 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
   }
 
   private void fetchRoster(Member replica, Identity identity) {
-    ManagedChannel channel = RosterChannels.openToReplica(config, replica, identity);
+    List<X509Certificate> certificates = new CopyOnWriteArrayList<>();
+    ManagedChannel channel =
+        RosterChannels.openToReplica(config, replica, identity, certificates::add);
     try {
-      new RosterFetcher(config).fetchRoster(new Replica(replica.id(), channel), timeout);
+      new RosterFetcher(config)
+          .fetchRoster(
+              new Replica(replica.id(), channel),
+              timeout,
+              received ->
+                  certificates.forEach(each -> requireListedSender(replica, each, received)));
     } finally {
       channel.shutdownNow();
+    }
+  }
+
+  /**
+   * The root's signature does not show that a roster was published, so its sender must be a
+   * replica.
+   */
+  private void requireListedSender(Member replica, X509Certificate certificate, Roster received) {
+    if (Stream.of(config.getRoster(), received)
+        .flatMap(roster -> roster.findCertificateOwner(certificate).stream())
+        .noneMatch(owner -> owner.role().isAggregator())) {
+      throw new IllegalArgumentException(
+          "neither the current roster nor roster %d lists the certificate at the address of %s as a replica's"
+              .formatted(received.getVersion(), replica.id()));
     }
   }
 

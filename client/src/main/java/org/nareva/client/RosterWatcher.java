@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.FileStamp;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Roster;
 import org.nareva.storage.DurableFiles;
@@ -74,7 +76,8 @@ public final class RosterWatcher implements AutoCloseable {
   private void reloadFiles() throws IOException {
     Path file = config.getInstalledRosterFile();
     FileStamp stamp = FileStamp.read(file);
-    if (!stamp.equals(adoptedStamp) && !isWaitingForRound(stamp)) {
+    if (!stamp.equals(adoptedStamp)
+        && (!isWaitingForRound(stamp) || config.isRosterUrgent(config.readRoster(file)))) {
       Roster roster = config.readRoster(file);
       if (config.adoptRoster(roster.toBytes(), DurableFiles::write)) {
         LOGGER.info(
@@ -136,5 +139,26 @@ public final class RosterWatcher implements AutoCloseable {
     recoveryThread.interrupt();
     Uninterruptibles.joinUninterruptibly(fileThread);
     Uninterruptibles.joinUninterruptibly(recoveryThread);
+    adoptPeerRevocation();
+  }
+
+  /**
+   * A stopping replica must not leave its restart token with a peer that its next start refuses.
+   */
+  private void adoptPeerRevocation() {
+    Member self = config.getSelf();
+    if (!self.role().isAggregator()) {
+      return;
+    }
+    try {
+      Roster installed = config.readRoster(config.getInstalledRosterFile());
+      List<Member> peers = config.getRoster().getReplicas(self.group());
+      if (installed.getReplicas(self.group()).stream()
+          .anyMatch(peer -> peer.isRevoked() && !peers.contains(peer))) {
+        config.adoptRoster(installed.toBytes(), DurableFiles::write);
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      LOGGER.warn("{} cannot use its installed roster: {}", self.id(), e.toString());
+    }
   }
 }

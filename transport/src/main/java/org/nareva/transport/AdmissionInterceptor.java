@@ -2,20 +2,22 @@ package org.nareva.transport;
 
 import io.grpc.Context;
 import io.grpc.Contexts;
-import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import java.io.ByteArrayInputStream;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.time.Instant;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -27,19 +29,28 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.Reason;
 
 /**
  * Identifies the caller before any request is read. The roster is consulted for each call, so a
- * removed or expired certificate is refused on its open connections too. A stream ends at its first
- * message after the expiry. The caller of a forwarded call is its origin.
+ * removed or expired certificate is refused on its open connections too. A new roster ends the
+ * calls in progress of each certificate that it omits. A stream ends at its first message after the
+ * expiry. The caller of a forwarded call is its origin.
  */
 final class AdmissionInterceptor implements ServerInterceptor {
   private record Credentials(Member member, X509Certificate certificate) {}
 
+  /** All that a replica may call until the key holder has the roster that lists it. */
+  private static final Set<String> ROSTER_METHODS =
+      Set.of(
+          KeyHolderGrpc.getGetStatusMethod().getFullMethodName(),
+          KeyHolderGrpc.getSetRosterMethod().getFullMethodName());
+
   private final NodeConfig config;
   private final ServerLimits limits;
   private final Map<String, Semaphore> permitsBySite = new ConcurrentHashMap<>();
+  private final Set<AdmittedCall<?>> openCalls = ConcurrentHashMap.newKeySet();
 
   AdmissionInterceptor(NodeConfig config, ServerLimits limits) {
     this.config = config;
@@ -49,7 +60,9 @@ final class AdmissionInterceptor implements ServerInterceptor {
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    Credentials credentials = identifyCaller(call, headers.get(Forwarding.ORIGIN));
+    long rosterVersion = config.getRoster().getVersion();
+    byte[] originCertificate = headers.get(Forwarding.ORIGIN);
+    Credentials credentials = identifyCaller(call, originCertificate);
     Member caller = credentials.member();
     if (!limits.callerRoles().contains(caller.role())) {
       throw Callers.createUnauthorized(caller);
@@ -58,33 +71,50 @@ final class AdmissionInterceptor implements ServerInterceptor {
       acquirePermit(caller);
     }
     CertificateExpiry expiry = CertificateExpiry.of(caller.id(), credentials.certificate());
-    return new SimpleForwardingServerCallListener<>(
-        Contexts.interceptCall(
-            Context.current().withValue(Callers.CALLER, caller), call, headers, next)) {
-      @Override
-      public void onMessage(Q message) {
-        Instant now = Instant.now();
-        if (expiry.isExpired(now)) {
-          throw new RefusedException(Reason.UNAUTHORIZED, expiry.describeState(now));
-        }
-        super.onMessage(message);
-      }
-    };
+    var admitted =
+        new AdmittedCall<>(
+            call,
+            Contexts.interceptCall(
+                Context.current().withValue(Callers.CALLER, caller), call, headers, next),
+            expiry,
+            () -> identifyCaller(call, originCertificate));
+    openCalls.add(admitted);
+    Context.current().addListener(_ -> openCalls.remove(admitted), Runnable::run);
+    if (config.getRoster().getVersion() != rosterVersion) {
+      admitted.closeIfRevoked();
+    }
+    return admitted;
+  }
+
+  void closeRevokedCalls() {
+    openCalls.forEach(AdmittedCall::closeIfRevoked);
   }
 
   static X509Certificate getClientCertificate(ServerCall<?, ?> call) throws CertificateException {
+    return getClientChain(call)[0];
+  }
+
+  private static X509Certificate[] getClientChain(ServerCall<?, ?> call)
+      throws CertificateException {
     SSLSession session =
         Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
     try {
-      return (X509Certificate) session.getPeerCertificates()[0];
+      Certificate[] chain = session.getPeerCertificates();
+      return Arrays.copyOf(chain, chain.length, X509Certificate[].class);
     } catch (SSLPeerUnverifiedException e) {
       throw new CertificateException(e);
     }
   }
 
   private Credentials identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
-    Roster roster = config.getRoster();
     try {
+      if (ROSTER_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+        Optional<Member> replica = Tls.findNewerReplica(config, getClientChain(call));
+        if (replica.isPresent()) {
+          return new Credentials(replica.get(), getClientCertificate(call));
+        }
+      }
+      Roster roster = config.getRoster();
       Member client = Tls.authenticatePeer(roster, getClientCertificate(call), _ -> true);
       if (originCertificate == null) {
         return new Credentials(client, getClientCertificate(call));

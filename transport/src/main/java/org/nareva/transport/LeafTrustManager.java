@@ -15,7 +15,8 @@ final class LeafTrustManager extends X509ExtendedTrustManager
     implements ResumableX509ExtendedTrustManager {
   @FunctionalInterface
   interface LeafCheck {
-    void checkCertificate(X509Certificate leaf) throws CertificateException;
+    /** The first certificate of {@code chain} is the leaf. */
+    void checkCertificate(X509Certificate[] chain) throws CertificateException;
   }
 
   private final LeafCheck check;
@@ -28,7 +29,7 @@ final class LeafTrustManager extends X509ExtendedTrustManager
     if (chain.length == 0) {
       throw new CertificateException("peer sent no certificate");
     }
-    check.checkCertificate(chain[0]);
+    check.checkCertificate(chain);
   }
 
   @Override

@@ -16,7 +16,7 @@ import org.nareva.protocol.config.NodeConfig;
 /**
  * A channel to one member under the current roster. When the member's entry or this node's keys
  * change, or either certificate expires, the next call closes the old connection with its calls,
- * and dials again.
+ * and dials again. A roster that omits the member's certificate closes it at once.
  */
 public final class MemberChannel extends ManagedChannel {
   /** Everything that the outcome of a handshake depends on. */
@@ -26,6 +26,7 @@ public final class MemberChannel extends ManagedChannel {
   private final NodeConfig config;
   private final Function<Member, ManagedChannel> dialer;
   private final StallPolicy stalls;
+  private final Runnable rosterListener = this::closeRevokedConnection;
   private HandshakeInputs inputs;
   private ManagedChannel delegate;
 
@@ -39,6 +40,18 @@ public final class MemberChannel extends ManagedChannel {
     this.dialer = dialer;
     inputs = readInputs(config, target);
     delegate = dialer.apply(inputs.target());
+    config.addRosterListener(rosterListener);
+  }
+
+  private synchronized void closeRevokedConnection() {
+    Member target = inputs.target();
+    if (config
+        .getRoster()
+        .findMember(target.id())
+        .filter(listed -> listed.certificateHash().equals(target.certificateHash()))
+        .isEmpty()) {
+      var _ = getDelegate();
+    }
   }
 
   /**
@@ -84,12 +97,14 @@ public final class MemberChannel extends ManagedChannel {
 
   @Override
   public synchronized ManagedChannel shutdown() {
+    config.removeRosterListener(rosterListener);
     delegate.shutdown();
     return this;
   }
 
   @Override
   public synchronized ManagedChannel shutdownNow() {
+    config.removeRosterListener(rosterListener);
     delegate.shutdownNow();
     return this;
   }

@@ -6,11 +6,16 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
+import java.security.KeyStore.PrivateKeyEntry;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.List;
+import java.util.function.Consumer;
+import javax.net.ssl.X509ExtendedKeyManager;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.RosterExcerpt;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.transport.LeafTrustManager.LeafCheck;
@@ -23,29 +28,43 @@ import org.nareva.transport.LeafTrustManager.LeafCheck;
 public final class RosterChannels {
   private RosterChannels() {}
 
-  /** Permits {@code GetRoster}. Accepts any certificate, which only a newer roster may list. */
-  public static ManagedChannel openToReplica(NodeConfig config, Member replica, Identity identity) {
+  /**
+   * Permits {@code GetRoster}. Accepts any certificate, which only a newer roster may list, and
+   * passes it to {@code certificateListener}.
+   */
+  public static ManagedChannel openToReplica(
+      NodeConfig config,
+      Member replica,
+      Identity identity,
+      Consumer<X509Certificate> certificateListener) {
     return openChannel(
-        config, replica, identity, _ -> {}, List.of(AggregatorGrpc.getGetRosterMethod()));
+        config,
+        replica,
+        Tls.createKeyManager(identity),
+        chain -> certificateListener.accept(chain[0]),
+        List.of(AggregatorGrpc.getGetRosterMethod()));
   }
 
   /**
    * Permits {@code GetStatus} and {@code SetRoster}. Accepts the holder's listed certificate and
-   * the one that it renewed, also after their expiry.
+   * the one that it renewed, also after their expiry. Presents the {@link RosterExcerpt}.
    */
   public static ManagedChannel openToKeyHolder(
       NodeConfig config, Member holder, Identity identity) {
     LeafCheck check =
-        leaf -> {
+        chain -> {
           if (!List.of(holder.certificateHash(), holder.keyMetadata().renewedCertificateHash())
-              .contains(Member.computeCertificateHash(leaf))) {
+              .contains(Member.computeCertificateHash(chain[0]))) {
             throw new CertificateException("peer certificate is not one of " + holder.id());
           }
         };
+    var entry =
+        new PrivateKeyEntry(
+            identity.getTlsKey(), RosterExcerpt.createChain(config.getRoster(), identity));
     return openChannel(
         config,
         holder,
-        identity,
+        Tls.createKeyManager(() -> entry),
         check,
         List.of(KeyHolderGrpc.getGetStatusMethod(), KeyHolderGrpc.getSetRosterMethod()));
   }
@@ -53,14 +72,14 @@ public final class RosterChannels {
   private static ManagedChannel openChannel(
       NodeConfig config,
       Member server,
-      Identity identity,
+      X509ExtendedKeyManager keys,
       LeafCheck serverCheck,
       List<MethodDescriptor<?, ?>> permittedMethods) {
     return Channels.dialMember(
         config,
         server,
         ProxySettings.parse(System.getenv()),
-        Tls.createClientContext(identity, serverCheck),
+        Tls.createClientContext(keys, serverCheck),
         new MethodFilter(permittedMethods),
         new StallPolicy());
   }

@@ -76,7 +76,9 @@ public final class RpcServer implements AutoCloseable {
     builder.intercept(subscriptions);
     builder.intercept(reads);
     builder.intercept(new ProtocolVersion.ServerCheck(config.getSelf().id()));
-    builder.intercept(new AdmissionInterceptor(config, limits));
+    var admission = new AdmissionInterceptor(config, limits);
+    config.addRosterListener(admission::closeRevokedCalls);
+    builder.intercept(admission);
     builder.intercept(new RefusalInterceptor());
     try {
       return new RpcServer(builder.build().start(), handlers, forwarder);

@@ -23,7 +23,9 @@ import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Identity;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterExcerpt;
 import org.nareva.transport.LeafTrustManager.LeafCheck;
 
 /** Mutual TLS in which the roster, not a certificate chain or a host name, identifies the peer. */
@@ -52,19 +54,19 @@ public final class Tls {
   /** Trusts a valid certificate if the current roster pins it for an {@code admitted} member. */
   public static X509ExtendedTrustManager createTrustManager(
       Supplier<Roster> roster, Predicate<Member> admitted) {
-    return new LeafTrustManager(leaf -> authenticatePeer(roster.get(), leaf, admitted));
+    return new LeafTrustManager(chain -> authenticatePeer(roster.get(), chain[0], admitted));
   }
 
   /** Also records each member's certificate, valid or not. */
   private static X509ExtendedTrustManager createRecordingTrustManager(
-      NodeConfig config, Predicate<Member> admitted) {
+      NodeConfig config, LeafCheck check) {
     return new LeafTrustManager(
-        leaf -> {
-          Roster roster = config.getRoster();
-          roster
-              .findCertificateOwner(leaf)
-              .ifPresent(owner -> config.getPeers().recordCertificate(owner, leaf));
-          authenticatePeer(roster, leaf, admitted);
+        chain -> {
+          config
+              .getRoster()
+              .findCertificateOwner(chain[0])
+              .ifPresent(owner -> config.getPeers().recordCertificate(owner, chain[0]));
+          check.checkCertificate(chain);
         });
   }
 
@@ -86,6 +88,17 @@ public final class Tls {
     return peer;
   }
 
+  /** At a key holder, returns the valid national replica that only a newer roster lists. */
+  static Optional<Member> findNewerReplica(NodeConfig config, X509Certificate[] chain) {
+    Roster roster = config.getRoster();
+    if (config.getSelf().role() != Role.KEY_HOLDER
+        || roster.findCertificateOwner(chain[0]).isPresent()) {
+      return Optional.empty();
+    }
+    return RosterExcerpt.findLeafOwner(roster, chain)
+        .filter(replica -> !CertificateExpiry.of(replica.id(), chain[0]).isExpired(Instant.now()));
+  }
+
   /** Returns this node's certificate if it has expired, or else {@code peer}'s if that has. */
   public static Optional<CertificateExpiry> findExpiredCertificate(
       NodeConfig config, Member peer, Instant now) {
@@ -95,10 +108,16 @@ public final class Tls {
   }
 
   static SslContext createServerContext(NodeConfig config) {
+    LeafCheck clientCheck =
+        chain -> {
+          if (findNewerReplica(config, chain).isEmpty()) {
+            authenticatePeer(config.getRoster(), chain[0], _ -> true);
+          }
+        };
     return buildContext(
         SslContextBuilder.forServer(createKeyManager(config))
             .clientAuth(ClientAuth.REQUIRE)
-            .trustManager(createRecordingTrustManager(config, _ -> true)));
+            .trustManager(createRecordingTrustManager(config, clientCheck)));
   }
 
   static SslContext createClientContext(NodeConfig config, String serverId) {
@@ -106,13 +125,19 @@ public final class Tls {
         SslContextBuilder.forClient()
             .keyManager(createKeyManager(config))
             .trustManager(
-                createRecordingTrustManager(config, member -> member.id().equals(serverId))));
+                createRecordingTrustManager(
+                    config,
+                    chain ->
+                        authenticatePeer(
+                            config.getRoster(),
+                            chain[0],
+                            member -> member.id().equals(serverId)))));
   }
 
-  static SslContext createClientContext(Identity identity, LeafCheck serverCheck) {
+  static SslContext createClientContext(X509ExtendedKeyManager keys, LeafCheck serverCheck) {
     return buildContext(
         SslContextBuilder.forClient()
-            .keyManager(createKeyManager(identity))
+            .keyManager(keys)
             .trustManager(new LeafTrustManager(serverCheck)));
   }
 

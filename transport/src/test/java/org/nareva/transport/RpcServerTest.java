@@ -95,6 +95,7 @@ class RpcServerTest {
   private final AtomicInteger admittedCallCount = new AtomicInteger();
   private final AtomicInteger chunkCount = new AtomicInteger();
   private final Semaphore blockedCalls = new Semaphore(0);
+  private final Semaphore startedUploads = new Semaphore(0);
   private final CompletableFuture<Throwable> uploadCancellation = new CompletableFuture<>();
   private volatile SSLSession session;
   private FederationFile plan;
@@ -131,6 +132,7 @@ class RpcServerTest {
 
     @Override
     public StreamObserver<UploadChunk> upload(StreamObserver<Receipt> response) {
+      startedUploads.release();
       return new StreamObserver<>() {
         @Override
         public void onNext(UploadChunk chunk) {
@@ -577,6 +579,28 @@ class RpcServerTest {
     assertThat(chunkCount).hasValue(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {SITE_ID, SERVER_ID})
+  void revocationEndsAStreamInProgress(String revokedId) throws Exception {
+    NodeConfig serverConfig = federation.loadNode(SERVER_ID);
+    NodeConfig siteConfig = federation.loadNode(SITE_ID);
+    server.close();
+    startServer(serverConfig);
+    ManagedChannel channel = openChannel(siteConfig, SERVER_ID);
+    var stream = AggregatorGrpc.newBlockingV2Stub(channel).upload();
+    startedUploads.acquire();
+    var draft =
+        new RosterDraft(RootKey.load(federation.getRootKeyFile()), federation.getRosterFile());
+    draft.revokeMember(revokedId);
+
+    (revokedId.equals(SITE_ID) ? serverConfig : siteConfig)
+        .adoptRoster(draft.signRoster(directory.resolve("roster-2")).toBytes(), Files::write);
+
+    assertThat(Status.fromThrowable(uploadCancellation.get(20, TimeUnit.SECONDS)).getCode())
+        .isEqualTo(Status.Code.CANCELLED);
+    assertThat(catchThrowable(stream::read)).hasMessageStartingWith("UNAVAILABLE");
+  }
+
   private static Throwable findCallFailure(ManagedChannel channel) {
     return catchThrowable(() -> getStatus(channel));
   }
@@ -587,7 +611,8 @@ class RpcServerTest {
     Member replica = site.getRoster().findMember(SERVER_ID).orElseThrow();
     assertThat(
             findCallFailure(
-                registerChannel(RosterChannels.openToReplica(site, replica, site.getIdentity()))))
+                registerChannel(
+                    RosterChannels.openToReplica(site, replica, site.getIdentity(), _ -> {}))))
         .hasMessageContaining("does not permit");
 
     Member otherAtSameAddress =

@@ -1,5 +1,7 @@
 package org.nareva.cli.federation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.IOException;
@@ -39,6 +41,36 @@ class RosterWatcherTest {
 
       waitUntil(() -> config.getRoster().getVersion() == 3);
     }
+  }
+
+  @Test
+  void urgentRosterDoesNotWaitForTheRound(@TempDir Path path) throws Exception {
+    var consortium = new Consortium(path);
+    Path node = consortium.getNode("national-0");
+    NodeConfig config = NodeConfig.load(node);
+
+    try (var _ = RosterWatcher.start(config, () -> OptionalLong.of(1))) {
+      runSuccessfully(
+          "enrol", "install", "--now", node, consortium.signRoster("--revoke", "national-1"));
+
+      waitUntil(() -> config.getRoster().getVersion() == 2);
+    }
+  }
+
+  @Test
+  void stoppingReplicaAdoptsOnlyTheRevocationOfAPeer(@TempDir Path path) throws Exception {
+    var consortium = new Consortium(path);
+    Path node = consortium.getNode("national-0");
+    NodeConfig config = NodeConfig.load(node);
+
+    for (String revokedId : List.of("north-site-8", "national-1")) {
+      assertThat(config.getRoster().getVersion()).isOne();
+      consortium.rosterFile = consortium.signRoster("--revoke", revokedId);
+      runSuccessfully("enrol", "install", node, consortium.rosterFile);
+      RosterWatcher.start(config, () -> OptionalLong.of(1)).close();
+    }
+
+    assertThat(config.getRoster().getVersion()).isEqualTo(3);
   }
 
   /** Passes each request as unexpired, so that {@code expiry} may be in the past. */

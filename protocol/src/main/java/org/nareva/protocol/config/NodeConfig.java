@@ -137,6 +137,11 @@ public final class NodeConfig {
     return directory.getRosterFile();
   }
 
+  /** Returns whether {@code enrol install --now} installed {@code roster}. */
+  public boolean isRosterUrgent(Roster roster) throws IOException {
+    return directory.isRosterUrgent(roster);
+  }
+
   /** Returns the current roster. Call it for each decision, and do not keep the result. */
   public Roster getRoster() {
     return membership.roster();
@@ -174,6 +179,10 @@ public final class NodeConfig {
   /** {@code listener} runs after each adopted roster, and must not block. */
   public void addRosterListener(Runnable listener) {
     rosterListeners.add(listener);
+  }
+
+  public void removeRosterListener(Runnable listener) {
+    rosterListeners.remove(listener);
   }
 
   /** Looks again for the roster's keys, if this node could not read them when it adopted it. */

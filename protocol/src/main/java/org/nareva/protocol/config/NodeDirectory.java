@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
  * The roster selects which are in use, so no key file is ever overwritten.
  */
 public final class NodeDirectory {
+  private static final String URGENT_ROSTER_FILE_NAME = "roster.urgent";
   private static final String ROSTER_FILE_NAME = "roster";
   private static final String KEY_DIRECTORY_PREFIX = "keys-";
 
@@ -128,6 +129,17 @@ public final class NodeDirectory {
       // A new ext4 volume has this directory.
       return Streams.stream(entries).anyMatch(entry -> !entry.endsWith("lost+found"));
     }
+  }
+
+  /** Has the running node adopt the installed {@code roster} even during a round. */
+  public void markRosterUrgent(Roster roster, FileWriter writer) throws IOException {
+    writer.write(path.resolve(URGENT_ROSTER_FILE_NAME), roster.getHash().toByteArray());
+  }
+
+  boolean isRosterUrgent(Roster roster) throws IOException {
+    Path file = path.resolve(URGENT_ROSTER_FILE_NAME);
+    return Files.exists(file)
+        && ByteString.copyFrom(Files.readAllBytes(file)).equals(roster.getHash());
   }
 
   public Path getRosterFile() {

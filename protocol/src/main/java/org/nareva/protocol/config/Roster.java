@@ -52,6 +52,7 @@ public final class Roster {
   private final List<ByteString> ancestorHashes;
   private final KeyOrigin rootKeyOrigin;
   private final RootKeyChain rootKeys;
+  private final Signed excerpt;
   private final List<Member> members;
   private final Map<String, Member> membersById = new HashMap<>();
   private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
@@ -72,6 +73,7 @@ public final class Roster {
     hash = Hashes.compute(signed.getBody());
     federation = document.getFederation();
     version = document.getVersion();
+    excerpt = document.getExcerpt();
     highestEarlierCap = document.getHighestEarlierCap();
     removedSiteIds = Set.copyOf(document.getRemovedSiteIdsList());
     ancestorHashes = document.getAncestorHashesList();
@@ -175,7 +177,8 @@ public final class Roster {
             .setSettingsJson(Mappers.JSON.writeValueAsString(settings))
             .addAllMembers(members.stream().map(Member::toMessage).toList())
             .build();
-    Signed signed = Signatures.sign(rootKey, DOMAIN, document.toByteString());
+    builder.setExcerpt(RosterExcerpt.signExcerpt(rootKey, document));
+    Signed signed = Signatures.sign(rootKey, DOMAIN, builder.build().toByteString());
     return verify(signed.toByteString(), Signatures.getPublicKey(rootKey));
   }
 
@@ -224,6 +227,14 @@ public final class Roster {
   /** Returns the root's public keys, oldest first. The last one signed this roster. */
   public List<ByteString> getRootPublicKeys() {
     return List.copyOf(rootKeys.keys());
+  }
+
+  RootKeyChain getRootKeys() {
+    return rootKeys;
+  }
+
+  Signed getExcerpt() {
+    return excerpt;
   }
 
   /** Returns the content of the roster file. */
