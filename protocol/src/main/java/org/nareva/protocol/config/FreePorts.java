@@ -4,17 +4,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Scanner;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds unused loopback ports for a federation on one machine.
  *
- * <p>The ports lie below the ephemeral range, so that no outgoing connection takes one while its
- * server is stopped. A process takes them from blocks, each of which it reserves against other
- * processes by keeping its first port bound. Only its newest blocks stay reserved.
+ * <p>The ports lie below the default ephemeral range, so that no outgoing connection takes one
+ * while its server is stopped. A process takes them from blocks, each of which it reserves against
+ * other processes by keeping its first port bound. Only its newest blocks stay reserved.
  */
 public final class FreePorts {
   private static final int FIRST_PORT = 16_384;
@@ -23,6 +26,8 @@ public final class FreePorts {
   private static final int MAX_RESERVED_BLOCKS = 8;
 
   private static final Queue<ServerSocket> RESERVATIONS = new ArrayDeque<>();
+  private static final Queue<ServerSocket> GUARD_SOCKETS = new ArrayDeque<>();
+  private static final int FIRST_EPHEMERAL_PORT = readFirstEphemeralPort();
   private static int blockIndex = ThreadLocalRandom.current().nextInt(BLOCK_COUNT);
   private static int nextOffset = BLOCK_SIZE;
 
@@ -32,7 +37,7 @@ public final class FreePorts {
     for (int attempt = 0; attempt <= BLOCK_COUNT; attempt++) {
       while (nextOffset < BLOCK_SIZE) {
         Address address = getAddress(nextOffset++);
-        if (isFree(address)) {
+        if (isFree(address) && excludeFromEphemeralPorts(address)) {
           return address;
         }
       }
@@ -47,6 +52,39 @@ public final class FreePorts {
       return socket != null;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot bind " + address, e);
+    }
+  }
+
+  /**
+   * Linux gives an outgoing connection no port that is bound on any address, so this binds the port
+   * on a second loopback address. Returns whether {@code address} is still free.
+   */
+  private static boolean excludeFromEphemeralPorts(Address address) {
+    if (address.port() < FIRST_EPHEMERAL_PORT) {
+      return true;
+    }
+    var guardAddress = new Address("127.0.0.2", address.port());
+    try {
+      ServerSocket guard = tryBind(guardAddress);
+      if (guard == null) {
+        return false;
+      }
+      GUARD_SOCKETS.add(guard);
+      if (GUARD_SOCKETS.size() > MAX_RESERVED_BLOCKS * BLOCK_SIZE) {
+        GUARD_SOCKETS.remove().close();
+      }
+      return isFree(address);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot bind " + guardAddress, e);
+    }
+  }
+
+  private static int readFirstEphemeralPort() {
+    try (var scanner =
+        new Scanner(Path.of("/proc/sys/net/ipv4/ip_local_port_range"), StandardCharsets.US_ASCII)) {
+      return scanner.hasNextInt() ? scanner.nextInt() : Integer.MAX_VALUE;
+    } catch (IOException _) {
+      return Integer.MAX_VALUE; // Not Linux.
     }
   }
 
