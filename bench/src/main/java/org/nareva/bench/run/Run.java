@@ -36,6 +36,12 @@ import org.nareva.protocol.v1.ReplicaStatus;
 /** The steps of one run on a provisioned cluster: start-up, rounds, recovery, audit, report. */
 final class Run implements ClusterListener {
   private static final Duration SLACK = Duration.ofSeconds(60);
+
+  /**
+   * No promise limits a start, which depends on the machine's load. An exit fails the run at once.
+   */
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
+
   private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(10);
   private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -216,18 +222,12 @@ final class Run implements ClusterListener {
   }
 
   private void handleStop(ReplicaStatus leader) throws InterruptedException {
-    // A backup from before the runner's resume is paused, and a recovery never resumes.
-    boolean precedesStart =
-        leader.getPauseCause().startsWith("start_paused")
-            && injector.listFaults().stream()
-                .anyMatch(
-                    record ->
-                        record.wasApplied()
-                            && record.getFault().action() == Fault.Action.RESTORE
-                            && record.getFault().target().getRegion().isEmpty());
-    if (leader.getPaused() && !precedesStart) {
-      waiter.recordFailure("training paused: " + leader.getPauseCause());
-    } else if (precedesStart || !leader.getFinishCause().isEmpty()) {
+    if (leader.getPaused()) {
+      // A recovery ends the pause of a backup that precedes the runner's resume.
+      if (leader.getRecoveryProgress().isEmpty()) {
+        waiter.recordFailure("training paused: " + leader.getPauseCause());
+      }
+    } else if (!leader.getFinishCause().isEmpty()) {
       // A finished federation opens one more round for each resume, and the workload needs all.
       resumeTraining();
     }
@@ -252,11 +252,11 @@ final class Run implements ClusterListener {
 
   private void awaitHealthyCluster() throws RunFailedException, IOException, InterruptedException {
     long coreCount = (long) cluster.getHostCount() * Runtime.getRuntime().availableProcessors();
-    Duration timeout =
-        SLACK
-            .plusSeconds(30L * cluster.getProcessCount() / coreCount)
-            .plus(cluster.getOutageAllowance());
-    waiter.requireWithin(timeout, "every process to start", cluster::isRunning);
+    Duration allowance =
+        cluster.getOutageAllowance().plusSeconds(30L * cluster.getProcessCount() / coreCount);
+    Duration timeout = (log.getEndedRound() == 0 ? START_TIMEOUT : SLACK).plus(allowance);
+    waiter.requireWithin(
+        START_TIMEOUT.plus(allowance), "every process to start", cluster::isRunning);
     Roster roster = cluster.getRoster();
     // Opens all connections at once, so that the checks below need no handshake.
     Parallel.mapAll(roster.getRegionIds(), cluster::fetchStatuses);
