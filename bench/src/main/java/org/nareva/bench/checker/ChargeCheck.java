@@ -1,11 +1,8 @@
 package org.nareva.bench.checker;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.nareva.bench.history.HistoryEntry;
-import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
 import org.nareva.bench.history.HistoryEvent.SpecInfo;
@@ -14,6 +11,7 @@ import org.nareva.bench.history.HistoryEvent.SpecIssued;
 /** P9: a site pays only for releases that it drew, and not under a spec that was bound to fail. */
 record ChargeCheck(HistoryIndex history, Findings findings) {
   private static final long DETECTION_MILLIS = 30_000;
+  private static final double COST_TOLERANCE = 1.01;
 
   void run() {
     checkTotals();
@@ -22,15 +20,12 @@ record ChargeCheck(HistoryIndex history, Findings findings) {
 
   private void checkTotals() {
     Map<String, Double> drawnCosts = new HashMap<>();
-    Set<String> unobservedSites = new HashSet<>();
-    history
-        .getEvents(HistoryEvent.HistoryLost.class)
-        .forEach(loss -> unobservedSites.addAll(loss.nodes()));
     for (Contribution contribution : history.getContributions()) {
       double drawnCost =
           drawnCosts.merge(contribution.getSite(), getMaxCost(contribution), Double::sum);
       for (HeaderInfo header : contribution.getHeaders()) {
-        if (header.totalSpent() > drawnCost && !unobservedSites.contains(header.site())) {
+        if (header.totalSpent() > drawnCost
+            && header.totalSpent() > drawnCost + computeUnobservedCost(header)) {
           findings.add(
               Rule.FALSE_CHARGE,
               "%s signed a total of %d, but has drawn releases that cost %.0f",
@@ -42,6 +37,24 @@ record ChargeCheck(HistoryIndex history, Findings findings) {
     }
   }
 
+  /**
+   * Returns the cost of one release for each earlier round whose entries the site may have lost.
+   */
+  private double computeUnobservedCost(HeaderInfo header) {
+    double cost = 0;
+    for (long round = 1; round < header.round(); round++) {
+      Contribution observed = history.findContribution(header.site(), round);
+      if (history.mayLackEntries(header.site(), round)
+          && (observed == null || getMaxCost(observed) == 0)) {
+        SpecInfo spec = history.findSpec(round);
+        cost +=
+            COST_TOLERANCE
+                * (spec == null ? (double) header.cost() : PrivacyFormulas.computeCost(spec));
+      }
+    }
+    return cost;
+  }
+
   /** A site that is killed between its ledger commit and the report of it leaves no header. */
   private double getMaxCost(Contribution contribution) {
     if (!contribution.getHeaders().isEmpty()) {
@@ -50,7 +63,7 @@ record ChargeCheck(HistoryIndex history, Findings findings) {
     SpecInfo spec = history.findSpec(contribution.getRound());
     return spec == null || contribution.getEvents(ReleaseDrawn.class).isEmpty()
         ? 0
-        : 1.01 * PrivacyFormulas.computeCost(spec);
+        : COST_TOLERANCE * PrivacyFormulas.computeCost(spec);
   }
 
   private void checkSpecs() {

@@ -2,16 +2,21 @@ package org.nareva.bench.checker;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.HistoryEvent.CopiesScattered;
 import org.nareva.bench.history.HistoryEvent.DisksScanned;
+import org.nareva.bench.history.HistoryEvent.FaultStarted;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
 import org.nareva.bench.history.HistoryEvent.VersionAudited;
+import org.nareva.bench.history.HistoryEvent.VersionFilesListed;
 import org.nareva.bench.history.HistoryEvent.VersionUnreadable;
 
 /** P1: versions are on a majority of disks, are never lost, and form one chain. */
@@ -20,10 +25,11 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
 
   void run() {
     checkChain();
+    SetMultimap<Scan, String> lostCopies = findLostCopies();
     history.getEvents(DisksScanned.class).stream()
         .collect(groupingBy(scan -> new Scan(scan.version(), scan.round(), scan.atEnd())))
-        .forEach(this::checkHolders);
-    if (!history.getFaults().hasLostQuorum(getNationalReplicas(), Faults.END)) {
+        .forEach((scan, reports) -> checkHolders(scan, reports, lostCopies.get(scan)));
+    if (!history.getFaults().lacksQuorumAtEnd(getNationalReplicas())) {
       for (VersionUnreadable event : history.getEvents(VersionUnreadable.class)) {
         findings.add(
             Rule.VERSION_LOST, "version %d is unreadable: %s", event.version(), event.cause());
@@ -66,7 +72,7 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
     }
   }
 
-  private void checkHolders(Scan scan, List<DisksScanned> reports) {
+  private void checkHolders(Scan scan, List<DisksScanned> reports, Set<String> formerHolders) {
     Set<String> holders = new TreeSet<>();
     Set<String> unscanned = new TreeSet<>();
     for (DisksScanned report : reports) {
@@ -79,7 +85,7 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
             || history
                 .getEvents(CopiesScattered.class)
                 .contains(new CopiesScattered(scan.version()));
-    Predicate<String> hasCopy = id -> holders.contains(id) || mayHaveLostCopy(id, scan);
+    Predicate<String> hasCopy = id -> holders.contains(id) || formerHolders.contains(id);
     if (hasMajority(hasCopy.or(id -> unscanned.contains(id) && hasOutageDuring(id, scan)))
         && (!scan.atEnd() || isStored)) {
       return;
@@ -118,11 +124,32 @@ record DurabilityCheck(HistoryIndex history, Findings findings) {
         .hasOutage(replica, scan.atEnd() ? newestRound : scan.round(), Faults.END);
   }
 
-  /** A scan can be arbitrarily late, so any later disk fault may have preceded it. */
-  private boolean mayHaveLostCopy(String replica, Scan scan) {
-    Faults faults = history.getFaults();
-    return faults.hasLostDisk(replica, scan.round(), Faults.END)
-        || faults.hasCorruptFile(replica, scan.round(), Faults.END);
+  /**
+   * Returns the replicas whose copy a fault may have removed before each scan. An emptied replica
+   * must have every file again by the final scan, whereas silent damage may remain.
+   */
+  private SetMultimap<Scan, String> findLostCopies() {
+    Map<Long, List<String>> hashesByVersion = new HashMap<>();
+    history
+        .getEvents(VersionFilesListed.class)
+        .forEach(files -> hashesByVersion.put(files.version(), files.hashes()));
+    Map<String, Long> diskLossRounds = new HashMap<>();
+    SetMultimap<Scan, String> lostCopies = HashMultimap.create();
+    // The runner records a fault before its effect, and a scan after it.
+    for (HistoryEvent event : history.getEvents(HistoryEvent.class)) {
+      if (event instanceof FaultStarted fault && Faults.DISK_LOSSES.contains(fault.action())) {
+        fault.nodes().forEach(node -> diskLossRounds.merge(node, fault.round(), Math::max));
+      } else if (event instanceof DisksScanned scan) {
+        List<String> hashes = hashesByVersion.getOrDefault(scan.version(), List.of());
+        for (String replica : getNationalReplicas()) {
+          if ((!scan.atEnd() && diskLossRounds.getOrDefault(replica, -1L) >= scan.round())
+              || history.getFaults().hasCorruptFile(replica, hashes)) {
+            lostCopies.put(new Scan(scan.version(), scan.round(), scan.atEnd()), replica);
+          }
+        }
+      }
+    }
+    return lostCopies;
   }
 
   private List<String> getNationalReplicas() {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
 import org.nareva.bench.history.HistoryEvent.SiteObservation;
@@ -52,6 +51,7 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
     for (SummaryAccepted summary : history.getEvents(SummaryAccepted.class)) {
       acceptedSummaries.add(new RegionRound(summary.region(), summary.round()));
     }
+    var voidReceipts = new VoidReceipts(history);
     for (VersionAudited version : history.getVersions()) {
       holdersByRound
           .getOrDefault(version.round(), Map.of())
@@ -61,27 +61,28 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
                       version,
                       region,
                       holders,
+                      voidReceipts,
                       acceptedSummaries.contains(new RegionRound(region, version.round()))));
     }
   }
 
   private void checkRegion(
-      VersionAudited version, String region, Set<String> receiptHolders, boolean summaryAccepted) {
+      VersionAudited version,
+      String region,
+      Set<String> receiptHolders,
+      VoidReceipts voidReceipts,
+      boolean summaryAccepted) {
     List<HeaderInfo> listed = version.headersByRegion().getOrDefault(region, List.of());
-    boolean reachable =
-        Stream.of(region, HistoryIndex.NATIONAL_GROUP)
-            .map(history::getReplicas)
-            .noneMatch(replicas -> history.getFaults().hasLostQuorum(replicas, version.round()));
+    long round = version.round();
+    Set<String> missing = new TreeSet<>(receiptHolders);
+    missing.removeIf(site -> voidReceipts.mayPrecedeRestore(site, round));
     boolean expected =
         !listed.isEmpty()
             || summaryAccepted
-            || (reachable && receiptHolders.size() >= HistoryIndex.MIN_SITES_IN_SUM);
-    Set<String> missing = new TreeSet<>(receiptHolders);
+            || (!voidReceipts.wasUnreachable(region, round)
+                && missing.size() >= HistoryIndex.MIN_SITES_IN_SUM);
     listed.forEach(header -> missing.remove(header.site()));
-    boolean wasRestored =
-        history.getReplicas(region).stream()
-            .anyMatch(id -> history.getFaults().wasRestored(id, version.round()));
-    if (expected && !wasRestored && !missing.isEmpty()) {
+    if (expected && !missing.isEmpty()) {
       findings.add(
           Rule.LOST_RECEIPT,
           "version %d lacks %d of the %d sites of %s with a receipt for round %d: %s",
@@ -107,8 +108,8 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
   }
 
   /**
-   * A prefix is lost with the disks or the power of half of the replicas, and a corrupt one forces
-   * a full retry.
+   * A prefix is lost with the disks or the power of half of the replicas, and a corrupt copy of
+   * that payload forces a full retry.
    */
   private boolean mayHaveLostPrefix(Contribution contribution) {
     Faults faults = history.getFaults();
@@ -122,7 +123,9 @@ record FailoverCheck(HistoryIndex history, Findings findings) {
                         || (history.mayLackEntries(id, round)
                             && faults.hasOutage(id, round, round)))
             .count();
+    List<String> payloadHashes =
+        contribution.getHeaders().stream().map(HeaderInfo::payloadHash).toList();
     return (lostCount > 0 && 2 * lostCount >= replicas.size())
-        || replicas.stream().anyMatch(id -> faults.hasCorruptFile(id, round, round));
+        || replicas.stream().anyMatch(id -> faults.hasCorruptFile(id, payloadHashes));
   }
 }

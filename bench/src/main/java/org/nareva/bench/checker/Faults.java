@@ -8,6 +8,7 @@ import java.util.Set;
 import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.HistoryEvent.FaultEnded;
 import org.nareva.bench.history.HistoryEvent.FaultStarted;
+import org.nareva.bench.history.HistoryEvent.FileCorrupted;
 
 /** The injected faults, located by round number so that no clocks are compared. */
 final class Faults {
@@ -15,7 +16,7 @@ final class Faults {
   static final long END = Long.MAX_VALUE;
 
   private static final String CORRUPT = "corrupt";
-  private static final Set<String> DISK_LOSSES = Set.of("wipe", "rollback", "restore");
+  static final Set<String> DISK_LOSSES = Set.of("wipe", "rollback", "restore");
 
   private record Fault(String action, long firstRound, long lastRound) {
     boolean overlaps(long fromRound, long toRound) {
@@ -24,6 +25,7 @@ final class Faults {
   }
 
   private final Map<String, List<Fault>> faultsByNode = new HashMap<>();
+  private final List<FileCorrupted> corruptions = new ArrayList<>();
 
   Faults(List<HistoryEvent> events) {
     for (HistoryEvent event : events) {
@@ -31,6 +33,8 @@ final class Faults {
         start.nodes().forEach(node -> startFault(node, start));
       } else if (event instanceof FaultEnded end) {
         end.nodes().forEach(node -> endFault(node, end));
+      } else if (event instanceof FileCorrupted corruption) {
+        corruptions.add(corruption);
       }
     }
   }
@@ -41,22 +45,16 @@ final class Faults {
         .anyMatch(f -> DISK_LOSSES.contains(f.action()) && f.overlaps(fromRound, toRound));
   }
 
-  /** Returns true if the node's whole group was restored from one backup in {@code round}. */
-  boolean wasRestored(String node, long round) {
-    return getFaults(node).stream()
-        .anyMatch(fault -> fault.action().equals("restore") && fault.firstRound() == round);
+  /** Returns true if a fault damaged the node's copy of a file with one of {@code hashes}. */
+  boolean hasCorruptFile(String node, List<String> hashes) {
+    return corruptions.stream()
+        .filter(corruption -> corruption.node().equals(node))
+        .anyMatch(corruption -> hashes.stream().anyMatch(corruption.fileName()::startsWith));
   }
 
-  /** Returns true if a file of the node was corrupted within these rounds. */
-  boolean hasCorruptFile(String node, long fromRound, long toRound) {
-    return getFaults(node).stream()
-        .filter(fault -> fault.action().equals(CORRUPT))
-        .anyMatch(fault -> fromRound <= fault.firstRound() && fault.firstRound() <= toRound);
-  }
-
-  /** Returns true if at least half of {@code replicas} were down or cut off in {@code round}. */
-  boolean hasLostQuorum(List<String> replicas, long round) {
-    long affectedCount = replicas.stream().filter(node -> hasOutage(node, round, round)).count();
+  /** Returns true if at least half of {@code replicas} are down or cut off when the run ends. */
+  boolean lacksQuorumAtEnd(List<String> replicas) {
+    long affectedCount = replicas.stream().filter(node -> hasOutage(node, END, END)).count();
     return affectedCount > 0 && 2 * affectedCount >= replicas.size();
   }
 

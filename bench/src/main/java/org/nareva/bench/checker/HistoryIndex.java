@@ -56,11 +56,16 @@ final class HistoryIndex {
     return entries;
   }
 
-  /** Returns the entries of the process that started the training, whose clock times the faults. */
+  /** Returns the entries of the process that starts the training and records the faults. */
   List<HistoryEntry> getRunnerEntries() {
     return entries.stream()
-        .filter(entry -> entry.event() instanceof HistoryEvent.TrainingStarted)
-        .flatMap(start -> entries.stream().filter(entry -> entry.process().equals(start.process())))
+        .filter(
+            entry ->
+                entry.event() instanceof HistoryEvent.TrainingStarted
+                    || entry.event() instanceof HistoryEvent.FaultStarted)
+        .map(HistoryEntry::process)
+        .distinct()
+        .flatMap(process -> entries.stream().filter(entry -> entry.process().equals(process)))
         .toList();
   }
 

@@ -2,6 +2,7 @@ package org.nareva.bench.checker;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
@@ -20,8 +21,10 @@ final class ProgressCheck {
   private final HistoryIndex history;
   private final Findings findings;
   private final Availability availability;
+  private final Availability availabilityIgnoringSlowness;
   private final Map<String, Long> siteCounts;
   private final Map<Rule, Long> waitStartMillis = new EnumMap<>(Rule.class);
+  private long previousMillis;
   private long endedRound;
   private long savedRound;
   private long savedVersion;
@@ -31,6 +34,7 @@ final class ProgressCheck {
     this.history = history;
     this.findings = findings;
     availability = new Availability(history);
+    availabilityIgnoringSlowness = Availability.createIgnoringSlowness(history);
     siteCounts =
         history.getEvents(SiteStarted.class).stream()
             .distinct()
@@ -43,11 +47,12 @@ final class ProgressCheck {
       long now = entry.timeMillis();
       if (plan != null) {
         // The conditions have not changed since the previous entry.
-        boolean healthy = availability.hasHealthyServers();
-        checkWait(Rule.LATEST_UNAVAILABLE, healthy, plan, now);
-        checkWait(Rule.NO_PROGRESS, healthy && isVersionDue(plan), plan, now);
+        checkWait(Rule.LATEST_UNAVAILABLE, Availability::hasHealthyServers, plan, now);
+        checkProgress(plan, now);
       }
+      previousMillis = now;
       availability.applyEntry(entry);
+      availabilityIgnoringSlowness.applyEntry(entry);
       switch (entry.event()) {
         case TrainingStarted start -> {
           plan = start;
@@ -73,7 +78,22 @@ final class ProgressCheck {
     }
   }
 
-  private void checkWait(Rule rule, boolean isDue, TrainingStarted plan, long nowMillis) {
+  private void checkProgress(TrainingStarted plan, long nowMillis) {
+    checkWait(
+        Rule.NO_PROGRESS,
+        members -> members.hasHealthyServers() && isVersionDue(members, plan),
+        plan,
+        nowMillis);
+  }
+
+  /** An outage restarts the wait. The time in which needed members are only slow is left out. */
+  private void checkWait(
+      Rule rule, Predicate<Availability> condition, TrainingStarted plan, long nowMillis) {
+    boolean isDue = condition.test(availability);
+    if (!isDue && condition.test(availabilityIgnoringSlowness)) {
+      waitStartMillis.merge(rule, nowMillis - previousMillis, Long::sum);
+      return;
+    }
     long limitMillis =
         2 * plan.periodMillis() + plan.deadlineMillis() + plan.graceMillis() + STATED_WAIT_MILLIS;
     if (endedRound - savedRound >= REFUSALS_BEFORE_BACKOFF) {
@@ -96,16 +116,16 @@ final class ProgressCheck {
   }
 
   /** Returns whether a saved version is unread, or the next round can reach its floor. */
-  private boolean isVersionDue(TrainingStarted plan) {
+  private boolean isVersionDue(Availability members, TrainingStarted plan) {
     if (savedVersion > readVersion || endedRound >= plan.willingSites().size()) {
       return savedVersion > readVersion;
     }
     long willingCount = 0;
     long siteCount = 0;
-    for (String region : availability.listHealthyRegions()) {
+    for (String region : members.listHealthyRegions()) {
       long count =
           plan.willingSites().get((int) endedRound).getOrDefault(region, 0)
-              - availability.countFaultySites(region);
+              - members.countFaultySites(region);
       willingCount += count < HistoryIndex.MIN_SITES_IN_SUM ? 0 : count;
       siteCount += siteCounts.getOrDefault(region, 0L);
     }

@@ -70,8 +70,7 @@ final class FaultActions {
   private void setActive(Fault fault, String nodeId, boolean active)
       throws IOException, InterruptedException {
     Fault.Options options = fault.options();
-    List<String> peerIds =
-        options.peers().stream().flatMap(peer -> resolver.listCandidates(peer).stream()).toList();
+    List<String> peerIds = resolver.listPeers(fault);
     cluster.setFault(
         new NodeFault(fault.action(), nodeId, peerIds, options.port(), options.amount()), active);
   }

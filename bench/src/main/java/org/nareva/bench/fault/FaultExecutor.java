@@ -18,6 +18,7 @@ import org.nareva.bench.history.HistoryEvent;
 import org.nareva.bench.history.Recorder;
 import org.nareva.bench.workload.Fault;
 import org.nareva.bench.workload.Target;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.ReplicaStatus;
 
 /** Starts and ends faults that are due, and records both in the history. Thread-safe. */
@@ -74,6 +75,7 @@ final class FaultExecutor {
     if (!record.recordEnd()) {
       return;
     }
+    recordLinkChange(record, false);
     for (String nodeId : record.getNodeIds()) {
       actions.undoAction(record.getFault(), nodeId);
     }
@@ -112,6 +114,7 @@ final class FaultExecutor {
     record.recordFiring(nodeIds, System.nanoTime());
     if (fault.action() != Fault.Action.CORRUPT) {
       actions.applyAction(fault, nodeIds);
+      recordLinkChange(record, true);
       record.recordApplication();
     }
     for (String nodeId : nodeIds) {
@@ -140,6 +143,23 @@ final class FaultExecutor {
     }
   }
 
+  private void recordLinkChange(FaultRecord record, boolean cut) {
+    Fault fault = record.getFault();
+    List<String> peerIds;
+    if (fault.action() == Fault.Action.ISOLATE) {
+      peerIds =
+          context.cluster().getRoster().getMembers().stream()
+              .filter(member -> member.apiAddress() != null)
+              .map(Member::id)
+              .toList();
+    } else if (fault.action() == Fault.Action.PARTITION && !fault.options().port().equals("raft")) {
+      peerIds = resolver.listPeers(fault);
+    } else {
+      return;
+    }
+    context.recorder().append(new HistoryEvent.LinksChanged(record.getNodeIds(), peerIds, cut));
+  }
+
   /** A node that stores no file yet has the first one that it stores corrupted. */
   private void corruptFile(FaultRecord record, String nodeId)
       throws IOException, InterruptedException {
@@ -150,6 +170,7 @@ final class FaultExecutor {
     }
     Optional<String> file = actions.corruptFile(record.getFault(), nodeId);
     if (file.isPresent()) {
+      context.recorder().append(new HistoryEvent.FileCorrupted(nodeId, file.get()));
       record.recordApplication();
       record.appendDetail("corrupted " + file.get() + " on " + nodeId);
     } else {

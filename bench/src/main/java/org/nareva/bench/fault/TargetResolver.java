@@ -51,6 +51,11 @@ final class TargetResolver {
     };
   }
 
+  /** Returns the other ends of a partition. */
+  List<String> listPeers(Fault fault) {
+    return fault.options().peers().stream().flatMap(peer -> listCandidates(peer).stream()).toList();
+  }
+
   /**
    * Returns the nodes that {@code fault} acts on now. If it needs a leader and none is elected
    * within {@code timeout}, returns none.

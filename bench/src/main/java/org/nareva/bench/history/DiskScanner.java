@@ -19,6 +19,10 @@ final class DiskScanner {
   /** Together the attempts outlast the time in which the runner records a host's outage. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  // The checkpoint interval of docs/reference/storage.md.
+  private static final int MAX_CHECKPOINT_INTERVAL = 32;
+  private static final long MAX_REPLAY_BYTES = 512L << 20;
+
   private record SavedVersion(long number, long round, List<Artifact> artifacts) {}
 
   private final Recorder recorder;
@@ -48,6 +52,8 @@ final class DiskScanner {
             record.getRoster());
     if (!record.hasPackedAggregate()) {
       files.addAll(List.of(record.getWeights(), record.getOptimizerState(), record.getAggregate()));
+    } else if (isCheckpoint(record)) {
+      files.add(record.getOptimizerState());
     }
     List<Artifact> artifacts =
         files.stream()
@@ -56,8 +62,16 @@ final class DiskScanner {
             .toList();
     var version = new SavedVersion(number, record.getRound(), artifacts);
     if (versions.putIfAbsent(number, version) == null) {
+      recorder.append(
+          new HistoryEvent.VersionFilesListed(
+              number, artifacts.stream().map(Artifact::hash).toList()));
       scanVersion(version, false);
     }
+  }
+
+  private static boolean isCheckpoint(Version record) {
+    long interval = MAX_REPLAY_BYTES / Math.max(1, record.getAggregate().getSize());
+    return record.getNumber() % Math.clamp(interval, 1, MAX_CHECKPOINT_INTERVAL) == 0;
   }
 
   /** Hashes every copy of every version seen. */

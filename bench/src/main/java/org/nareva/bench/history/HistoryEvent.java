@@ -69,6 +69,18 @@ public sealed interface HistoryEvent {
   /** {@code round} is the newest opened round. */
   record FaultEnded(long round, String action, List<String> nodes) implements HistoryEvent {}
 
+  /**
+   * An injected fault cuts, or no longer cuts, the API ports of {@code nodes} from {@code peers}.
+   */
+  record LinksChanged(List<String> nodes, List<String> peers, boolean cut)
+      implements HistoryEvent {}
+
+  /** A {@code corrupt} fault has damaged the file of {@code node} with this name. */
+  record FileCorrupted(String node, String fileName) implements HistoryEvent {}
+
+  /** The runner learned of a receipt, which orders that receipt relative to the faults. */
+  record ReceiptReported(String site, long round) implements HistoryEvent {}
+
   /** {@code epsilon} and {@code delta} are the cap in the site's own policy. */
   record SiteStarted(String site, String region, double epsilon, double delta)
       implements HistoryEvent {}
@@ -157,6 +169,9 @@ public sealed interface HistoryEvent {
   record DisksScanned(
       long version, long round, boolean atEnd, List<String> holders, List<String> unscanned)
       implements HistoryEvent {}
+
+  /** The hashes of the files that the scans of {@code version} look for. */
+  record VersionFilesListed(long version, List<String> hashes) implements HistoryEvent {}
 
   /** At the end no replica has all of this version's artifacts intact, but a majority has each. */
   record CopiesScattered(long version) implements HistoryEvent {}

@@ -174,7 +174,7 @@ final class HostedRun implements AutoCloseable {
               .mapToLong(
                   fault ->
                       fault.action() == Fault.Action.HANG_DISK
-                          ? Integer.MAX_VALUE
+                          ? FsyncAgent.HANG_MILLIS
                           : (long) fault.amount())
               .max()
               .orElse(0));

@@ -1,7 +1,8 @@
 package org.nareva.bench.node;
 
 import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.MTD_void;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -17,19 +18,45 @@ import java.lang.instrument.UnmodifiableClassException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.ProtectionDomain;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
-/** A Java agent that delays each {@code FileChannel.force}, one at a time, as a slow disk does. */
-public final class FsyncAgent implements ClassFileTransformer, CodeTransform {
+/**
+ * A Java agent that delays each {@code FileChannel.force}, one at a time, as a slow disk does. A
+ * hung disk also blocks each open, read, write, rename and deletion under the data directory.
+ */
+public final class FsyncAgent implements ClassFileTransformer {
+  /** The delay that stands for a hung disk. */
+  public static final long HANG_MILLIS = Integer.MAX_VALUE;
+
   /** The JDK's classes cannot name this one, so they find the hook in a system property. */
   private static final String HOOK_PROPERTY = "nareva.bench.fsyncHook";
 
+  private static final String ACCESS_HOOK_PROPERTY = "nareva.bench.fileAccessHook";
+  private static final String CHANNEL_CLASS = "sun.nio.ch.FileChannelImpl";
+  private static final Set<String> CHANNEL_METHODS =
+      Set.of("read", "write", "transferTo", "transferFrom", "truncate", "map");
+
+  /** The first parameter of each is a path. */
+  private static final Set<String> PROVIDER_METHODS =
+      Set.of(
+          "newByteChannel",
+          "newFileChannel",
+          "newDirectoryStream",
+          "createDirectory",
+          "createLink",
+          "copy",
+          "move",
+          "implDelete");
+
+  private volatile @Nullable Path dataDirectory;
   private final ReentrantLock disk = new ReentrantLock(true);
-  private long delayMillis;
+  private volatile long delayMillis;
 
   private static final FsyncAgent INSTANCE = new FsyncAgent();
 
@@ -46,11 +73,17 @@ public final class FsyncAgent implements ClassFileTransformer, CodeTransform {
 
   public static void premain(@Nullable String arguments, Instrumentation instrumentation)
       throws ClassNotFoundException, UnmodifiableClassException {
-    System.getProperties().put(HOOK_PROPERTY, (Runnable) INSTANCE::occupyDisk);
-    Class<?> channel = Class.forName("sun.nio.ch.FileChannelImpl");
+    System.getProperties().put(HOOK_PROPERTY, (Consumer<Object>) _ -> INSTANCE.occupyDisk());
+    System.getProperties().put(ACCESS_HOOK_PROPERTY, (Consumer<Object>) INSTANCE::awaitAccess);
+    Class<?> channel = Class.forName(CHANNEL_CLASS);
+    Class<?> provider = Class.forName("sun.nio.fs.UnixFileSystemProvider");
     instrumentation.addTransformer(INSTANCE, true);
-    instrumentation.retransformClasses(channel);
+    instrumentation.retransformClasses(channel, provider);
     instrumentation.removeTransformer(INSTANCE);
+  }
+
+  static void setDataDirectory(Path directory) {
+    INSTANCE.dataDirectory = directory.toAbsolutePath();
   }
 
   /** Also applies to the fsyncs that are waiting. */
@@ -68,30 +101,56 @@ public final class FsyncAgent implements ClassFileTransformer, CodeTransform {
       @Nullable Class<?> redefined,
       ProtectionDomain domain,
       byte[] bytes) {
-    return redefined == null
-        ? null
-        : ClassFile.of()
-            .transformClass(
-                ClassFile.of().parse(bytes),
-                ClassTransform.transformingMethodBodies(
-                    method -> method.methodName().equalsString("force"), this));
+    if (redefined == null) {
+      return null;
+    }
+    Consumer<CodeBuilder> loadChannelPath =
+        code -> code.aload(0).getfield(ClassDesc.of(CHANNEL_CLASS), "path", CD_String);
+    if (!redefined.getName().equals(CHANNEL_CLASS)) {
+      return insertHook(bytes, PROVIDER_METHODS, ACCESS_HOOK_PROPERTY, code -> code.aload(1));
+    }
+    byte[] withFsyncHook = insertHook(bytes, Set.of("force"), HOOK_PROPERTY, loadChannelPath);
+    return insertHook(withFsyncHook, CHANNEL_METHODS, ACCESS_HOOK_PROPERTY, loadChannelPath);
   }
 
-  @Override
-  public void atStart(CodeBuilder code) {
+  /** Makes each of {@code methodNames} first pass its path to the hook in {@code property}. */
+  private static byte[] insertHook(
+      byte[] classBytes, Set<String> methodNames, String property, Consumer<CodeBuilder> loadPath) {
     ClassDesc properties = ClassDesc.of("java.util.Properties");
-    ClassDesc runnable = ClassDesc.of("java.lang.Runnable");
-    code.invokestatic(
-            ClassDesc.of("java.lang.System"), "getProperties", MethodTypeDesc.of(properties))
-        .ldc(HOOK_PROPERTY)
-        .invokevirtual(properties, "get", MethodTypeDesc.of(CD_Object, CD_Object))
-        .checkcast(runnable)
-        .invokeinterface(runnable, "run", MTD_void);
+    ClassDesc consumer = ClassDesc.of("java.util.function.Consumer");
+    ClassTransform transform =
+        ClassTransform.transformingMethodBodies(
+            method -> methodNames.contains(method.methodName().stringValue()),
+            new CodeTransform() {
+              @Override
+              public void atStart(CodeBuilder code) {
+                code.invokestatic(
+                        ClassDesc.of("java.lang.System"),
+                        "getProperties",
+                        MethodTypeDesc.of(properties))
+                    .ldc(property)
+                    .invokevirtual(properties, "get", MethodTypeDesc.of(CD_Object, CD_Object))
+                    .checkcast(consumer);
+                loadPath.accept(code);
+                code.invokeinterface(consumer, "accept", MethodTypeDesc.of(CD_void, CD_Object));
+              }
+
+              @Override
+              public void accept(CodeBuilder code, CodeElement element) {
+                code.with(element);
+              }
+            });
+    return ClassFile.of().transformClass(ClassFile.of().parse(classBytes), transform);
   }
 
-  @Override
-  public void accept(CodeBuilder code, CodeElement element) {
-    code.with(element);
+  private void awaitAccess(@Nullable Object path) {
+    Path directory = dataDirectory;
+    if (delayMillis == HANG_MILLIS
+        && path != null
+        && directory != null
+        && Path.of(path.toString()).toAbsolutePath().startsWith(directory)) {
+      awaitDelay();
+    }
   }
 
   private void occupyDisk() {

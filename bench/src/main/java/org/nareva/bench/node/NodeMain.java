@@ -80,6 +80,9 @@ public final class NodeMain {
       throws IOException {
     NodeConfig config = directory.getFederation().loadNode(nodeIds.getFirst());
     String nodeId = config.getSelf().id();
+    if (config.getSelf().role() != Role.KEY_HOLDER) {
+      FsyncAgent.setDataDirectory(config.getDataDirectory());
+    }
     if (config.getSelf().role() == Role.SITE) {
       var host =
           new SiteHost(

@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.bench.history.HistoryEntry;
 import org.nareva.bench.history.HistoryEvent;
@@ -17,13 +19,14 @@ import org.nareva.bench.history.HistoryEvent.FaultStarted;
 import org.nareva.bench.history.HistoryEvent.HeaderInfo;
 import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
 import org.nareva.bench.history.HistoryEvent.LatestRead;
+import org.nareva.bench.history.HistoryEvent.LinksChanged;
 import org.nareva.bench.history.HistoryEvent.RoundEnded;
 import org.nareva.bench.history.HistoryEvent.SpecIssued;
 import org.nareva.bench.history.HistoryEvent.Topology;
 import org.nareva.bench.history.HistoryEvent.TrainingStarted;
 import org.nareva.bench.history.HistoryEvent.TrainingStopped;
 
-/** Plants violations of P8 and P9 in scripted histories of 3 regions with 8 sites each. */
+/** Plants violations of P6, P8 and P9 in scripted histories of 3 regions with 8 sites each. */
 class ProgressAndChargeTest {
   /** Two periods, the deadline, the grace period and the stated wait. */
   private static final int LIMIT_SECONDS = 2 * 5 + 40 + 20 + 30;
@@ -101,11 +104,101 @@ class ProgressAndChargeTest {
     assertThat(findRules(50)).containsExactly("futile_release");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "isolate, a0 a1 b0 b1",
+    "partition, a0 a1 a2 b0 b1 b2",
+    "partition, keyholder-0 keyholder-1 keyholder-2"
+  })
+  void reportsPaymentUnderSpecIssuedDuringPartition(String action, String nodeNames) {
+    List<String> nodes = List.of(nodeNames.split(" ", -1));
+    append(1, new FaultStarted(1, action, nodes));
+    append(1, new LinksChanged(nodes, List.of("national0", "national1"), true));
+    append(35, new SpecIssued(1));
+    append(35, new LinksChanged(List.of("national2"), nodes, true));
+    append(65, new SpecIssued(2));
+    append(66, new LinksChanged(List.of("national2"), nodes, false));
+    append(67, new SpecIssued(3));
+    appendHeader(1, 10);
+    appendHeader(3, 20);
+    assertThat(findRules(70)).isEmpty();
+    appendHeader(2, 20);
+    assertThat(findRules(70)).containsExactly("futile_release");
+  }
+
+  @Test
+  void allowsOneReleaseForEachRoundOfLostHistory() {
+    append(1, new HistoryEvent.HistoryLost(1, 2, List.of("site")));
+    appendHeader(1, 10);
+    appendHeader(3, 30);
+    assertThat(findRules(1)).isEmpty();
+    appendHeader(5, 50);
+    assertThat(findRules(1)).containsExactly("false_charge");
+  }
+
+  @Test
+  void continuesWaitAfterSlowness() {
+    startFault(60, "slow_disk", "national0", "national1");
+    append(70, new FaultEnded(1, "slow_disk", List.of("national0", "national1")));
+    assertThat(findRules(LIMIT_SECONDS + 10)).isEmpty();
+    assertThat(findRules(LIMIT_SECONDS + 11)).contains("no_progress");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // Start and end of the pauses of a0 and a1, and whether they void the receipts.
+    "1, 40, 41, 60, false",
+    "1, 5, 2, 6, false",
+    "1, 59, 2, 60, true"
+  })
+  void voidsReceiptsOnlyWithoutQuorumAtEndOfGrace(
+      int firstStart, int firstEnd, int secondStart, int secondEnd, boolean isVoid) {
+    appendReceipts(0);
+    new TreeMap<Integer, HistoryEvent>(
+            Map.of(
+                firstStart, new FaultStarted(1, "pause", List.of("a0")),
+                firstEnd, new FaultEnded(1, "pause", List.of("a0")),
+                secondStart, new FaultStarted(1, "pause", List.of("a1")),
+                secondEnd, new FaultEnded(1, "pause", List.of("a1"))))
+        .forEach(this::append);
+    appendVersionWithoutSites(61);
+    assertThat(findRules(61)).isEqualTo(isVoid ? List.of() : List.of("lost_receipt"));
+  }
+
+  @Test
+  void voidsOnlyReceiptsThatPrecedeRestore() {
+    appendReceipts(1);
+    startFault(2, "restore", "a0", "a1", "a2");
+    append(3, new FaultEnded(1, "restore", List.of("a0", "a1", "a2")));
+    appendVersionWithoutSites(9);
+    assertThat(findRules(9)).isEmpty();
+    appendReceipts(9);
+    assertThat(findRules(9)).containsExactly("lost_receipt");
+  }
+
+  private void appendReceipts(int seconds) {
+    for (int index = 0; index < 8; index++) {
+      String site = "site" + index;
+      append(seconds, new HistoryEvent.SiteStarted(site, "a", 8, 1e-6));
+      append(seconds, new HistoryEvent.ReceiptReceived(site, 1, "payload"));
+      append(seconds, new HistoryEvent.ReceiptReported(site, 1));
+    }
+  }
+
+  private void appendVersionWithoutSites(int seconds) {
+    var spec = new HistoryEvent.SpecInfo("spec", 1, 1, 8, 1, 1, 1, 1, false);
+    append(seconds, new RoundEnded(1, 1));
+    append(
+        seconds,
+        new HistoryEvent.VersionAudited(1, 1, "hash", "", 0, "manifest", spec, Map.of(), 0));
+  }
+
   private List<String> findRules(int stopSeconds) {
     append(stopSeconds, new TrainingStopped());
     var index = new HistoryIndex(history);
     history.removeLast();
     var findings = new Findings();
+    new FailoverCheck(index, findings).run();
     new ProgressCheck(index, findings).run();
     new ChargeCheck(index, findings).run();
     return findings.getViolations().stream().map(Violation::rule).toList();

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.nareva.bench.history.HistoryEvent.FaultEnded;
 import org.nareva.bench.history.HistoryEvent.FaultStarted;
+import org.nareva.bench.history.HistoryEvent.FileCorrupted;
 import org.nareva.bench.history.HistoryEvent.Topology;
 import org.nareva.bench.history.MockSite.Draft;
 import org.nareva.model.Safetensors;
@@ -234,7 +235,7 @@ final class MockFederation implements AutoCloseable {
         manifest.getRegionsList().stream()
             .flatMap(region -> region.getHeadersList().stream())
             .toList();
-    ByteString record =
+    Version.Builder version =
         Version.newBuilder()
             .setNumber(round.number())
             .setRound(round.number())
@@ -242,7 +243,9 @@ final class MockFederation implements AutoCloseable {
             .setWeights(createRef(weights))
             .setAggregate(createRef(aggregateFile.toByteString()))
             .setManifest(createRef(manifest.toByteString()))
-            .setSiteCount(headers.size() + (scenario == Scenario.WRONG_SITE_COUNT ? 1 : 0))
+            .setSiteCount(headers.size() + (scenario == Scenario.WRONG_SITE_COUNT ? 1 : 0));
+    ByteString record =
+        (scenario == Scenario.CHECKPOINT_ON_ONE_DISK ? addCheckpoint(version) : version)
             .build()
             .toByteString();
     previousHash = createRef(record).getHash();
@@ -257,13 +260,20 @@ final class MockFederation implements AutoCloseable {
     MockReplica second = replicas.get(1);
     first.store(artifacts.values());
     switch (scenario) {
-      case VERSION_ON_ONE_DISK, VERSION_REPLICATED_AFTER_READ -> {}
-      case ONE_COPY_LEFT_AFTER_WIPE -> recordFault("wipe", List.of(second.replica.id()));
+      case VERSION_ON_ONE_DISK, VERSION_REPLICATED_AFTER_READ, VERSION_ON_ONE_DISK_BEFORE_WIPE -> {}
+      case VERSION_ON_ONE_DISK_WITH_OTHER_FILE_CORRUPTED -> recordCorruption(second, record);
+      case ONE_COPY_LEFT_AFTER_WIPE, WIPED_REPLICA_NOT_REBUILT ->
+          recordFault("wipe", List.of(second.replica.id()));
       default -> second.store(artifacts.values());
     }
     watcher.readLatest("reader-0", first.replica);
     switch (scenario) {
-      case VERSION_REPLICATED_AFTER_READ -> second.store(artifacts.values());
+      case VERSION_ON_ONE_DISK_BEFORE_WIPE -> {
+        recordFault("wipe", List.of(second.replica.id()));
+        second.store(artifacts.values());
+      }
+      case VERSION_REPLICATED_AFTER_READ, ONE_COPY_LEFT_AFTER_WIPE ->
+          second.store(artifacts.values());
       case STALE_READ -> second.responses.put("latest", second.responses.get("1"));
       case VERSION_FORKED ->
           second.responses.put("latest", describeVersion(2, weights, artifacts, headers));
@@ -284,14 +294,29 @@ final class MockFederation implements AutoCloseable {
   /** Leaves no replica with all three files intact. */
   private void scatterCopies(Scenario scenario, List<ByteString> files) throws IOException {
     replicas.getLast().store(files);
-    if (scenario != Scenario.SCATTERED_COPIES_WITHOUT_FAULT) {
-      recordFault("corrupt", replicas.stream().map(each -> each.replica.id()).toList());
-    }
     for (int index = 0; index < replicas.size(); index++) {
       ByteString file =
           files.get(scenario == Scenario.SCATTERED_WITH_ONE_COPY_OF_A_FILE ? index / 2 : index);
       Files.write(replicas.get(index).getFile(file), new byte[file.size()]);
+      if (scenario != Scenario.SCATTERED_COPIES_WITHOUT_FAULT) {
+        recordCorruption(replicas.get(index), file);
+      }
     }
+  }
+
+  private void recordCorruption(MockReplica mock, ByteString file) throws IOException {
+    recordFault("corrupt", List.of(mock.replica.id()));
+    recorder.append(new FileCorrupted(mock.replica.id(), mock.getFile(file).toFile().getName()));
+  }
+
+  /** With an aggregate of 256 MiB, every second version is a checkpoint. */
+  private Version.Builder addCheckpoint(Version.Builder version) throws IOException {
+    ByteString optimizerState = ByteString.copyFromUtf8("optimizer state");
+    replicas.getFirst().store(List.of(optimizerState));
+    version.getAggregateBuilder().setSize(256 << 20);
+    return version
+        .setPackedAggregate(version.getWeights())
+        .setOptimizerState(createRef(optimizerState));
   }
 
   private static ByteString describeVersion(

@@ -89,6 +89,33 @@ class PlantedBugTest {
     assertThat(findRules(history)).isEmpty();
   }
 
+  @Test
+  void liftsResendLimitOnlyForCorruptedPayload() throws Exception {
+    List<HistoryEntry> history = new ArrayList<>(runScenario(Scenario.UPLOAD_RESTARTED));
+    String replica = "region-0-replica-0";
+    appendEvent(history, new HistoryEvent.FaultStarted(2, "corrupt", List.of(replica)));
+    appendEvent(
+        history,
+        new HistoryEvent.FileCorrupted(replica, findPayloadHash(history, "region-0-site-1")));
+    assertThat(findRules(history)).containsExactly("upload_restarted");
+
+    appendEvent(
+        history,
+        new HistoryEvent.FileCorrupted(replica, findPayloadHash(history, "region-0-site-0")));
+    assertThat(findRules(history)).isEmpty();
+  }
+
+  private static String findPayloadHash(List<HistoryEntry> history, String site) {
+    for (HistoryEntry entry : history) {
+      if (entry.event() instanceof HistoryEvent.OfferSent offer
+          && offer.site().equals(site)
+          && offer.round() == 2) {
+        return offer.header().payloadHash();
+      }
+    }
+    throw new AssertionError(site + " sent no offer in round 2");
+  }
+
   private static List<String> findRules(List<HistoryEntry> history) {
     return HistoryChecker.check(history).stream().map(Violation::rule).distinct().toList();
   }
@@ -124,7 +151,10 @@ class PlantedBugTest {
       String process =
           switch (entry.event()) {
             case HistoryEvent.SiteObservation observation -> observation.site();
-            case HistoryEvent.FaultStarted _, HistoryEvent.FaultEnded _ -> "runner";
+            case HistoryEvent.FaultStarted _,
+                HistoryEvent.FaultEnded _,
+                HistoryEvent.DisksScanned _ ->
+                "runner";
             case HistoryEvent event -> event.getClass().getSimpleName();
           };
       entries.add(
