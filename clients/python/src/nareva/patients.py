@@ -4,7 +4,7 @@ import copy
 import os
 import sys
 import traceback
-from collections import deque
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -28,6 +28,8 @@ _CLIP_FRACTION = 0.99
 # Adding this many terms in float64 errs by at most 2**-14 clip norms.
 _MAX_PATIENT_COUNT = 2**20
 _MAX_LOGGED_ROW_COUNT = 10
+# A hook may refer to such an attribute, so it is restored in place. A subclass may be immutable.
+_CONTAINER_TYPES = (dict, OrderedDict, defaultdict, Counter, list, set, deque)
 
 
 def run_patient_trainer(
@@ -94,7 +96,15 @@ def compute_patient_updates(
     network.eval()
     initial_state = copy.deepcopy(network.state_dict())
     initial_attributes = [(module, _copy_attributes(vars(module))) for module in network.modules()]
+    initial_contents = [
+        (value, copy.copy(value))
+        for module in network.modules()
+        for value in vars(module).values()
+        if type(value) in _CONTAINER_TYPES
+    ]
     for patient in patients:
+        for container, contents in initial_contents:
+            _replace_contents(container, contents)
         for module, attributes in initial_attributes:
             vars(module).clear()
             vars(module).update(_copy_attributes(attributes))
@@ -113,14 +123,22 @@ def compute_patient_updates(
         }
 
 
+def _replace_contents(container: Any, contents: Any) -> None:
+    container.clear()
+    if isinstance(container, dict | set):
+        container.update(contents)
+    else:
+        container.extend(contents)
+
+
 def _copy_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
-    """Copy a module's buffers, arrays and containers, and share its parameters and submodules."""
+    """Copy a module's buffers and arrays. Share its parameters, submodules and _CONTAINER_TYPES."""
     copies = dict(attributes)
     for name, value in attributes.items():
         if name == "_buffers" and isinstance(value, dict):
             copies[name] = _copy_attributes(value)
         elif isinstance(value, dict | list | set | deque | np.ndarray):
-            copies[name] = copy.copy(value)
+            copies[name] = value if type(value) in _CONTAINER_TYPES else copy.copy(value)
         elif hasattr(value, "data_ptr") and not value.requires_grad:
             copies[name] = value.clone()
     return copies
