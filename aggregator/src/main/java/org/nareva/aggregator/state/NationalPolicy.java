@@ -151,7 +151,14 @@ public final class NationalPolicy {
           checkIn.getIsComplete()
               ? Math.clamp(checkIn.getSiteCount() + suspendedCount, 0, sites.size())
               : sites.size();
-      if (count >= Roster.MIN_REGION_SITES && !inputs.liveness().silentIds().contains(regionId)) {
+      // Each opening restarts a silence, so under a short period a stopped region is not silent.
+      boolean isDown =
+          inputs.liveness().silentIds().contains(regionId)
+              || (!inputs.liveness().reports().containsKey(regionId)
+                  && previous.getChildrenList().stream()
+                      .noneMatch(
+                          region -> region.getId().equals(regionId) && region.getAnswered()));
+      if (count >= Roster.MIN_REGION_SITES && !isDown) {
         totalCount += count;
       }
     }

@@ -159,9 +159,9 @@ class EarlySpecTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "6, true"})
+  @CsvSource({"0, true", "6, true", "0, false"})
   void faultSearchExcludesOnlyTheSitesThatAnOutageLeavesAboveTheFloor(
-      int spareCount, boolean excludesSites) {
+      int spareCount, boolean isSilent) {
     List<String> ids = fixture.roster.getSites().stream().map(site -> site.id()).toList();
     var search =
         FaultSearch.newBuilder()
@@ -170,10 +170,16 @@ class EarlySpecTest {
             .setBaselineSiteCount(60);
     national.state = national.state.toBuilder().setFaultSearch(search).build();
     reportCounts(fixture.roster.getSettings().minSites() - 10 + spareCount, 10);
-    silentIds = Set.of("region-2");
+    if (isSilent) {
+      silentIds = Set.of("region-2");
+    } else {
+      var state = national.state.toBuilder();
+      state.getRoundBuilder().getChildrenBuilder(2).clearAnswered().clearCheckedInSiteCount();
+      national.state = state.build();
+    }
     openNextRound();
     assertThat(national.getRound().getSuspendedSitesCount())
-        .isBetween(excludesSites ? 1 : 0, spareCount);
+        .isBetween(Math.min(1, spareCount), spareCount);
   }
 
   private void recordHeader(String siteId) {
