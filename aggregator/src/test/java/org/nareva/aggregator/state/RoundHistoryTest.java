@@ -52,8 +52,10 @@ class RoundHistoryTest {
 
   @Test
   void firstStartAwaitsVersionZero() {
-    assertThat(OpeningPolicy.findDelayCause(GroupTransitions.INITIAL_STATE).orElse(""))
-        .doesNotContain("-1");
+    var state = GroupTransitions.INITIAL_STATE.toBuilder();
+    state.addRostersBuilder().setVersion(1);
+
+    assertThat(OpeningPolicy.findDelayCause(state.build())).contains("version 0 is not served yet");
   }
 
   @Test
