@@ -2,7 +2,7 @@
 
 **Found by** a model tester. The manual said to install the roster on one national replica and restart it. If the roster revoked a national peer, no version followed.
 
-**Cause.** The restarted replica waited at the fence for the peer that it now refused. [Restart tokens](k38-clean-restart.md) alone did not end that: the case still failed with them, and a stopping replica can leave its token with the revoked peer.
+**Cause.** The restarted replica waited at the fence for the peer that it now refused. [Restart tokens](k38-clean-restart.md) alone do not end that, since a stopping replica can leave its token with the revoked peer.
 
 **Fix.** `enrol install --now` makes a running replica adopt the roster during a round, so the procedure has no restart. For those who still restart, a stopping replica first adopts an installed roster that revokes a peer, so its token goes to the other one. The manual no longer advises a revocation that leaves no running majority.
 
