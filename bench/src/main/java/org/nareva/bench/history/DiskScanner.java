@@ -52,21 +52,27 @@ final class DiskScanner {
             record.getRoster());
     if (!record.hasPackedAggregate()) {
       files.addAll(List.of(record.getWeights(), record.getOptimizerState(), record.getAggregate()));
-    } else if (isCheckpoint(record)) {
+    }
+    var firstScan = new SavedVersion(number, record.getRound(), listArtifacts(files));
+    // A checkpoint is derived from the inputs, and may be stored after the version is served.
+    if (record.hasPackedAggregate() && isCheckpoint(record)) {
       files.add(record.getOptimizerState());
     }
-    List<Artifact> artifacts =
-        files.stream()
-            .filter(file -> !file.getHash().isEmpty())
-            .map(file -> new Artifact(Documents.toHex(file.getHash()), file.getSize()))
-            .toList();
+    List<Artifact> artifacts = listArtifacts(files);
     var version = new SavedVersion(number, record.getRound(), artifacts);
     if (versions.putIfAbsent(number, version) == null) {
       recorder.append(
           new HistoryEvent.VersionFilesListed(
               number, artifacts.stream().map(Artifact::hash).toList()));
-      scanVersion(version, false);
+      scanVersion(firstScan, false);
     }
+  }
+
+  private static List<Artifact> listArtifacts(List<BlobRef> files) {
+    return files.stream()
+        .filter(file -> !file.getHash().isEmpty())
+        .map(file -> new Artifact(Documents.toHex(file.getHash()), file.getSize()))
+        .toList();
   }
 
   private static boolean isCheckpoint(Version record) {
