@@ -9,4 +9,4 @@
 - An fsync for each MiB would cover the power loss, at the cost of several more fsyncs in every upload.
 - Checksums for each chunk locate the damage, but cutting the prefix there still repeats everything after it. Staying within 2 MiB needs an upload of single ranges, which the protocol lacks.
 
-**Test.** `BlobStoreTest.knownIssueCorruptPrefixLosesItsIntactPartToo` expects the failure.
+**Test.** `BlobStoreTest.corruptPrefixKeepsItsIntactPart` is expected to fail.

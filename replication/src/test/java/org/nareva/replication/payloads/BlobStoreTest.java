@@ -2,6 +2,7 @@ package org.nareva.replication.payloads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,11 +19,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.TestCluster;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
+import org.opentest4j.MultipleFailuresError;
 
 class BlobStoreTest {
   @TempDir Path directory;
@@ -210,9 +213,11 @@ class BlobStoreTest {
     assertThat(blob.getFile()).hasBinaryContent(content);
   }
 
-  /** Expected to fail: a prefix has one checksum, so nothing locates its damage. */
   @Test
-  void knownIssueCorruptPrefixLosesItsIntactPartToo() throws IOException {
+  @ExpectedToFail(
+      value = "a prefix has one checksum, so nothing locates its damage",
+      withExceptions = MultipleFailuresError.class)
+  void corruptPrefixKeepsItsIntactPart() throws IOException {
     int prefixSize = 4 << 20;
     Blob blob = createBlob("replica", new byte[prefixSize + 1]);
     blob.append(0, ByteBuffer.allocate(prefixSize), Origin.create(-1));
@@ -221,9 +226,8 @@ class BlobStoreTest {
     assertThatThrownBy(() -> blob.append(prefixSize, ByteBuffer.allocate(1)))
         .isInstanceOf(CorruptPayloadException.class);
 
-    assertThatThrownBy(() -> assertThat(prefixSize - blob.getLength()).isLessThanOrEqualTo(2 << 20))
-        .as("the known issue is fixed, so this test must assert its promise directly")
-        .isInstanceOf(AssertionError.class);
+    assertSoftly(
+        softly -> softly.assertThat(prefixSize - blob.getLength()).isLessThanOrEqualTo(2 << 20));
   }
 
   @Test
