@@ -17,6 +17,7 @@ import org.nareva.storage.BlobId;
 import org.nareva.storage.DirectoryLock;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.ReplicaBackup;
+import org.nareva.storage.ReplicaBackup.Extraction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -52,12 +53,20 @@ final class RestoreCommand implements Callable<Integer> {
     Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
     String name = snapshotName == null ? selectSnapshot(names, replica) : snapshotName;
     Path data = config.getDataDirectory();
-    List<BlobId> missingIds;
+    Extraction extraction;
     try (var _ = DirectoryLock.acquire(data)) {
       DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
       requireNoData(config);
-      missingIds = restoreFiles(repository, name, data, replica);
+      extraction = restoreFiles(repository, name, data, replica);
     }
+    if (extraction.replayFailure().isPresent()) {
+      throw new IOException(
+          ("restored snapshot %s to %s, but its log is not verified: %s. A replica with peers cuts"
+                  + " its newest segment at the damage. If it does not start, empty it and restore"
+                  + " an earlier --snapshot")
+              .formatted(name, data, extraction.replayFailure().get().getMessage()));
+    }
+    List<BlobId> missingIds = extraction.missingIds();
     if (!missingIds.isEmpty()) {
       throw new IOException(
           ("restored snapshot %s to %s, but the backup has no intact copy of %s. Start the node,"
@@ -97,16 +106,16 @@ final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private static List<BlobId> restoreFiles(
+  private static Extraction restoreFiles(
       BackupRepository repository, String name, Path data, Optional<ReplicaBackup> replica)
       throws IOException {
     Path staging = data.resolve(STAGING_NAME);
     try {
-      List<BlobId> missingIds = List.of();
+      var extraction = new Extraction(List.of(), Optional.empty());
       if (replica.isEmpty()) {
         repository.extractSnapshot(name, staging);
       } else {
-        missingIds = replica.get().extractSnapshot(name, staging);
+        extraction = replica.get().extractSnapshot(name, staging);
         DataLossMarker.writeMarker(staging);
         new StaleMarker(staging).writeCause("was restored from a backup");
       }
@@ -115,7 +124,7 @@ final class RestoreCommand implements Callable<Integer> {
       for (String entry : BackupRepository.listNames(staging).stream().sorted(logLast).toList()) {
         DurableFiles.move(staging.resolve(entry), data.resolve(entry));
       }
-      return missingIds;
+      return extraction;
     } finally {
       DurableFiles.deleteRecursively(staging);
     }

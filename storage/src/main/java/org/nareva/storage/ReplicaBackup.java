@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -45,6 +46,14 @@ public final class ReplicaBackup {
    * @param missingIds the required payloads that have no intact copy, and are not in {@code files}
    */
   public record Content(Map<String, BlobId> files, List<BlobId> missingIds) {}
+
+  /**
+   * The defects of an extracted snapshot.
+   *
+   * @param missingIds the required payloads without an intact copy; unknown, and empty, after a
+   *     {@code replayFailure}
+   */
+  public record Extraction(List<BlobId> missingIds, Optional<IOException> replayFailure) {}
 
   private record FileStamp(Path file, long size, Instant modifiedAt) {}
 
@@ -110,20 +119,35 @@ public final class ReplicaBackup {
     return !isStale(snapshotName) && completeContent(files).equals(new Content(files, List.of()));
   }
 
-  /** Writes the snapshot under {@code target}, and returns the required payloads that it lacks. */
-  public List<BlobId> extractSnapshot(String snapshotName, Path target) throws IOException {
-    Content content = completeContent(repository.readSnapshot(snapshotName));
+  /**
+   * Writes the snapshot under {@code target}. Release 0.3.0 also saved logs that cannot be
+   * replayed. Such a snapshot is written too, since a replica cuts a torn entry at its start.
+   */
+  public Extraction extractSnapshot(String snapshotName, Path target) throws IOException {
+    Map<String, BlobId> files = repository.readSnapshot(snapshotName);
+    Map<BlobId, Boolean> logPayloads = Map.of();
+    Optional<IOException> replayFailure = Optional.empty();
+    try {
+      logPayloads = readPayloads(BackupRepository.selectMutableFiles(files));
+    } catch (IOException e) {
+      replayFailure = Optional.of(e);
+    }
+    Content content = completeContent(files, logPayloads);
     repository.extractFiles(content.files, target);
-    return content.missingIds;
+    return new Extraction(content.missingIds, replayFailure);
+  }
+
+  private Content completeContent(Map<String, BlobId> files) throws IOException {
+    return completeContent(files, readPayloads(BackupRepository.selectMutableFiles(files)));
   }
 
   /**
    * Omits the payloads without an intact copy. Adds those that the log retains and that only the
    * repository has, so that pruning never deletes the last copy of a version's file.
    */
-  private Content completeContent(Map<String, BlobId> files) throws IOException {
+  private Content completeContent(Map<String, BlobId> files, Map<BlobId, Boolean> logPayloads) {
     var content = new Content(BackupRepository.selectMutableFiles(files), new ArrayList<>());
-    Map<BlobId, Boolean> requiredById = new HashMap<>(readPayloads(content.files));
+    Map<BlobId, Boolean> requiredById = new HashMap<>(logPayloads);
     files.forEach(
         (path, id) -> {
           if (path.startsWith(PAYLOAD_PREFIX)) {

@@ -8,7 +8,10 @@ import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,6 +94,29 @@ class BackupFaultsTest {
     assertFailure(runCommand("backup", node, backups, "--keep=1"), "cannot replay");
 
     assertThat(listSnapshots()).isEqualTo(names);
+  }
+
+  /** Release 0.3.0 saved such a snapshot from a replica that was down after a power loss. */
+  @Test
+  void snapshotWithTornLogIsRestoredAndReported() throws IOException {
+    String owner = Files.readString(backups.resolve("backup-format")).strip().split(" ", 3)[2];
+    var repository = BackupRepository.open(backups, owner);
+    Files.write(findSegment(), new byte[] {100, 1}, StandardOpenOption.APPEND);
+    Map<String, BlobId> files = new HashMap<>();
+    for (String name : List.of("format", "raft", "payloads")) {
+      try (Stream<Path> paths = Files.walk(data.resolve(name))) {
+        for (Path file : paths.filter(Files::isRegularFile).toList()) {
+          files.put(data.relativize(file).toString(), repository.addObject(file));
+        }
+      }
+    }
+    repository.writeSnapshot(listSnapshots().getLast(), files);
+
+    assertFailure(runRestore(), "cannot replay");
+
+    for (Map.Entry<String, BlobId> file : files.entrySet()) {
+      assertThat(BlobId.compute(data.resolve(file.getKey()))).isEqualTo(file.getValue());
+    }
   }
 
   @Test
