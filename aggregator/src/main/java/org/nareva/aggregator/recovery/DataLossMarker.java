@@ -3,6 +3,7 @@ package org.nareva.aggregator.recovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +17,7 @@ public final class DataLossMarker {
   public static final String FILE_NAME = "chain-unconfirmed";
 
   private final Path dataDirectory;
+  private final AtomicBoolean isChainConfirmed = new AtomicBoolean();
   private volatile boolean isPresent;
 
   /** Must precede the start of the replica, which creates the log's directory. */
@@ -36,8 +38,21 @@ public final class DataLossMarker {
     return isPresent;
   }
 
+  /** Returns whether this process has learned that its group has every served record. */
+  public boolean isChainConfirmed() {
+    return isChainConfirmed.get();
+  }
+
+  /** Calls {@link #deleteMarker} once, without blocking the caller on disk I/O. */
+  public void deleteMarkerAsync() {
+    if (!isChainConfirmed.getAndSet(true)) {
+      Thread.startVirtualThread(this::deleteMarker);
+    }
+  }
+
   /** A marker that remains on disk only makes a recovery after the next start wait for more. */
   void deleteMarker() {
+    isChainConfirmed.set(true);
     if (isPresent) {
       isPresent = false;
       try {

@@ -48,6 +48,9 @@ public final class LeaderLoop implements AutoCloseable {
     this.children = children;
     this.subscriptions = subscriptions;
     timers = new TimerExchange(replica.applied, children);
+    var heartbeats = new HeartbeatExchange(replica, timers);
+    replica.applied.setHeartbeatAttachment(
+        heartbeats::createAttachment, heartbeats::handleAttachment);
     runner = new ActionRunner(this::perform, replica);
     thread = Thread.ofPlatform().name("leader-loop").daemon().start(this::run);
   }

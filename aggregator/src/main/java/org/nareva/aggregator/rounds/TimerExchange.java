@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.group.AppliedState;
-import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.LeaderTimers;
 import org.nareva.aggregator.v1.Round;
 
@@ -24,7 +23,6 @@ final class TimerExchange {
   TimerExchange(AppliedState applied, ChildMonitor children) {
     this.applied = applied;
     this.children = children;
-    applied.setHeartbeatAttachment(() -> exportTimers().toByteArray(), this::inheritTimers);
   }
 
   /** Returns since when the round's phase has had a leader, with the predecessors' time. */
@@ -45,7 +43,7 @@ final class TimerExchange {
     activeSinceNanos = OptionalLong.empty();
   }
 
-  private LeaderTimers exportTimers() {
+  LeaderTimers exportTimers() {
     AppliedState.TimedState timed = applied.getCurrent();
     Round round = timed.state().getRound();
     OptionalLong sinceNanos = activeSinceNanos;
@@ -60,9 +58,7 @@ final class TimerExchange {
         .build();
   }
 
-  private void inheritTimers(byte[] message) {
-    LeaderTimers timers =
-        Rounds.parseCommitted(LeaderTimers.parser(), ByteString.copyFrom(message));
+  void inheritTimers(LeaderTimers timers) {
     inherited = timers;
     children.inheritSilences(timers.getSilences().toByteArray());
     applied.adoptEarlierTimes(

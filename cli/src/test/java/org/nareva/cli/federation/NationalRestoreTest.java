@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.aggregator.recovery.GenerationSignatures;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.cli.CommandResult;
@@ -191,6 +192,25 @@ class NationalRestoreTest {
 
     awaitReady("region-0");
     awaitCopies(served, "region-0");
+  }
+
+  @Test
+  void regionReportsALossUntilItStoresTheChainUnderAnyLeader() throws Exception {
+    federation = new InProcessFederation(directory, List.of(8), 3, 1);
+    String[] regionalIds = {"region-0-replica-0", "region-0-replica-1", "region-0-replica-2"};
+    List<Path> markers =
+        Arrays.stream(regionalIds)
+            .map(id -> getDataDirectory(id).resolve(DataLossMarker.FILE_NAME))
+            .toList();
+    startNodes(regionalIds);
+    awaitReady("region-0");
+    assertThat(readRegion("region-0").getHasLostData()).isTrue();
+    assertThat(markers).allMatch(Files::exists);
+
+    startNationalGroup();
+
+    waitUntil(() -> markers.stream().allMatch(Files::notExists));
+    assertThat(readRegion("region-0").getHasLostData()).isFalse();
   }
 
   @Test

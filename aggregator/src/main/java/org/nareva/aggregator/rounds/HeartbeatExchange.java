@@ -1,0 +1,29 @@
+package org.nareva.aggregator.rounds;
+
+import com.google.protobuf.ByteString;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.HeartbeatAttachment;
+
+/** Encodes and applies the state that a leader attaches to its Raft heartbeats. Thread-safe. */
+record HeartbeatExchange(LocalReplica replica, TimerExchange timers) {
+  byte[] createAttachment() {
+    return HeartbeatAttachment.newBuilder()
+        .setTimers(timers.exportTimers())
+        .setIsChainConfirmed(
+            replica.tier == Tier.REGIONAL && replica.dataLossMarker.isChainConfirmed())
+        .build()
+        .toByteArray();
+  }
+
+  void handleAttachment(byte[] message) {
+    HeartbeatAttachment attachment =
+        Rounds.parseCommitted(HeartbeatAttachment.parser(), ByteString.copyFrom(message));
+    timers.inheritTimers(attachment.getTimers());
+    // Only a regional leader receives StoreChain, and a repeated call adds no log entry.
+    if (attachment.getIsChainConfirmed() && replica.group.isReady()) {
+      replica.dataLossMarker.deleteMarkerAsync();
+    }
+  }
+}
