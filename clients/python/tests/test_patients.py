@@ -86,7 +86,9 @@ def test_logs_a_skipped_row_without_its_cells(
     assert capsys.readouterr().err.endswith("line 5: it has 3 fields and the header has 2\n")
 
 
-@pytest.mark.xfail(strict=True, reason="the file is also valid in its header's dialect")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the file is also valid in its header's dialect"
+)
 @pytest.mark.parametrize(
     "text",
     ['mrn,note,code\n7,"a,Z\n8,b,A\n7,2",Z\n', 'mrn\tnote\tcode\n7\t"a\n9\tx\tZ\nb"\tZ\n8\tb\tA\n'],

@@ -262,6 +262,22 @@ def test_state_outside_the_state_dict_does_not_affect_the_next_patient() -> None
     assert list(updates) == [{"weight": -40}, {"weight": -12}]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attributes are restored shallowly")
+def test_state_in_a_nested_object_does_not_affect_the_next_patient() -> None:
+    layer = SimpleNamespace(statistics=SimpleNamespace(maximum=0.0))
+    parameter = Mock()
+    network = Mock(
+        state_dict=dict, named_parameters=lambda: [("weight", parameter)], modules=lambda: [layer]
+    )
+
+    def compute_loss(patient: float) -> Mock:
+        parameter.grad = layer.statistics.maximum = max(layer.statistics.maximum, patient)
+        return Mock()
+
+    updates = nareva.compute_patient_updates(network, [10.0, 3.0], compute_loss)
+    assert list(updates) == [{"weight": -10}, {"weight": -3}]
+
+
 def test_module_shares_its_container_with_a_hook_for_each_patient() -> None:
     hook_outputs: list[float] = []
     layer = SimpleNamespace(outputs=hook_outputs)

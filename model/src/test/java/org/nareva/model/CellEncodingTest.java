@@ -2,6 +2,7 @@ package org.nareva.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CellEncodingTest {
   @TempDir Path directory;
@@ -215,6 +218,18 @@ class CellEncodingTest {
   void rejectsNdcOfTenDigits() {
     assertThatThrownBy(() -> encodeCell(createSchemas("ndc", 2).getFirst(), "0002821501"))
         .hasMessageContainingAll("line 2, column \"x\"", "ambiguous without its hyphens");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a spreadsheet also writes the code 250 as 250.0",
+      withExceptions = MultipleFailuresError.class)
+  void codesWithAndWithoutADecimalZeroDifferByDefault() throws IOException {
+    RecordSchema schema = createSchemas("category", RecordSchema.LATEST_ENCODING).getFirst();
+    String plainFeatures = encodeCell(schema, "250");
+    String decimalFeatures = encodeCell(schema, "250.0");
+
+    assertSoftly(softly -> softly.assertThat(decimalFeatures).isNotEqualTo(plainFeatures));
   }
 
   /** Returns a schema for each kind of column that can hold a cell of {@code type}. */

@@ -1,6 +1,7 @@
 package org.nareva.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -16,9 +17,11 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
+import org.opentest4j.MultipleFailuresError;
 
 class NesterovOptimizerTest {
   private static final int SITE_COUNT = 8;
@@ -101,8 +104,33 @@ class NesterovOptimizerTest {
         .isEqualTo("d533fbffbd46fe74a881454565db2648c595c725f2155b8ea56b09994c35b65c");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "only the last planned round evaluates the final model",
+      withExceptions = MultipleFailuresError.class)
+  void finalModelIsEvaluatedAlthoughTheLastPaidRoundIsRefused() throws IOException {
+    Checkpoint last = runPlan(8, 7, 0, /* isMechanism3= */ false);
+
+    var staleRoundCount =
+        PrivateEvaluation.find(last.weights().metadata())
+            .map(PrivateEvaluation::gradientRoundsSince);
+
+    assertSoftly(
+        softly ->
+            softly
+                .assertThat(staleRoundCount.filter(count -> count == 0))
+                .as("an evaluation of the final model")
+                .isPresent());
+  }
+
   /** An approval's version has no training copy, so a statistics round follows it. */
   private static Checkpoint runPlan(int roundCount, int approvalRound, boolean isMechanism3)
+      throws IOException {
+    return runPlan(roundCount, roundCount, approvalRound, isMechanism3);
+  }
+
+  private static Checkpoint runPlan(
+      int roundCount, int savedRoundCount, int approvalRound, boolean isMechanism3)
       throws IOException {
     int dimension = 100;
     RecordSchema schema =
@@ -118,7 +146,7 @@ class NesterovOptimizerTest {
             "id",
             new EvaluationSettings(0.5, Map.of()));
     Checkpoint checkpoint = ServerOptimizer.createInitial(dimension);
-    for (int round = 1; round <= roundCount; round++) {
+    for (int round = 1; round <= savedRoundCount; round++) {
       boolean trains =
           round > 1 && round != approvalRound + 1 && TrainingCopy.encode(checkpoint).isPresent();
       int[] aggregate = new int[Release.getLength(dimension)];

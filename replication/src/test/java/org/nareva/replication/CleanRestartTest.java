@@ -1,12 +1,15 @@
 package org.nareva.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.TestCluster.Node;
+import org.opentest4j.MultipleFailuresError;
 
 /** One of three replicas is down, and another stops cleanly and starts again. */
 class CleanRestartTest {
@@ -54,6 +57,23 @@ class CleanRestartTest {
       TestCluster.assertRemainsTrue(() -> !restarted.group.isReady(), TestCluster.ELECTION_WINDOW);
       leader.start();
       assertThat(cluster.commit("later").state.getCommands()).contains("saved");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no running peer can confirm that either disk is current",
+      withExceptions = MultipleFailuresError.class)
+  void bothSurvivorsRestartTogetherWithoutTheThirdReplica() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      cluster.nodes.forEach(Node::stop);
+      for (Node node : cluster.getOthers(cluster.nodes.getFirst())) {
+        node.start();
+      }
+
+      Thread.sleep(TestCluster.ELECTION_WINDOW);
+
+      assertSoftly(softly -> softly.assertThat(cluster.findLeader()).isPresent());
     }
   }
 }

@@ -1,10 +1,12 @@
 package org.nareva.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.replication.TestCluster.ELECTION_WINDOW;
 import static org.nareva.replication.TestCluster.assertRemainsTrue;
 import static org.nareva.replication.TestCluster.waitUntil;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,11 +19,15 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.LogWorkerBlocker;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.replication.peers.PeerNetwork;
+import org.opentest4j.MultipleFailuresError;
 
 /** The elections that {@code FailoverMonitor} starts, which bypass the checks of Ratis's timer. */
 @Isolated("Ratis's injection points are global")
@@ -131,6 +137,52 @@ class ForcedElectionTest {
         resumed.complete(true);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Ratis repeats an expired forced election without a pre-vote",
+      withExceptions = MultipleFailuresError.class)
+  void pausedCandidateDoesNotDeposeAHealthyLeader() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      Node candidate = cluster.getOthers(leader).getFirst();
+      Node third = cluster.getOthers(leader).getLast();
+      long initialTerm = leader.group.getTerm();
+      installHook(
+          BEFORE_ELECTION,
+          (id, _) -> {
+            if (id.equals(candidate.id)) {
+              candidate.setIsolated(true);
+            }
+          });
+      long healthyTerm;
+      // Like a pause, these monitors stop the candidate's vote requests and their timeouts.
+      synchronized (getControlConnection(candidate, leader)) {
+        synchronized (getControlConnection(candidate, third)) {
+          leader.group.transferLeadership(candidate.id);
+          waitUntil(
+              () -> cluster.nodes.stream().allMatch(node -> node.group.getTerm() > initialTerm));
+          long endNanos = System.nanoTime() + ELECTION_WINDOW.multipliedBy(6).toNanos();
+          do {
+            Thread.sleep(10);
+            healthyTerm = cluster.awaitLeader(candidate).group.getTerm();
+          } while (candidate.group.getTerm() <= healthyTerm && System.nanoTime() - endNanos < 0);
+        }
+      }
+      candidate.setIsolated(false);
+      cluster.commit("resumed");
+      candidate.awaitCommand("resumed");
+
+      long extraElectionCount = candidate.group.getTerm() - healthyTerm;
+      assertSoftly(softly -> softly.assertThat(extraElectionCount).isZero());
+    }
+  }
+
+  private static Object getControlConnection(Node source, Node target) throws IOException {
+    PeerNetwork network =
+        FieldSupport.EXTRACTION.fieldValue("network", PeerNetwork.class, source.group);
+    return FieldSupport.EXTRACTION.fieldValue("control", Object.class, network.getPeer(target.id));
   }
 
   private static boolean hasCommand(AppendEntriesRequestProto request) {

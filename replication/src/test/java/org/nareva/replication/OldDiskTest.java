@@ -2,6 +2,7 @@ package org.nareva.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.replication.TestCluster.waitUntil;
 
 import java.nio.file.Files;
@@ -9,8 +10,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.TestCluster.Node;
 import org.nareva.storage.BlobId;
+import org.opentest4j.MultipleFailuresError;
 
 /** Schedules in which Ratis without the fence loses a committed entry or a follower. */
 class OldDiskTest {
@@ -99,6 +102,11 @@ class OldDiskTest {
   /** The negative control: this is the first test's schedule, with the fence overridden. */
   @Test
   void overrideLosesEntryWhoseOnlyCopyIsDown() throws Exception {
+    assertThat(overrideFenceOnVolumeSnapshot()).doesNotContain("saved");
+  }
+
+  /** Returns the commands that the group has afterwards. */
+  private List<String> overrideFenceOnVolumeSnapshot() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node witness = cluster.nodes.getFirst();
       Node third = cluster.nodes.getLast();
@@ -109,7 +117,7 @@ class OldDiskTest {
       Files.delete(witness.getDirectory().resolve(DataDirectory.INODE_FILE_NAME));
       witness.start(true);
       third.start(true);
-      assertThat(cluster.commit("later").state.getCommands()).doesNotContain("saved");
+      return cluster.commit("later").state.getCommands();
     }
   }
 
@@ -210,5 +218,15 @@ class OldDiskTest {
           .contains("started")
           .doesNotContain("uncommitted");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing on a volume snapshot shows its age",
+      withExceptions = MultipleFailuresError.class)
+  void overrideOnAVolumeSnapshotKeepsCommittedEntries() throws Exception {
+    List<String> commands = overrideFenceOnVolumeSnapshot();
+
+    assertSoftly(softly -> softly.assertThat(commands).contains("saved"));
   }
 }

@@ -2,11 +2,13 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -16,12 +18,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.masking.Keystream;
 import org.nareva.masking.Modulus;
 import org.nareva.protocol.MaskTerms;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.v1.Phase;
+import org.opentest4j.MultipleFailuresError;
 
 class ReleaseSecretsTest {
   private static RoundSpec spec;
@@ -89,6 +93,25 @@ class ReleaseSecretsTest {
     ReleaseSecrets taken = resumable.takeSecrets(spec);
     assertThat(taken.noise() == prepared.noise()).isEqualTo(expectedKept);
     assertThat(taken.key() == prepared.key()).isEqualTo(expectedKept);
+  }
+
+  /** Every machine that resumes from the snapshot continues like this until its clock is set. */
+  @Test
+  @ExpectedToFail(
+      value = "only a step of the wall clock reveals a resumed snapshot",
+      withExceptions = MultipleFailuresError.class)
+  void memorySnapshotDoesNotDetermineTheNextKey() {
+    int[] snapshotKey =
+        generator
+            .prepareSecrets(spec.getMaskTerms(), spec.getCalibration().sigma())
+            .key()
+            .getEntries()
+            .clone();
+
+    int[] usedKey = generator.takeSecrets(spec).key().getEntries();
+
+    assertSoftly(
+        softly -> softly.assertThat(Arrays.equals(usedKey, snapshotKey)).as("key reuse").isFalse());
   }
 
   private static int[] addNoise(ReleaseSecrets secrets) {

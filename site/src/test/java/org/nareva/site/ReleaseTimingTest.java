@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.model.SyntheticRecords;
@@ -28,10 +30,12 @@ import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
+import org.opentest4j.MultipleFailuresError;
 
 /** Asserts only lower bounds on time, which no load on the machine can break. */
 @Timeout(60)
@@ -217,6 +221,64 @@ class ReleaseTimingTest {
         .isInstanceOf(ExecutionException.class)
         .hasCauseInstanceOf(TimeoutException.class);
     stopped.await();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a site waits for the core that another site's trainer holds",
+      withExceptions = MultipleFailuresError.class)
+  void releaseDoesNotWaitForTheTrainerOfASiteThatSharesItsCore(@TempDir Path directory)
+      throws Exception {
+    var singleCoreProcess = new SiteProcess(1, DIMENSION);
+    var trainerEnd = new CountDownLatch(1);
+    try (var other =
+        new SiteFixture(directory.resolve("other"), DIMENSION, Duration.ofMinutes(15))) {
+      other.trainingDuration = Duration.ofMinutes(5);
+      other.trainer =
+          (model, _) -> {
+            trainerStarts.release();
+            trainerEnd.await();
+            return new float[model.length];
+          };
+      site.startSite(singleCoreProcess);
+      other.startSite(singleCoreProcess);
+      site.publishView(1, Phase.PHASE_OPEN);
+      site.awaitEvent(SiteEvent.ModelDownloaded.class);
+      other.publishView(1, Phase.PHASE_COLLECTING);
+      trainerStarts.acquire();
+
+      site.publishView(1, Phase.PHASE_COLLECTING);
+      Thread.sleep(DURATION.multipliedBy(2));
+      var punctualDeliveries = site.getEvents(SiteEvent.Delivered.class);
+      trainerEnd.countDown();
+      site.awaitEvent(SiteEvent.Delivered.class);
+
+      assertSoftly(softly -> softly.assertThat(punctualDeliveries).hasSize(1));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no substitute for the sum is within one patient of it",
+      withExceptions = MultipleFailuresError.class)
+  void patientUnitHidesAFailedTrainer(@TempDir Path directory) throws Exception {
+    site =
+        new SiteFixture(
+            new TestFederation(
+                directory.resolve("patient"),
+                DIMENSION,
+                Duration.ofMinutes(15),
+                PrivacyUnit.PATIENT));
+    site.trainer = createTrainer(TrainingOutcome.FAILED);
+    site.startSite();
+
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    SiteEvent event;
+    do {
+      event = site.awaitEvent(SiteEvent.class);
+    } while (!(event instanceof SiteEvent.Delivered || event instanceof SiteEvent.Declined));
+
+    assertSoftly(softly -> softly.assertThat(site.getEvents(SiteEvent.Declined.class)).isEmpty());
   }
 
   private Trainer createTrainer(TrainingOutcome outcome) {

@@ -46,11 +46,15 @@ final class SiteFixture implements AutoCloseable {
   }
 
   void startSite() throws IOException {
+    startSite(new SiteProcess(1, federation.dimension));
+  }
+
+  void startSite(SiteProcess process) throws IOException {
     unreadEvents.clear();
     node =
         SiteNode.start(
             federation.site,
-            new SiteProcess(1, federation.site.getRoster().getSettings().dimension()),
+            process,
             new TrainingPlan(
                 (model, round) -> trainer.computeUpdate(model, round),
                 TensorLayout.ofVector("weights", federation.dimension),

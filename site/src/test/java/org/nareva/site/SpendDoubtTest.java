@@ -2,12 +2,14 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.site.TestFederation.SITE_ID;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,10 +18,20 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.EnrolmentRequest;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.UnrecordedRounds;
 import org.nareva.site.SpendDoubt.Resolution;
+import org.opentest4j.MultipleFailuresError;
 
 /** Each test starts with a stopped site that has delivered round 1. */
 @Timeout(120)
@@ -174,6 +186,52 @@ class SpendDoubtTest {
           .hasMessageContaining(file + " belongs to another federation");
       assertThat(file).hasSameBinaryContentAs(site.dataDirectory.resolve(fileName));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the site cannot distinguish this from its first start",
+      withExceptions = MultipleFailuresError.class)
+  void lostLedgerCountsAReleaseWhoseHeaderNoAggregatorReturns() throws Exception {
+    deleteFiles("{ledger,spend}.*");
+    site.region.clearHighestHeader();
+    site.startSite();
+    site.completeRound(2);
+
+    long total = readTotal();
+
+    assertSoftly(softly -> softly.assertThat(total).isEqualTo(2 * cost));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the site could have signed the same header before it lost its ledger",
+      withExceptions = MultipleFailuresError.class)
+  void headerForgedWithAReplacedKeyIsNotAdopted() throws Exception {
+    NodeConfig config = site.federation.site;
+    Signed forged =
+        SiteHeader.sign(
+            config.getIdentity(),
+            site.readLedger().getFirst().getHeader().toBuilder()
+                .setRound(2)
+                .setTotalSpent(TestFederation.PLANNED_ROUNDS * cost)
+                .build());
+    Path request =
+        NodeDirectory.open(config.getFile()).renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Path rosterFile = site.federation.nodes.getRosterFile();
+    var draft = new RosterDraft(RootKey.load(site.federation.nodes.getRootKeyFile()), rosterFile);
+    draft.replaceMember(EnrolmentRequest.read(request));
+    var reconciler =
+        new SpendReconciler(SITE_ID, draft.signRoster(rosterFile.resolveSibling("roster-2")), cost);
+
+    SpendReconciler.Result result =
+        reconciler.reconcileLedger(
+            Ledger.readState(site.dataDirectory),
+            /* hasLostEntries= */ false,
+            SpendRecord.newBuilder().addHeaders(forged).build(),
+            Instant.now().toString());
+
+    assertSoftly(softly -> softly.assertThat(result.adoptedEntries()).isEmpty());
   }
 
   private UnrecordedRounds.Builder createSecondRound() {

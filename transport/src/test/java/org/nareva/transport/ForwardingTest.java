@@ -1,6 +1,7 @@
 package org.nareva.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
@@ -28,6 +30,7 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.StatusRequest;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class ForwardingTest {
@@ -115,6 +118,19 @@ class ForwardingTest {
       assertThat(callWithOrigin("national-1", "national-0", certificate))
           .isEqualTo("PERMISSION_DENIED");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a forwarded call carries only its origin's public certificate",
+      withExceptions = MultipleFailuresError.class)
+  void followerCannotCallInTheNameOfASiteThatSentNothing() throws Exception {
+    byte[] certificate =
+        federation.loadNode("region-0-site-7").getIdentity().getCertificate().getEncoded();
+
+    String reply = callWithOrigin("region-0-replica-2", "region-0-replica-0", certificate);
+
+    assertSoftly(softly -> softly.assertThat(reply).doesNotContain("region-0-site-7"));
   }
 
   private static String callWithOrigin(String callerId, String serverId, byte[] certificate) {

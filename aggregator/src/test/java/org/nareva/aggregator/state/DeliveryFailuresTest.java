@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
@@ -25,6 +27,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RoundView;
+import org.opentest4j.MultipleFailuresError;
 
 /** Runs a region's policy and transitions while its site 0 checks in for every round. */
 class DeliveryFailuresTest {
@@ -107,6 +110,20 @@ class DeliveryFailuresTest {
     assertThat(region.state.getRecentRounds(0).hasRefusal()).isTrue();
     assertThat(region.state.getRecentRounds(0).getRefusedChildrenMap())
         .containsOnlyKeys(getSiteId(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a paid round shows whether the site has recovered",
+      withExceptions = MultipleFailuresError.class)
+  void regionOfEightStopsPayingForASiteThatAlwaysCrashes() {
+    checkInSites(8);
+    runRounds(4, Fault.CRASH);
+    paidRounds.clear();
+
+    runRounds(100, Fault.CRASH);
+
+    assertSoftly(softly -> softly.assertThat(paidRounds).isEmpty());
   }
 
   private void checkInSites(int siteCount) {

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -10,11 +11,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.state.RecoveryPlanner.Answer;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.ChainPage;
+import org.opentest4j.MultipleFailuresError;
 
 /** Regions 0 and 1 answer a group that has versions 0 to 2. Region 2 is silent. */
 @SuppressWarnings("NullAway.Init")
@@ -87,6 +90,19 @@ class RecoveryQuorumTest {
     secondPage.setIsConfirmed(true);
     assertThat(createQuorum().findWaiverRisk()).isEmpty();
     assertThat(createQuorum().isComplete(Set.of(), Set.of())).isTrue();
+  }
+
+  /** Regions 1 and 2 witnessed version 3. The group and region 1 then got copies of older disks. */
+  @Test
+  @ExpectedToFail(
+      value = "plain copies of disks look like a restart",
+      withExceptions = MultipleFailuresError.class)
+  void plainCopiesInBothTiersWaitForTheLastWitness() {
+    firstPage.setIsConfirmed(true);
+
+    boolean isComplete = createQuorum().isComplete(Set.of(), Set.of());
+
+    assertSoftly(softly -> softly.assertThat(isComplete).isFalse());
   }
 
   private RecoveryQuorum createQuorum() {

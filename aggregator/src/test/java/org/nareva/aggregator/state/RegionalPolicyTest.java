@@ -1,12 +1,15 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
@@ -28,6 +32,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
+import org.opentest4j.MultipleFailuresError;
 
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
@@ -155,15 +160,7 @@ class RegionalPolicyTest {
   @CsvSource({"34, 23, 0", "34, 25, 1", "100, 70, 1"})
   void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion(
       int checkedInCount, int floor, int expectedSealCount) {
-    region.apply(region.createOpen(1, 9));
-    Spec spec = Spec.newBuilder().setCheckedIn(checkedInCount).setFloor(floor).build();
-    region.apply(Commands.createSpec(1, spec.toByteString()).toBuilder());
-    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
-    var liveness = new Liveness(reports, Set.of("c8"), Set.of());
-    RoundView view = createView(Phase.PHASE_COLLECTING).build();
-    var inputs = new RegionalPolicy.Inputs(roster, "region-0", view, false, liveness);
-    assertThat(getProposals(RegionalPolicy.decide(region.getRound(), inputs)))
-        .hasSize(expectedSealCount);
+    assertThat(decideWithSilentSite(roster, checkedInCount, floor)).hasSize(expectedSealCount);
   }
 
   @Test
@@ -209,6 +206,32 @@ class RegionalPolicyTest {
 
     assertThat(report.getFinishedRound()).isOne();
     assertThat(report.getRefusal().getReason()).isEqualTo(Reason.REGION_TOO_SMALL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under a period of a minute, a region counts on all the others",
+      withExceptions = MultipleFailuresError.class)
+  void silentSiteIsAwaitedForTheFloorUnderAShortPeriod(@TempDir Path directory) {
+    Duration timeout = Duration.ofMinutes(1);
+    var schedule =
+        new Schedule(Duration.ofSeconds(30), timeout, timeout, timeout, timeout, 0, false);
+
+    List<Command> proposals =
+        decideWithSilentSite(new TestRoster(directory, schedule).roster, 34, 23);
+
+    assertSoftly(softly -> softly.assertThat(proposals).doesNotContain(Commands.createSeal(1)));
+  }
+
+  private List<Command> decideWithSilentSite(Roster currentRoster, int checkedInCount, int floor) {
+    region.apply(region.createOpen(1, 9));
+    Spec spec = Spec.newBuilder().setCheckedIn(checkedInCount).setFloor(floor).build();
+    region.apply(Commands.createSpec(1, spec.toByteString()).toBuilder());
+    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
+    var liveness = new Liveness(reports, Set.of("c8"), Set.of());
+    RoundView view = createView(Phase.PHASE_COLLECTING).build();
+    var inputs = new RegionalPolicy.Inputs(currentRoster, "region-0", view, false, liveness);
+    return getProposals(RegionalPolicy.decide(region.getRound(), inputs));
   }
 
   private void openAndCheckIn(int siteCount, int checkedInCount) {

@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.recovery.RegionClients;
 import org.nareva.client.RegionClient;
 import org.nareva.client.RosterRecovery;
@@ -46,6 +48,7 @@ import org.nareva.protocol.v1.StatusRequest;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.RosterChannels;
 import org.nareva.transport.RpcServer;
+import org.opentest4j.MultipleFailuresError;
 
 /** Pairs of nodes, of which one has missed a roster. */
 @SuppressWarnings("NullAway.Init")
@@ -181,6 +184,21 @@ class RosterChangesTest {
       assertThat(nationalClients.getClient("region-0").reachesLeader(TIMEOUT)).isTrue();
       assertThat(siteClient.getSpend()).isEqualTo(SpendRecord.getDefaultInstance());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a roster has no proof of its publication",
+      withExceptions = MultipleFailuresError.class)
+  void replicaCannotDeliverAnUnpublishedRoster() throws Exception {
+    NodeConfig site = directory.loadNode(SITE_ID);
+    NodeConfig replica = directory.loadNode(REPLICA_ID);
+
+    try (var _ = startLeader(replica, signRoster(_ -> {}))) {
+      recoverRoster(site, replica);
+    }
+
+    assertSoftly(softly -> softly.assertThat(site.getRoster().getVersion()).isOne());
   }
 
   private ByteString recreateRegion(Member replica) throws IOException {

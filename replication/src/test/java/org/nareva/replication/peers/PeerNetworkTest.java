@@ -2,6 +2,8 @@ package org.nareva.replication.peers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufUtil;
 import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
@@ -26,10 +28,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.TestCluster;
 import org.nareva.replication.TestCredentials;
+import org.opentest4j.MultipleFailuresError;
 
 class PeerNetworkTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -204,6 +208,37 @@ class PeerNetworkTest {
     }
     for (CompletableFuture<Boolean> sender : senders) {
       assertThat(Futures.await(sender, TIMEOUT)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "before its handshake, a peer is known only by its address",
+      withExceptions = MultipleFailuresError.class)
+  void connectionsFromManyAddressesDoNotDisplaceAHandshake() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= 2 * PeerServer.MAX_PENDING_HANDSHAKES) {
+        // The first two connections are from a peer's address.
+        InetAddress source = InetAddress.ofLiteral("127.0.0." + Math.max(1, sockets.size()));
+        sockets.add(new Socket(serverAddress.getAddress(), serverAddress.getPort(), source, 0));
+      }
+      // The server accepts in order, so it has handled every earlier connection after this call.
+      assertThat(peer.call(ECHO, MESSAGE, TIMEOUT)).isEqualTo(MESSAGE);
+
+      sockets.getFirst().setSoTimeout(1000);
+      Throwable readFailure = catchThrowable(() -> sockets.getFirst().getInputStream().read());
+
+      assertSoftly(
+          softly ->
+              softly
+                  .assertThat(readFailure)
+                  .as("a read of the open connection")
+                  .isInstanceOf(SocketTimeoutException.class));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
