@@ -85,13 +85,14 @@ class SignatureAuditTest extends AuditFixture {
 
   @Test
   void doesNotReturnToTheKeysOfAnOlderRoster() throws Exception {
-    Files.write(
-        history.getFile("roster"),
-        RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2)
-            .toBytes()
-            .toByteArray());
+    Roster newerRoster = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    Files.write(history.getFile("roster"), newerRoster.toBytes().toByteArray());
     editSignedRecord("latest", signed -> signed.setRosterVersion(2));
     assertThat(runAudit().newVersionCount()).isEqualTo(2);
+
+    publishSupplied(_ -> {});
+    assertThat(runAudit().state().getSigningRoster().toByteArray())
+        .isEqualTo(newerRoster.toBytes().toByteArray());
 
     // A state file of format 2 has only the roster's version.
     var state = (ObjectNode) JsonMapper.shared().readTree(getStateFile());
