@@ -1,6 +1,8 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.IOException;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.health.LeaderStep;
@@ -35,6 +38,8 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.RoundResult;
+import org.opentest4j.MultipleFailuresError;
+import tools.jackson.databind.JsonNode;
 
 /** A hung or slow fsync needs a process of its own: see workloads/failing-leaders.json. */
 @SuppressWarnings("NullAway.Init")
@@ -202,6 +207,28 @@ class LeaderHealthTest {
       Files.delete(probeFile);
       waitUntil(node::checkReadiness);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "between rounds, status relies on the operator's own links",
+      withExceptions = MultipleFailuresError.class)
+  void keyHolderThatOnlyTheOperatorReachesIsNoSpare(@TempDir Path path) throws Exception {
+    federation = new InProcessFederation(path, List.of(8), 1, 1);
+    federation.isLinkCut =
+        (first, second) -> first.id().equals("national-0") && second.id().matches("keyholder-[56]");
+    federation.startNodes();
+    federation.awaitLeaderStatus(_ -> true);
+
+    JsonNode status =
+        waitUntil(
+            () -> runCommand("status", federation.directory.path(), "--json").parseJson(),
+            json -> json.required("failures").isEmpty());
+
+    boolean isSafe = status.requiredAt("/key_holders/0/safe_to_restart").asBoolean();
+    assertSoftly(
+        softly ->
+            softly.assertThat(isSafe).as("one of 5 usable holders is safe to restart").isFalse());
   }
 
   private void runRounds(int dimension, Fault... faults) throws Exception {

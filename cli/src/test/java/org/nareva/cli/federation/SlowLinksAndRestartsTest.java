@@ -1,20 +1,28 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import io.grpc.ManagedChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.transport.Channels;
+import org.opentest4j.MultipleFailuresError;
 
 /** Rounds under the default timeouts, with slow links and repeated restarts. */
 class SlowLinksAndRestartsTest {
@@ -69,6 +77,41 @@ class SlowLinksAndRestartsTest {
             Thread.sleep(500);
             return federation.awaitLeaderStatus(_ -> true).getView().getRound() == 2;
           });
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the round's age, which times the next opening, is only in memory",
+      withExceptions = MultipleFailuresError.class)
+  void restartOfTheWholeNationalGroupContinuesThePeriod() throws Exception {
+    var schedule = new Schedule(Duration.ofHours(1), TIMEOUT, TIMEOUT, null, null, 2, true);
+    try (var federation = provision(createPlan(schedule, InProcessFederation.DIMENSION, 8, 1))) {
+      federation.startNodes();
+      federation.resumeTraining();
+      federation.awaitRoundEnd(1);
+      long roundEndNanos = System.nanoTime();
+      federation.stopNode("national-0");
+      federation.startNode("national-0");
+      federation.getLatestVersion(); // Waits for the end of the recovery.
+      federation.stopNode("region-0-replica-0");
+
+      ManagedChannel channel =
+          Channels.open(
+              federation.directory.loadNode("region-0-replica-0"),
+              federation.roster.findMember("national-0").orElseThrow());
+      try {
+        RoundView view =
+            AggregatorGrpc.newBlockingV2Stub(channel)
+                .subscribe()
+                .read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        long minAgeMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - roundEndNanos);
+
+        assertThat(view.getRound()).isOne();
+        assertSoftly(softly -> softly.assertThat(view.getAgeMillis()).isGreaterThan(minAgeMillis));
+      } finally {
+        channel.shutdownNow();
+      }
     }
   }
 
