@@ -25,8 +25,11 @@ public final class PayloadMaintenance {
   private static final Duration STEP_INTERVAL = Duration.ofSeconds(2);
   private static final Duration FALLBACK_RETRY_DELAY = Duration.ofSeconds(5);
 
-  /** A pass over 2,000 full-size versions takes 9 hours. */
-  private static final long SCRUB_BYTES_PER_SECOND = 512 << 10;
+  /** 2,000 full-size versions need 4.5 MiB/s. */
+  private static final Duration SCRUB_PASS_DURATION = Duration.ofHours(1);
+
+  private static final long MIN_SCRUB_BYTES_PER_SECOND = 512 << 10;
+  private static final long MAX_SCRUB_BYTES_PER_SECOND = 16 << 20;
 
   /** Limits the rate of small files. */
   private static final long MIN_SCRUB_SIZE = 64 << 10;
@@ -167,11 +170,29 @@ public final class PayloadMaintenance {
     List<BlobId> ids = new ArrayList<>(backlog.refreshUsage().inUse());
     backlog.archive.iterateIds().forEachRemaining(ids::add);
     Collections.shuffle(ids); // Restarts must not leave the same files unchecked.
+    long bytesPerSecond = computeScrubRate(ids);
     for (BlobId id : ids) {
       verifyPayload(id, /* rehash= */ true);
-      Thread.sleep(Math.max(id.size(), MIN_SCRUB_SIZE) * 1000 / SCRUB_BYTES_PER_SECOND);
+      Thread.sleep(computeScrubDelay(id, bytesPerSecond));
     }
     Thread.sleep(SCRUB_PASS_INTERVAL);
+  }
+
+  /** Returns the bytes per second of a pass over {@code ids}. */
+  static long computeScrubRate(List<BlobId> ids) {
+    long totalSize = ids.stream().mapToLong(PayloadMaintenance::getScrubSize).sum();
+    return Math.clamp(
+        totalSize / SCRUB_PASS_DURATION.toSeconds(),
+        MIN_SCRUB_BYTES_PER_SECOND,
+        MAX_SCRUB_BYTES_PER_SECOND);
+  }
+
+  static Duration computeScrubDelay(BlobId id, long bytesPerSecond) {
+    return Duration.ofMillis(getScrubSize(id) * 1000 / bytesPerSecond);
+  }
+
+  private static long getScrubSize(BlobId id) {
+    return Math.max(id.size(), MIN_SCRUB_SIZE);
   }
 
   private void verifyPayload(BlobId id, boolean rehash) throws IOException {
