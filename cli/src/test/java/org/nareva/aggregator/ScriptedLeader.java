@@ -204,7 +204,7 @@ public final class ScriptedLeader {
         .toArray();
   }
 
-  private static LocalReplica getReplica(AggregatorNode node) throws ReflectiveOperationException {
+  public static LocalReplica getReplica(AggregatorNode node) throws ReflectiveOperationException {
     Field field = AggregatorNode.class.getDeclaredField("replica");
     field.setAccessible(true);
     return (LocalReplica) field.get(node);

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
@@ -28,6 +30,7 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Reason;
+import org.opentest4j.MultipleFailuresError;
 
 /** Seeded runs of the real search, against sites that drop out and fail at random. */
 @SuppressWarnings("NullAway.Init")
@@ -54,11 +57,7 @@ class FaultSearchTest {
     var roundCounts = new IntSummaryStatistics();
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var run = new Run(largeRoster, seed, faultRate, dropoutRate);
-      run.random
-          .ints(0, 1400)
-          .distinct()
-          .limit(faultyCount)
-          .forEach(index -> run.faultyIds.add(largeRoster.getSites().get(index).id()));
+      run.addRandomFaultySites(faultyCount);
 
       run.runUntilBarredOrPaused();
 
@@ -129,6 +128,51 @@ class FaultSearchTest {
     assertThat(run.refusedCount).isLessThan(5);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the 8-site rule lists the sites of a region of 8 only together",
+      withExceptions = MultipleFailuresError.class)
+  void barsNoHonestSiteInARegionOfEight() {
+    var run = new Run(smallRoster, 0, 1, 0);
+    run.faultyIds.add("region-0-site-3");
+
+    run.runUntilBarredOrPaused();
+
+    assertThat(run.state.getBarredSitesList()).containsAll(run.faultyIds);
+    assertSoftly(softly -> softly.assertThat(run.state.getBarredSitesList()).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under the floor, few rounds exclude all three faulty sites",
+      withExceptions = MultipleFailuresError.class)
+  void threeFaultySitesCostNoMoreThanThreeSeparateSearches() {
+    var run = new Run(largeRoster, 1, 1, 0);
+    run.addRandomFaultySites(3);
+
+    run.runUntilBarredOrPaused();
+
+    assertThat(run.state.getBarredSitesList()).containsExactlyInAnyOrderElementsOf(run.faultyIds);
+    assertSoftly(softly -> softly.assertThat(run.refusedCount).isLessThanOrEqualTo(3 * 15));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a transient fault is searched for as an intermittent one",
+      withExceptions = MultipleFailuresError.class)
+  void transientFaultExcludesNobodyOnceEverySiteIsCleared() {
+    var run = new Run(smallRoster, 0, 1, 0);
+    run.faultyIds.add("region-1-site-0");
+    run.runRound();
+    run.faultyIds.clear();
+    IntStream.range(0, 30).forEach(_ -> run.runRound());
+    assertThat(run.state.getFaultSearch().getUnclearedSitesList()).isEmpty();
+
+    Open.Builder open = run.createOpening();
+
+    assertSoftly(softly -> softly.assertThat(open.getSuspendedSitesMap()).isEmpty());
+  }
+
   private static Roster createRoster(
       Path directory, List<Integer> sizes, int minSites, int plannedRounds) {
     Settings settings =
@@ -161,6 +205,25 @@ class FaultSearchTest {
               .build();
     }
 
+    void addRandomFaultySites(int faultyCount) {
+      random
+          .ints(0, roster.getSites().size())
+          .distinct()
+          .limit(faultyCount)
+          .forEach(index -> faultyIds.add(roster.getSites().get(index).id()));
+    }
+
+    Open.Builder createOpening() {
+      Open.Builder open = Open.newBuilder();
+      FaultSearchPolicy.completeOpening(
+          open,
+          state,
+          roster,
+          state.getRound().getNumber() + 1,
+          roster.getSites().size() - offlineIds.size());
+      return open;
+    }
+
     void runUntilBarredOrPaused() {
       while (roundCount < 1000
           && state.getPauseCause().isEmpty()
@@ -171,9 +234,7 @@ class FaultSearchTest {
 
     void runRound() {
       Round.Builder round = Round.newBuilder().setNumber(state.getRound().getNumber() + 1);
-      Open.Builder open = Open.newBuilder();
-      FaultSearchPolicy.completeOpening(
-          open, state, roster, round.getNumber(), roster.getSites().size() - offlineIds.size());
+      Open.Builder open = createOpening();
       Offer.Builder offer = round.addChildrenBuilder().setAccepted(true).getOfferBuilder();
       for (String regionId : roster.getRegionIds()) {
         List<String> ids =

@@ -1,18 +1,21 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.FailureCount;
 import org.nareva.protocol.v1.RoundResult;
+import org.opentest4j.MultipleFailuresError;
 
 class TrainerFailuresTest {
   private static final int NEVER = Integer.MAX_VALUE;
@@ -70,6 +73,19 @@ class TrainerFailuresTest {
     state = OperatorTransitions.applyControl(state, resume);
     assertThat(state.getPauseCause()).isEmpty();
     assertThat(TrainerFailures.getEvidence(state)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the noise that hides one of 8 sites also hides the failure of all",
+      withExceptions = MultipleFailuresError.class)
+  void smallFederationPausesWithinHalfOfItsBudgetInMostRuns() {
+    var budget = new Budget(3, 1e-6, 100);
+
+    long pausedCount =
+        IntStream.range(0, 100).filter(_ -> findPauseRound(8, budget, 8, 1) <= 50).count();
+
+    assertSoftly(softly -> softly.assertThat(pausedCount).isGreaterThan(50));
   }
 
   private int findPauseRound(int siteCount, Budget budget, int failureCount, int firstRound) {

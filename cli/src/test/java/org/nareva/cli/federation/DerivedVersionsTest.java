@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import com.google.protobuf.ByteString;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
@@ -43,6 +45,7 @@ import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Channels;
+import org.opentest4j.MultipleFailuresError;
 
 /** Three national replicas derive a round's version, under a scripted leader and after crashes. */
 @SuppressWarnings("NullAway.Init")
@@ -99,6 +102,27 @@ class DerivedVersionsTest {
     for (String id : NATIONAL_IDS) {
       waitUntil(() -> getRefusalMessage(id, forged).contains("valid signatures of 1 national"));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a restore removes a committed record that no replica signs",
+      withExceptions = MultipleFailuresError.class)
+  void honestSuccessorDiscardsAnInvalidRecord() throws Exception {
+    var leaderId = new CompletableFuture<String>();
+    federation.aggregatorListener = createUnmaskingBlocker(leaderId);
+    federation.resumeTraining();
+    Version forged =
+        new ScriptedLeader(federation.getAggregator(awaitId(leaderId))).saveRound(Forgery.WEIGHTS);
+    assertNoReplicaSigns(forged, "differs from the one that this replica derived");
+    leaderResumed.complete(true);
+    federation.stopNode(leaderId.join());
+
+    List<String> honestIds =
+        NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId.join())).toList();
+    List<ByteString> records = findLeader(honestIds).getState().getVersionsList();
+
+    assertSoftly(softly -> softly.assertThat(records).doesNotContain(forged.toByteString()));
   }
 
   @Test
@@ -251,10 +275,14 @@ class DerivedVersionsTest {
   }
 
   private ScriptedLeader findLeader() throws Exception {
+    return findLeader(NATIONAL_IDS);
+  }
+
+  private ScriptedLeader findLeader(List<String> replicaIds) throws Exception {
     var leaderId = new CompletableFuture<String>();
     waitUntil(
         () ->
-            NATIONAL_IDS.stream()
+            replicaIds.stream()
                 .filter(id -> federation.getAggregator(id).getStatus().getLeader())
                 .anyMatch(leaderId::complete));
     return new ScriptedLeader(federation.getAggregator(leaderId.join()));
