@@ -196,6 +196,7 @@ final class LocalChecks {
       Trainer trainer = SiteNode.createTrainer(config);
       Diagnosis margin =
           diagnoseMargin(TrainerTrial.measureTrial(config, trainer, /* sharesCores= */ false));
+      SiteNode.requireStableRecords(config, trainer);
       if (trainer instanceof CsvTrainer csvTrainer) {
         csvTrainer.close();
         return List.of(diagnoseRecords(csvTrainer.getSummary()), margin);

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.nareva.model.CsvSummary;
 import org.nareva.model.InvalidRecordsException;
+import org.nareva.model.Trainer;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.PrivacyUnit;
@@ -99,12 +100,38 @@ final class RecordsMonitor implements Runnable {
       records = new RecordsPath(file);
       stamp = records.readStamp();
     }
-    if (Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file)) {
+    if (isSpecialFile(file)) {
       return Optional.empty();
     }
     LineStatistics lines = Files.isRegularFile(file) ? LineStatistics.read(file) : NO_LINES;
     return Optional.of(
         new RecordsMonitor(config, file, records, training, reloadPermit, stamp, lines));
+  }
+
+  /** Throws if a monitor would not accept the records on which {@code trainer} passed a trial. */
+  static void requireStableRecords(Path file, Trainer trainer) throws IOException {
+    if (isSpecialFile(file)) {
+      return;
+    }
+    if (OpenWriters.INSTANCE.hasWriter(file)) {
+      throw new IOException(
+          file + " is open for writing, so the site declines rounds until it is closed");
+    }
+    if (trainer instanceof CommandTrainer command
+        && !command
+            .getInitialRecordsStamp()
+            .equals(command.getRecords().map(RecordsPath::readStamp))) {
+      throw new IOException(describeChangeDuringTrial(file));
+    }
+  }
+
+  private static String describeChangeDuringTrial(Path file) {
+    return file
+        + " changed during the trial; if the trainer writes there, even a temporary file, the site declines every round";
+  }
+
+  private static boolean isSpecialFile(Path file) {
+    return Files.exists(file) && !Files.isRegularFile(file) && !Files.isDirectory(file);
   }
 
   RecordsState getState() {
@@ -147,7 +174,10 @@ final class RecordsMonitor implements Runnable {
   private boolean hasWriter() {
     boolean hasWriter = OpenWriters.INSTANCE.hasWriter(file);
     if (hasWriter && !hadWriter) {
-      LOGGER.warn("{} declines rounds at no cost until the writer of {} closes it", siteId, file);
+      LOGGER.warn(
+          "{} declines rounds at no cost until the writer of {} closes it; if the export is complete, run 'touch' on its files",
+          siteId,
+          file);
     }
     hadWriter = hasWriter;
     return hasWriter;
@@ -180,9 +210,14 @@ final class RecordsMonitor implements Runnable {
       state = RecordsState.CURRENT;
       policy.recordReload(/* needsRetry= */ false, nowNanos);
     } catch (IOException | RuntimeException failure) {
-      if (!Thread.currentThread().isInterrupted() && stamp.equals(records.readStamp())) {
+      if (Thread.currentThread().isInterrupted()) {
+        return;
+      }
+      if (stamp.equals(records.readStamp())) {
         rejectFile(failure);
         policy.recordReload(!(failure instanceof InvalidRecordsException), nowNanos);
+      } else if (!hasSnapshot()) {
+        LOGGER.warn("{}: {}", siteId, describeChangeDuringTrial(file));
       }
     }
   }

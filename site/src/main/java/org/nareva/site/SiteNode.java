@@ -140,6 +140,13 @@ public final class SiteNode implements AutoCloseable {
     };
   }
 
+  /** Throws if the site would decline the records on which {@code trainer} has passed a trial. */
+  public static void requireStableRecords(NodeConfig config, Trainer trainer) throws IOException {
+    if (config.getRecords() instanceof RecordsConfig.Csv(Path file)) {
+      RecordsMonitor.requireStableRecords(file, trainer);
+    }
+  }
+
   static Trainer createBuiltInTrainer(NodeConfig config, RecordSource records) {
     Settings settings = config.getRoster().getSettings();
     if (settings.optimizer() == Optimizer.NESTEROV) {

@@ -181,6 +181,20 @@ class RecordsMonitorTest {
     assertThat(countRecords()).isEqualTo(20);
   }
 
+  /** Expected to fail: inotify reports a change of the mtime alone as a write without a close. */
+  @Test
+  void modificationWithoutADescriptorHasNoWriter(@TempDir Path records) throws Exception {
+    String part = Files.createFile(records.resolve("part.csv")).toString();
+    OpenWriters.INSTANCE.watchPath(records);
+
+    assertThat(new ProcessBuilder("touch", "-c", "-m", part).start().waitFor()).isZero();
+    assertThatThrownBy(() -> assertThat(OpenWriters.INSTANCE.hasWriter(records)).isFalse())
+        .isInstanceOf(AssertionError.class);
+
+    assertThat(new ProcessBuilder("touch", part).start().waitFor()).isZero();
+    assertThat(OpenWriters.INSTANCE.hasWriter(records)).isFalse();
+  }
+
   @Test
   void findsAWriterThatPrecedesEveryWatch(@TempDir Path records) throws IOException {
     try (var _ = Files.newOutputStream(records.resolve("part.csv"))) {
