@@ -25,6 +25,7 @@ final class DeliveryFailures {
   private static final Set<Reason> SUMMARY_FAILURES =
       Set.of(
           Reason.DEADLINE_MISSED,
+          Reason.ROUND_CLOSED,
           Reason.HASH_MISMATCH,
           Reason.FINGERPRINT_MISMATCH,
           Reason.INVALID_SIGNATURE);
