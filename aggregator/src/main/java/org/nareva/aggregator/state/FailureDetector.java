@@ -114,9 +114,9 @@ public final class FailureDetector {
   /** Records any message, and returns whether that may change the classification. */
   public boolean recordActivity(String childId, long nowNanos) {
     ChildState child = getChild(childId);
-    if (lastMessageNanos - startNanos >= 0
-        && nowNanos - lastMessageNanos > OUTAGE_MARGIN.toNanos()) {
-      children.values().forEach(other -> endOutage(other, nowNanos));
+    long gapStartNanos = startNanos + Math.max(0, lastMessageNanos - startNanos);
+    if (nowNanos - gapStartNanos > OUTAGE_MARGIN.toNanos()) {
+      children.values().forEach(other -> endOutage(other, gapStartNanos, nowNanos));
     }
     boolean isNews =
         !child.wasHeard
@@ -140,8 +140,8 @@ public final class FailureDetector {
   }
 
   /** The children that the leader's own outage cut off have their whole timeout to reconnect. */
-  private void endOutage(ChildState child, long nowNanos) {
-    if (child.wasHeard && lastMessageNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
+  private static void endOutage(ChildState child, long outageStartNanos, long nowNanos) {
+    if (outageStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
       child.outageEndNanos = OptionalLong.of(nowNanos);
     }
   }

@@ -155,6 +155,31 @@ class FailureDetectorTest {
         .isEqualTo(NEVER);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderElectedDuringAnOutageStartsTheAbsenceTimeoutAtItsEnd(boolean inheritsSilences) {
+    List<String> ids = List.of("offline", "reconnected");
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
+    if (inheritsSilences) {
+      var predecessor = new FailureDetector(Tier.REGIONAL, schedule, 0);
+      ids.forEach(id -> predecessor.recordActivity(id, 0));
+      detector.inheritSilences(ids, predecessor.exportSilences(ids, 0));
+    }
+    Round round = Round.newBuilder().setNumber(2).build();
+
+    long seconds = -1;
+    Liveness liveness;
+    do {
+      long nowNanos = ++seconds * 1_000_000_000;
+      if (seconds >= 50) {
+        detector.recordActivity("reconnected", nowNanos);
+      }
+      liveness = detector.classifyChildren(ids, round, schedule, new PolicyClock(nowNanos));
+    } while (seconds < 50 || liveness.absentIds().isEmpty());
+
+    assertThat(seconds).isEqualTo(50 + FailureDetector.ABSENCE_TIMEOUT.toSeconds());
+  }
+
   @Test
   void firstRoundIsNotRefusedForAMinuteWhileNoSiteHasStarted() {
     region.apply(region.createOpen(1, 10));
