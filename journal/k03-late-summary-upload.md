@@ -9,5 +9,5 @@ That reason now counts. The cost: after four such rounds, the region may return 
 
 ## Still open
 
-If the next round opens before the refusal is committed, the round ends without a reason and clears the failures. That needs a period no longer
-than deadline and grace. Counting it was rejected: a delivered summary whose confirmation is overtaken ends in the same state.
+If the next round opens before the refusal is committed, the round ends without a reason and clears the failures. That needs a period of at most
+about deadline plus grace. Counting it was rejected: a delivered summary whose confirmation is overtaken ends in the same state.
