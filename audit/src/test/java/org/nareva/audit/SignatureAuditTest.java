@@ -3,21 +3,29 @@ package org.nareva.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.EnrolmentRequest;
+import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.RootKey;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterDraft;
@@ -26,6 +34,7 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.Version.Origin;
+import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -190,6 +199,44 @@ class SignatureAuditTest extends AuditFixture {
     publishRestored(0, List.of());
 
     assertViolation(2, Rule.RECORD, "does not list every later version as lost");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the state file keeps the first roster of each version",
+      withExceptions = MultipleFailuresError.class)
+  void publishedRosterReplacesAStoredDraft() throws Exception {
+    Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
+    // The other tests share federationDirectory, so the keys are renewed in a copy.
+    var copy = new FederationDirectory(directory.resolve("copy"));
+    try (var paths = Files.walk(federationDirectory.path())) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copy.path().resolve(federationDirectory.path().relativize(path)));
+      }
+    }
+    Path request =
+        NodeDirectory.open(copy.getNodeFile("national-0"))
+            .renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
+    Files.write(history.getFile("roster"), published.toBytes().toByteArray());
+    Files.write(copy.getRosterFile(), published.toBytes().toByteArray());
+    var identity = copy.loadNode("national-0").getIdentity();
+    for (String name : List.of("0", "1", "latest")) {
+      editSignedRecord(
+          name,
+          signed ->
+              signed
+                  .setRosterVersion(2)
+                  .clearSignatures()
+                  .addSignatures(VersionSignatures.sign(identity, signed.getRecord())));
+    }
+
+    UnavailableException failure = catchThrowableOfType(UnavailableException.class, this::runAudit);
+
+    Files.delete(getStateFile());
+    assertThat(runAudit().newVersionCount()).as("without the stored draft").isEqualTo(2);
+    assertSoftly(softly -> softly.assertThat(failure).isNull());
   }
 
   private void publishSupplied(Consumer<Version.Builder> edit) throws IOException {

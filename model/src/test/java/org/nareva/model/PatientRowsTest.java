@@ -1,6 +1,7 @@
 package org.nareva.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Step 1 of docs/design/patient-unit-proof.md. test_patients.py has the same tests for Python. */
@@ -139,6 +142,27 @@ class PatientRowsTest {
     assertThat(describeOtherPatients(encodeText(String.join(lineBreak, neighbor), seed % 5)))
         .hasSizeGreaterThanOrEqualTo(10)
         .isEqualTo(describeOtherPatients(encodeText(String.join(lineBreak, rows), seed % 5)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "such a row has the same bytes as one with shifted columns",
+      withExceptions = MultipleFailuresError.class)
+  void rowsThatEndWithASeparatorAreRead() throws IOException {
+    List<String> ids = readIds("mrn,code,label\n1,A,1,\n2,B,0,\n");
+
+    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1", "2"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an unbalanced quote could be the end of a quoted cell",
+      withExceptions = MultipleFailuresError.class)
+  void unquotedTabFileKeepsARowWithAQuote() throws IOException {
+    List<String> ids = readIds("mrn\tcode\tlabel\n1\t5'10\"\t1\n2\tB\t0\n");
+
+    assertThat(ids).contains("2");
+    assertSoftly(softly -> softly.assertThat(ids).contains("1"));
   }
 
   private static List<String> createCells(Random random, String id, int fragmentCount) {

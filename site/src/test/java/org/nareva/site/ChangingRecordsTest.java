@@ -1,16 +1,20 @@
 package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.opentest4j.MultipleFailuresError;
 
 /** A site whose own trainer reads the records in each round. */
 @Timeout(60)
@@ -47,6 +51,29 @@ class ChangingRecordsTest {
 
       site.region.awaitCheckIn(0);
       assertDeclines(site);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "every change in the directory counts as an export",
+      withExceptions = MultipleFailuresError.class)
+  void temporaryFileOfTheTrainerInItsRecordsDirectoryIsIgnored() throws Exception {
+    Path records = Files.createDirectory(directory.resolve("records"));
+    Files.writeString(records.resolve("records.db"), "1\n");
+    try (SiteFixture site = createSite(records)) {
+      site.trainer =
+          (model, _) -> {
+            Files.writeString(records.resolve("records.db-wal"), "");
+            return new float[model.length];
+          };
+      site.trainingDuration = Duration.ofSeconds(2);
+      site.startSite();
+
+      site.publishView(1, Phase.PHASE_COLLECTING);
+      SiteEvent outcome = site.awaitOutcome();
+
+      assertSoftly(softly -> softly.assertThat(outcome).isInstanceOf(SiteEvent.Delivered.class));
     }
   }
 

@@ -3,6 +3,7 @@ package org.nareva.site;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.ModelFile;
 import org.nareva.model.TimeBudget;
 import org.nareva.model.Trainer;
@@ -24,6 +26,7 @@ import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
+import org.opentest4j.MultipleFailuresError;
 
 /** Polls a real file with a simulated clock. */
 class RecordsMonitorTest {
@@ -181,18 +184,20 @@ class RecordsMonitorTest {
     assertThat(countRecords()).isEqualTo(20);
   }
 
-  /** Expected to fail: inotify reports a change of the mtime alone as a write without a close. */
   @Test
+  @ExpectedToFail(
+      value = "inotify reports a change of the mtime alone as a write without a close",
+      withExceptions = MultipleFailuresError.class)
   void modificationWithoutADescriptorHasNoWriter(@TempDir Path records) throws Exception {
     String part = Files.createFile(records.resolve("part.csv")).toString();
     OpenWriters.INSTANCE.watchPath(records);
 
     assertThat(new ProcessBuilder("touch", "-c", "-m", part).start().waitFor()).isZero();
-    assertThatThrownBy(() -> assertThat(OpenWriters.INSTANCE.hasWriter(records)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    boolean hasWriter = OpenWriters.INSTANCE.hasWriter(records);
 
     assertThat(new ProcessBuilder("touch", part).start().waitFor()).isZero();
     assertThat(OpenWriters.INSTANCE.hasWriter(records)).isFalse();
+    assertSoftly(softly -> softly.assertThat(hasWriter).isFalse());
   }
 
   @Test
@@ -264,6 +269,26 @@ class RecordsMonitorTest {
       // The sample has 32 blocks. A prefix of the file would give the opposite sign.
       assertThat(partial[0]).isNotEqualTo(complete[0]).isCloseTo(complete[0], withinPercentage(25));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the file is identical to a complete export of fewer rows",
+      withExceptions = MultipleFailuresError.class)
+  void exportThatIsKilledAtALineBreakIsNotUsed() throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+    String firstRows = HEADER + "1,A,12\n0,B,34\n".repeat(10);
+    Process export =
+        new ProcessBuilder("sh", "-c", "printf %s \"$0\"; kill -KILL $$", firstRows)
+            .redirectOutput(file.toFile())
+            .start();
+    assertThat(export.waitFor()).isNotZero();
+
+    pollAfter(Duration.ZERO);
+    pollAfter(ReloadPolicy.DEBOUNCE_DELAY);
+
+    assertSoftly(
+        softly -> softly.assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE));
   }
 
   private static CsvTrainer loadTrainer(String text) throws IOException {

@@ -273,12 +273,9 @@ class ReleaseTimingTest {
     site.startSite();
 
     site.publishView(1, Phase.PHASE_COLLECTING);
-    SiteEvent event;
-    do {
-      event = site.awaitEvent(SiteEvent.class);
-    } while (!(event instanceof SiteEvent.Delivered || event instanceof SiteEvent.Declined));
+    SiteEvent outcome = site.awaitOutcome();
 
-    assertSoftly(softly -> softly.assertThat(site.getEvents(SiteEvent.Declined.class)).isEmpty());
+    assertSoftly(softly -> softly.assertThat(outcome).isInstanceOf(SiteEvent.Delivered.class));
   }
 
   private Trainer createTrainer(TrainingOutcome outcome) {

@@ -82,6 +82,15 @@ final class SiteFixture implements AutoCloseable {
     awaitEvent(SiteEvent.Delivered.class);
   }
 
+  /** Skips to the next delivery or decline. */
+  SiteEvent awaitOutcome() throws InterruptedException {
+    SiteEvent event;
+    do {
+      event = unreadEvents.take();
+    } while (!(event instanceof SiteEvent.Delivered || event instanceof SiteEvent.Declined));
+    return event;
+  }
+
   /** Skips to the next event of this type. */
   <T extends SiteEvent> T awaitEvent(Class<T> type) throws InterruptedException {
     SiteEvent event;

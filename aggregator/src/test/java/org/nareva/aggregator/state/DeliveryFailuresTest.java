@@ -126,6 +126,34 @@ class DeliveryFailuresTest {
     assertSoftly(softly -> softly.assertThat(paidRounds).isEmpty());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the delay does not depend on the health of the site",
+      withExceptions = MultipleFailuresError.class)
+  void recoveredSiteCountsWithinTwoRounds() {
+    checkInSites(8);
+    runRounds(14, Fault.CRASH);
+    paidRounds.clear();
+
+    runRounds(2, Fault.NONE);
+
+    assertSoftly(softly -> softly.assertThat(paidRounds).isNotEmpty());
+  }
+
+  /** Each round is still sealed, without a confirmed delivery, when the next one opens. */
+  @Test
+  @ExpectedToFail(
+      value = "a sealed round that is superseded counts as delivered",
+      withExceptions = MultipleFailuresError.class)
+  void regionWhoseSummariesAreNeverConfirmedBacksOff() {
+    checkInSites(8);
+
+    runRounds(20, Fault.NONE);
+
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_SEALED);
+    assertSoftly(softly -> softly.assertThat(paidRounds).hasSizeLessThan(20));
+  }
+
   private void checkInSites(int siteCount) {
     for (int index = 0; index < 10; index++) {
       if (index < siteCount) {
