@@ -6,8 +6,8 @@
 
 **Cause.** `FailureDetector` measured its own outage from the last message that it had received. A leader that had received none saw no outage, so the first site to reconnect made all the others absent.
 
-**Fix.** The outage also counts from the start of the term, and covers the children that the leader has never heard. Restarting the timeouts at each election was rejected: frequent elections would then keep a dead site awaited.
+**Fix.** The outage also counts from the start of the term, and covers the children that the leader has never heard. Its end also restarts their short timeout: with only the 30 s restarted, the region sealed at the eighth site, 0.1 s before the last two paid releases arrived. Restarting the timeouts at each election was rejected: frequent elections would then keep a dead site awaited.
 
-**Cost.** A leader that hears nobody in its first 10 s awaits a needed child for 30 s from its first message, instead of from its election.
+**Cost.** A leader that hears nobody in its first 10 s awaits a needed child for 30 s from its first message, instead of from its election. After any outage, a dead child is awaited for its short timeout again.
 
-**Test.** `FailureDetectorTest.leaderElectedDuringAnOutageStartsTheAbsenceTimeoutAtItsEnd`.
+**Tests.** `FailureDetectorTest.leaderElectedDuringAnOutageStartsTheAbsenceTimeoutAtItsEnd` and `childIsSilentOnlyOneTimeoutAfterTheLeadersOwnOutage`.

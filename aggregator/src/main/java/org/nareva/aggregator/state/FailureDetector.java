@@ -143,6 +143,7 @@ public final class FailureDetector {
   private static void endOutage(ChildState child, long outageStartNanos, long nowNanos) {
     if (outageStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
       child.outageEndNanos = OptionalLong.of(nowNanos);
+      child.restartSilence(nowNanos + Math.max(0, child.silentSinceNanos - nowNanos));
     }
   }
 

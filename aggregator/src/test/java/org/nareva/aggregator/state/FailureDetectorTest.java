@@ -181,6 +181,27 @@ class FailureDetectorTest {
   }
 
   @Test
+  void childIsSilentOnlyOneTimeoutAfterTheLeadersOwnOutage() {
+    List<String> ids = List.of("offline", "reconnected");
+    var detector = new FailureDetector(Tier.REGIONAL, schedule, 0);
+    ids.forEach(id -> detector.recordActivity(id, 0));
+    Round round = Round.newBuilder().setNumber(2).build();
+
+    long millis = 0;
+    Liveness liveness;
+    do {
+      millis += 250;
+      long nowNanos = millis * 1_000_000;
+      if (millis >= 50_000) {
+        detector.recordActivity("reconnected", nowNanos);
+      }
+      liveness = detector.classifyChildren(ids, round, schedule, new PolicyClock(nowNanos));
+    } while (millis < 50_000 || liveness.silentIds().isEmpty());
+
+    assertThat(millis).isEqualTo(50_000 + 3250);
+  }
+
+  @Test
   void firstRoundIsNotRefusedForAMinuteWhileNoSiteHasStarted() {
     region.apply(region.createOpen(1, 10));
 
