@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.aggregator.v1.Silences;
@@ -21,6 +23,7 @@ import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Spec;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * The detector and the regional policy, evaluated only at events and deadlines. Every site but site
@@ -273,6 +276,19 @@ class FailureDetectorTest {
     } while (seconds < 0 || !liveness.silentIds().contains("offline"));
 
     assertThat(seconds).isEqualTo(expectedSeconds);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only earlier delays extend the timeout",
+      withExceptions = MultipleFailuresError.class)
+  void liveSiteIsAwaitedThroughItsFirstLongDelay() {
+    deliverAllButSiteZero(10, 14);
+
+    int sealMillis =
+        findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 6000);
+
+    assertSoftly(softly -> softly.assertThat(sealMillis).isEqualTo(NEVER));
   }
 
   private void deliverAllButSiteZero(int siteCount, int floor) {
