@@ -38,3 +38,14 @@ Under the patient unit, a tab-separated line whose first quote ends a cell, as i
 
 `PatientRowsTest` and `test_patients.py` share the ids and files of `patient-cases.json`. Each also inserts one patient's random cells into a file, for 120 seeds
 over 4 separators, 5 encodings and both kinds of header, and requires the other patients to be unchanged.
+
+## Heights in a tab-separated file
+
+A model tester found that this cost skipped every row with a height such as `5'10"`. In both languages, a quote after feet and inches now ends no quoted cell. The rule reads one line, so the proof is unchanged.
+`unquotedTabFileKeepsARowWithAQuote` and the shared case "feet and inches with tabs" show it.
+
+| Rejected option | Reason |
+| --- | --- |
+| Accept a quote after any digit, as in `wound 2"` | A quoted note that ends with a pasted table has the same last line, and its date would become a patient |
+| Skip the line only after an unclosed quote | One patient's quote would remove another's row |
+| For commas without quoting, read the lines between two stray quotes as rows if all are valid | Python's `csv` and pandas quote cells but not the header. They write the same bytes for one patient whose note holds those lines, so that patient would become many. |

@@ -13,3 +13,17 @@ A warning beside the score was rejected, since the score would still be wrong. S
 The cost: a file whose rows end with a separator that its header lacks is now rejected, with a message that names the remedy. So is a quoted note whose lines have as many separators as rows, until the header is quoted.
 
 `CsvRecordsTest.eachPatientHasItsOwnCellsOrAnError` shows all three.
+
+## Trailing separators are read again
+
+A model tester showed that cost to be lost budget: after the upgrade, a patient-unit site had no valid row, and paid for its remaining rounds.
+`TrailingSeparators` now accepts one excess empty field if the shifted reading is invalid: the label or a number is valid, and the next field is not.
+Under the patient unit each row decides alone, by its label. A vote of the rows was rejected there, since one patient could remove all others. Other readers use the whole file, at the cost of one more pass over such a file.
+
+Python's `read_patients` knows no label, so no row gives it evidence, and a row name as the id would split a patient. It omitted these rows in 0.3.0 too. The caller can now declare `trailing_delimiter=True`.
+
+What has no fix: under `mrn,code,label,flag`, the row `1,7,1,0,` is valid in both readings, and stays invalid. Conversely, a shifted row whose true label is invalid is
+misread under the patient unit if the preceding cell is a valid label, since it has the bytes of a correct row. So is a row with an empty last cell and an unquoted separator in a used cell after the label.
+
+Tests: `rowsThatEndWithASeparatorAreRead`, `excessEmptyFieldIsIgnoredOnlyIfTheLabelExcludesAShift` and `cellsOfOnePatientChangeNoOtherPatientWithTrailingSeparators` in `PatientRowsTest`.
+The shared case "excess empty field" had required a row with a trailing separator to be invalid. It now has a row that is valid in both readings.

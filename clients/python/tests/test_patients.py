@@ -79,6 +79,16 @@ def test_cells_of_one_patient_change_no_other_patient(tmp_path: Path, seed: int)
     assert [patient for patient in patients if patient[0]["mrn"] != "x7"] == expected
 
 
+def test_reads_rows_with_a_declared_trailing_delimiter(tmp_path: Path) -> None:
+    path = tmp_path / "records.csv"
+    path.write_text('mrn,note\n1,a,\n2,b\n3,c,d\n4,"e\n9,f,\n10,g",\n5,,\n')
+    assert nareva.read_patients(path, "mrn", trailing_delimiter=True) == [
+        [{"mrn": "1", "note": "a"}],
+        [{"mrn": "2", "note": "b"}],
+        [{"mrn": "5", "note": ""}],
+    ]
+
+
 def test_logs_a_skipped_row_without_its_cells(
     tmp_path: Path, capsys: pytest.CaptureFixture[str]
 ) -> None:

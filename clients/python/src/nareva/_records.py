@@ -18,6 +18,10 @@ _MAX_HEADER_ROW = 100
 _MAX_ROW_LENGTH = 2**20
 _MAX_CELL_LENGTH = 2**17
 _LINE_BREAK = re.compile(r"\r\n?|\n")
+# A quote after this text is an inch mark, as in 5'10".
+_FEET_AND_INCHES = re.compile(
+    r"[0-9] ?(?:['\u2019]|ft)[ -]?[0-9]{1,2}(?:[.,][0-9]{1,2}| [0-9]/[0-9])? ?\Z"
+)
 _TOTALS_WORDS = r"(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal"
 _TOTALS_CAPTION = re.compile(rf"(?!sum$)(?:{_TOTALS_WORDS})(?: ?[:(.].*)?", re.IGNORECASE)
 _SUMMARY_CAPTION = re.compile(
@@ -64,6 +68,11 @@ class _Scanner:
                 return self._closing_quote.match(self.text, offset)
             offset += 2
         return None
+
+    def can_close_quoted_cell(self, offset: int) -> bool:
+        """Return whether the line at offset may end a cell that an earlier line had opened."""
+        closing = self.find_closing_quote(offset, self.find_next_line(offset))
+        return bool(closing and not _FEET_AND_INCHES.search(self.text, offset, closing.start()))
 
     def read_row(self, offset: int, multiline_cell_count: int) -> _Row | None:
         """Return None for a syntax error, or a line break after multiline_cell_count cells."""
@@ -122,9 +131,10 @@ class _Scanner:
 class _Table:
     """The rows below a header, which alone determines the dialect."""
 
-    def __init__(self, scanner: _Scanner, header: _Row) -> None:
+    def __init__(self, scanner: _Scanner, header: _Row, *, trailing_separator: bool) -> None:
         self.header = header
         self._scanner = scanner
+        self._trailing_separator = trailing_separator
         self._cell_counts = range(header.count_used_cells(), len(header.cells) + 1)
         self._has_independent_lines = not header.has_quoted_cell and scanner.separator not in ",;"
 
@@ -145,12 +155,12 @@ class _Table:
         scanner = self._scanner
         if not self._has_independent_lines:
             row = scanner.read_row(offset, 2 * len(self.header.cells))
-        elif scanner.find_closing_quote(offset, scanner.find_next_line(offset)):
+        elif scanner.can_close_quoted_cell(offset):
             row = None  # The last line of a quoted cell would have a part of that cell as its id.
         else:
             row = scanner.read_row(offset, 0)
         if row and self._resembles_separate_rows(offset, row.end):
-            if len(row.cells) in self._cell_counts:
+            if len(row.cells) in self._cell_counts or self._has_trailing_separator(row):
                 return "it may be one row, or several rows between stray quotes", row.end
             row = None
         if not row:
@@ -159,10 +169,15 @@ class _Table:
             return f"it has more than {_MAX_ROW_LENGTH} characters", row.end
         if max(map(len, row.cells)) > _MAX_CELL_LENGTH:
             return f"a cell has more than {_MAX_CELL_LENGTH} characters", row.end
+        if self._trailing_separator and self._has_trailing_separator(row):
+            return row.cells[:-1], row.end
         if len(row.cells) not in self._cell_counts and row.count_used_cells():
             expected = len(self.header.cells)
             return f"it has {len(row.cells)} fields and the header has {expected}", row.end
         return row.cells, row.end
+
+    def _has_trailing_separator(self, row: _Row) -> bool:
+        return len(row.cells) == len(self.header.cells) + 1 and not row.cells[-1].strip()
 
     def _resembles_separate_rows(self, offset: int, end: int) -> bool:
         text = self._scanner.text[offset:end]
@@ -180,13 +195,22 @@ class _Table:
 
 
 def read_patient_rows(
-    path: Path, id_column: str, separator: str | None, errors: list[str]
+    path: Path,
+    id_column: str,
+    separator: str | None,
+    errors: list[str],
+    *,
+    trailing_separator: bool,
 ) -> Iterator[tuple[str, dict[str, str]]]:
     """Yield each valid row with its normalized id, and append to errors for each other row."""
     text = _read_text(path)
     id_name = normalize_column_name(id_column)
     scanners = [_Scanner(text, character) for character in separator or _SEPARATORS]
-    tables = [_Table(scanner, row) for scanner in scanners for row in scanner.find_headers(id_name)]
+    tables = [
+        _Table(scanner, row, trailing_separator=trailing_separator)
+        for scanner in scanners
+        for row in scanner.find_headers(id_name)
+    ]
     if not tables:
         raise ValueError(
             f"{path}, split at {separator or _SEPARATORS!r}, has no column {id_column!r}"

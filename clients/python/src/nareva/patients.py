@@ -65,17 +65,26 @@ def run_patient_trainer(
 
 
 def read_patients(
-    path: str | os.PathLike[str], id_column: str, *, delimiter: str | None = None
+    path: str | os.PathLike[str],
+    id_column: str,
+    *,
+    delimiter: str | None = None,
+    trailing_delimiter: bool = False,
 ) -> list[list[dict[str, str]]]:
     """Return each patient's rows from a CSV file, which is read as the built-in trainer reads it.
 
     The header is the first row that names id_column. It determines the quoting, and the delimiter
     if that is None. A row of totals, a malformed row, and a row whose id is missing or rounded as
     in 1.23E+11 are omitted, and logged to standard error.
+
+    trailing_delimiter declares that rows end with a delimiter that the header lacks. Otherwise such
+    a row is malformed, because a row name and an empty last cell give the same text.
     """
     rows_by_id: dict[str, list[dict[str, str]]] = {}
     errors: list[str] = []
-    for patient_id, row in read_patient_rows(Path(path), id_column, delimiter, errors):
+    for patient_id, row in read_patient_rows(
+        Path(path), id_column, delimiter, errors, trailing_separator=trailing_delimiter
+    ):
         rows_by_id.setdefault(patient_id, []).append(row)
     if errors:
         # A warning could be configured to raise, and no row may make the trainer fail.

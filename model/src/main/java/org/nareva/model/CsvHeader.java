@@ -87,7 +87,12 @@ record CsvHeader(Row row, char separator, Position end) {
     return fieldCount < row.countUsedFields();
   }
 
-  /** An excess field is an error even if it is empty, since the cells before it may be shifted. */
+  /** Returns whether {@code dataRow} has one excess field, which is empty. It may be shifted. */
+  boolean hasTrailingSeparator(Row dataRow) {
+    return dataRow.fieldCount() == row.fieldCount() + 1
+        && (dataRow.isTooLong() || dataRow.fields().getLast().isBlank());
+  }
+
   boolean matchesFieldCount(long fieldCount) {
     return !isIncomplete(fieldCount) && fieldCount <= row.fields().size();
   }

@@ -134,12 +134,17 @@ final class CsvScanner implements Closeable {
     return end == start ? 0 : fieldCount;
   }
 
-  /** Returns whether the next line would close a quoted field that an earlier line had opened. */
-  boolean canCloseQuotedField() throws IOException {
+  /** Returns the next line's text before a quote that would close an earlier line's field. */
+  Optional<String> peekQuotedFieldEnd() throws IOException {
     Position start = getPosition();
-    boolean isClosed = skipQuotedText(/* allowsLineBreaks= */ false) >= 0;
+    long end = skipQuotedText(/* allowsLineBreaks= */ false);
+    Optional<String> fieldEnd =
+        end < 0
+            ? Optional.empty()
+            : Optional.of(
+                text.decodeText(start.offset(), Math.min(end, start.offset() + MAX_ROW_SIZE)));
     setPosition(start);
-    return isClosed;
+    return fieldEnd;
   }
 
   @Override

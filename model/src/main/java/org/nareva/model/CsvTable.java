@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nareva.model.CsvScanner.Row;
 import org.nareva.model.SkippedRow.Kind;
 
@@ -25,6 +27,10 @@ final class CsvTable {
     void visitRow(long line, String[] cells) throws IOException;
   }
 
+  private interface RowConsumer {
+    void acceptRow(Row row) throws IOException;
+  }
+
   /** Selects whether there is a label, and how the file is divided into rows. */
   enum Mode {
     UNLABELLED,
@@ -39,6 +45,9 @@ final class CsvTable {
   private final List<String> columns;
   private final int[] fieldIndices;
   private final AnnotationDetector annotations;
+  private final TrailingSeparators trailingSeparators;
+  private final int idField;
+  private TrailingSeparators.@Nullable FileEvidence fileEvidence;
 
   private CsvTable(
       Path file, CsvHeader header, RecordSchema schema, List<String> columns, Mode mode)
@@ -65,6 +74,17 @@ final class CsvTable {
             textFields,
             findFields(schema.numeric()),
             names.indexOf(CellText.normalizeColumnName(schema.label())));
+    trailingSeparators =
+        new TrailingSeparators(
+            header,
+            new LabelParser(schema),
+            mode == Mode.UNLABELLED ? -1 : fieldIndices[columns.indexOf(schema.label())],
+            findFields(schema.numeric()),
+            findFields(columns));
+    idField =
+        mode == Mode.BY_PATIENT
+            ? fieldIndices[columns.indexOf(Objects.requireNonNull(schema.patientId()))]
+            : -1;
   }
 
   static CsvTable open(Path file, RecordSchema schema, Mode mode, List<String> extraColumns)
@@ -91,12 +111,16 @@ final class CsvTable {
    * ones and repetitions of the header. After a syntax error, parsing resumes at the next line.
    */
   void visitRows(RowVisitor visitor, Consumer<SkippedRow> skippedRows) throws IOException {
+    readRows(row -> visitRow(row, visitor, skippedRows), skippedRows);
+  }
+
+  private void readRows(RowConsumer rows, Consumer<SkippedRow> skippedRows) throws IOException {
     try (var scanner = new CsvScanner(file, header.separator())) {
       var reader = new CsvRowReader(scanner, header, mode == Mode.BY_PATIENT, skippedRows);
       while (scanner.hasNextLine()) {
         Row row = reader.readRow().orElse(null);
         if (row != null && !row.isBlank() && !row.fields().equals(header.row().fields())) {
-          visitRow(row, visitor, skippedRows);
+          rows.acceptRow(row);
         }
       }
     }
@@ -114,7 +138,35 @@ final class CsvTable {
     visitor.visitRow(row.line(), cells);
   }
 
-  private Optional<SkippedRow> checkRow(Row row) {
+  /** Returns whether the fields of {@code row} correspond to those of the header. */
+  private boolean isAligned(Row row) throws IOException {
+    if (!header.hasTrailingSeparator(row)) {
+      return header.matchesFieldCount(row.fieldCount());
+    }
+    if (mode == Mode.BY_PATIENT) {
+      return trailingSeparators.isAligned(row, idField);
+    }
+    if (fileEvidence == null) {
+      fileEvidence = collectEvidence();
+    }
+    return fileEvidence.isAligned();
+  }
+
+  private TrailingSeparators.FileEvidence collectEvidence() throws IOException {
+    var evidence = trailingSeparators.new FileEvidence();
+    readRows(
+        row -> {
+          if (!row.isTooLong()
+              && !header.isIncomplete(row.fieldCount())
+              && annotations.checkRow(row.line(), row.fields()).isEmpty()) {
+            evidence.addRow(row);
+          }
+        },
+        _ -> {});
+    return evidence;
+  }
+
+  private Optional<SkippedRow> checkRow(Row row) throws IOException {
     long line = row.line();
     if (row.isTooLong()) {
       String detail =
@@ -126,7 +178,7 @@ final class CsvTable {
     if (annotation.isPresent()) {
       return annotation;
     }
-    if (!header.matchesFieldCount(row.fieldCount())) {
+    if (!isAligned(row)) {
       String detail =
           "%s has %d fields and the header has %d"
               .formatted(describeRow(row), row.fieldCount(), header.row().fields().size());

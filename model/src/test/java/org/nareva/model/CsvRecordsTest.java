@@ -289,6 +289,8 @@ class CsvRecordsTest {
           id,x,note/1,1,"a/b"/2,2,c                       : 2=1 4=2
           "id",note,x/1,"a,2/3,b",1/2,c,2                 : 2=1 4=2
           id,x,readmitted/1,1,/9,2,2,                     : 2=1 3=
+          id,x,ward/1,1,a,/2,2,b,/9,3,3,c,                : 2=1 3=2 4=
+          id,x,ward/1,1,a/2,9,b,                          : 2=1 3=
           a,id,x/Total hip replacement,1,1/Gastrectomy total,2,2/ALL induction,3,3 : 2=1 3=2 4=3
           a,id,x/b,1,1/Max,2,2/North total,,3/Total,,3/Mean,,2 : 2=1 3= 4=
           """)
@@ -311,6 +313,26 @@ class CsvRecordsTest {
             });
 
     assertThat(String.join(" ", valuesByLine)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id,x,readmitted\n1,7,1,\n2,8,0,", "x,name,id,note\n1,Lee, Ann,7,"})
+  void fileWhoseRowsMayAllBeShiftedGetsNoScore(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), text);
+    RecordSchema schema = RecordSchema.create("readmitted", null, null, null, List.of("x"), null);
+    CsvRecords records = CsvRecords.createUnlabelled(file, schema, DIMENSION);
+
+    assertThatThrownBy(() -> records.readRows(List.of("id"), _ -> {}, (_, _) -> {}))
+        .hasMessageContaining("row names");
+  }
+
+  @Test
+  void labelledRowsThatEndWithASeparatorGiveTheSameRecords() throws IOException {
+    List<String> expected = describeRecords(writeFile(CLEAN));
+
+    String text = CLEAN.replace("\n", ",\n").replaceFirst(",\n", "\n");
+
+    assertThat(describeRecords(writeFile(text))).isEqualTo(expected);
   }
 
   @Test

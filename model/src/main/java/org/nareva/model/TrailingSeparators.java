@@ -1,0 +1,103 @@
+package org.nareva.model;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.nareva.model.CsvScanner.Row;
+
+/**
+ * Distinguishes a row that ends with a separator from one with shifted cells and an empty last
+ * cell. Both have one empty field more than the header, so the evidence is a label or a number that
+ * is valid only without the shift.
+ */
+final class TrailingSeparators {
+  private final CsvHeader header;
+  private final LabelParser labelParser;
+  private final int labelField;
+  private final Set<Integer> numericFields;
+
+  /** Evidence must be at this field or later, since free text before it could hold a separator. */
+  private final int minEvidenceField;
+
+  /** {@code labelField} is -1 if rows need no valid label. */
+  TrailingSeparators(
+      CsvHeader header,
+      LabelParser labelParser,
+      int labelField,
+      Set<Integer> numericFields,
+      Set<Integer> usedFields) {
+    this.header = header;
+    this.labelParser = labelParser;
+    this.labelField = labelField;
+    this.numericFields = numericFields;
+    minEvidenceField =
+        usedFields.stream().filter(field -> !usedFields.contains(field - 1)).reduce(0, Math::max);
+  }
+
+  /**
+   * Decides from {@code row} and the header only, for the patient unit. The label shows no shift
+   * that starts after it, so no cell there may precede the id.
+   */
+  boolean isAligned(Row row, int idField) {
+    return idField <= labelField + 1 && hasAlignedLabel(row.fields());
+  }
+
+  /** Decides from all rows of a file, which the patient unit must not do. Not thread-safe. */
+  final class FileEvidence {
+    private boolean hasUnterminatedRow;
+    private long rowCount;
+    private long alignedRowCount;
+
+    /** Takes a row that is neither incomplete nor an annotation. */
+    void addRow(Row row) {
+      List<String> fields = row.fields();
+      hasUnterminatedRow |= header.matchesFieldCount(fields.size()) || !fields.getLast().isBlank();
+      if (!header.hasTrailingSeparator(row)) {
+        return;
+      }
+      rowCount++;
+      alignedRowCount += hasAlignedLabel(fields) || hasAlignedNumber(fields) ? 1 : 0;
+    }
+
+    boolean isAligned() {
+      return !hasUnterminatedRow && 2 * alignedRowCount > rowCount;
+    }
+  }
+
+  private boolean hasAlignedLabel(List<String> fields) {
+    return labelField >= minEvidenceField
+        && isLabel(fields.get(labelField))
+        && !isLabel(fields.get(labelField + 1));
+  }
+
+  private boolean hasAlignedNumber(List<String> fields) {
+    return numericFields.stream()
+        .filter(field -> field >= minEvidenceField)
+        .anyMatch(field -> isNumber(fields.get(field)) && !isNumber(fields.get(field + 1)));
+  }
+
+  private boolean isLabel(String cell) {
+    try {
+      labelParser.parseLabel(cell);
+      return true;
+    } catch (InvalidCellException _) {
+      return false;
+    }
+  }
+
+  /** A missing value counts as a number. */
+  private static boolean isNumber(String cell) {
+    try {
+      NumberParser.parseCell(
+          NumberParser.rewritePowerOfTen(cell),
+          text -> Optional.of(NumberNotation.fromDecimalSeparator(text)));
+      return true;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    } catch (InvalidCellException _) {
+      return false;
+    }
+  }
+}
