@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | With one follower's Raft links cut, all replicas were safe. Restarting the other follower stalled the group. | Readiness was set once, at start-up. | A replica that has heard no leader for 5 s, or whose work fails, is not ready. For a status call, each replica also calls its peers' Raft ports. Every unready replica and failed link is a problem. |
 | Restarting a safe key holder lost a paid round. | A key issued after the spec counted as a spare. | Only keys whose hash is in the spec count. Without a national leader the spec is unknown, and no holder is safe. |
+| Between rounds, a needed key holder was safe. | Holders that only the operator reached counted as spares. | For a status call, the national leader calls each holder. One that does not answer is `isolated`, a problem, and no spare. |
 | Holders on an older roster were `idle`, and a revoked site was `offline`. | Neither fact was read. | Both have a state and a problem. Such a holder is no spare. |
 | The end of training was three times too far away. | One backoff was applied to every remaining round. | It delays only the next opening. |
 | Sites that caused paid refusals had no last refusal. | A refused round listed only declines. | It also lists the counted sites that had not delivered. Older log entries count no site, so they replay unchanged. |
@@ -15,9 +16,9 @@
 
 **Rejected.** Comparing applied indexes: an idle group's are equal, and a busy one's never are. The leader's view of its followers misses a cut between two followers.
 
-**Cost.** One empty call to each peer for a status call, which a silent peer delays by 1 s.
+**Cost.** One empty call to each peer and key holder for a status call, which a silent one delays by 1 s.
 
-**What remains.** The answer describes one moment. Between rounds, a key holder that the operator reaches counts as a spare even if the national leader cannot reach it. The next round is then refused before any site pays.
+**What remains.** The answer describes one moment.
 
-**Tests.** `LeaderHealthTest.followerWithoutRaftLinksIsNotReadyAndItsPeersAreUnsafe`, `FederationStatusTest`, `ProblemsTest`, `RoundHistoryTest`,
+**Tests.** `LeaderHealthTest.followerWithoutRaftLinksIsNotReadyAndItsPeersAreUnsafe` and `keyHolderThatOnlyTheOperatorReachesIsNoSpare`, `FederationStatusTest`, `ProblemsTest`, `RoundHistoryTest`,
 `DeliveryFailuresTest.refusedRoundNamesTheSiteThatDidNotDeliver`, `RosterProceduresTest.statusNamesARevokedSite` and `DashboardTest`.

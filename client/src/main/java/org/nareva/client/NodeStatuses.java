@@ -70,4 +70,11 @@ public record NodeStatuses(
     long rosterVersion = getNewest(Roster.NATIONAL_GROUP).getRosterVersion();
     return Maps.filterValues(holders, holder -> holder.getRosterVersion() >= rosterVersion);
   }
+
+  /** Returns the current key holders that also answer the national leader, by id. */
+  public Map<String, KeyHolderStatus> getUsableHolders() {
+    List<String> unreachableIds =
+        getNewest(Roster.NATIONAL_GROUP).getDetails().getUnreachableHoldersList();
+    return Maps.filterKeys(getCurrentHolders(), id -> !unreachableIds.contains(id));
+  }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Tier;
@@ -35,7 +36,8 @@ final class DetailsReport {
 
   private DetailsReport() {}
 
-  static StatusDetails createDetails(LocalReplica replica, ChildMonitor children) {
+  static StatusDetails createDetails(LocalReplica replica, TierRole role, ChildMonitor children) {
+    var unreachableHolders = role.findUnreachableHolders(PEER_TIMEOUT);
     List<String> unreachableIds =
         replica.group.getHealthProbes().findUnreachablePeers(PEER_TIMEOUT);
     StatusDetails.Builder details =
@@ -45,6 +47,7 @@ final class DetailsReport {
     return details
         .setSoftwareVersion(SoftwareVersion.CURRENT)
         .addAllUnreachablePeers(unreachableIds)
+        .addAllUnreachableHolders(unreachableHolders.join())
         .build();
   }
 

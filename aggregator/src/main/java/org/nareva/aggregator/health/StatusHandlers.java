@@ -63,7 +63,7 @@ public final class StatusHandlers {
       children.recordProbe();
     }
     if (isMonitor && request.getIncludeDetails()) {
-      StatusDetails details = DetailsReport.createDetails(replica, children);
+      StatusDetails details = DetailsReport.createDetails(replica, role, children);
       ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
       if (caller.role() == Role.NATIONAL) {
         DetailsReport.trimRefusals(status, replica.tier);

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
@@ -258,6 +259,13 @@ public final class NationalRole implements TierRole {
   @Override
   public boolean reachesUpstream(Duration timeout) throws InterruptedException {
     return keyHolders.reachesThreshold(timeout);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> findUnreachableHolders(Duration timeout) {
+    return replica.group.isLeader()
+        ? keyHolders.findUnreachableIds(timeout)
+        : CompletableFuture.completedFuture(List.of());
   }
 
   @Override

@@ -88,6 +88,11 @@ public interface TierRole extends AutoCloseable {
     return true;
   }
 
+  /** Starts finding the key holders that this replica needs, and that exceed {@code timeout}. */
+  default CompletableFuture<List<String>> findUnreachableHolders(Duration timeout) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
   default boolean reachesEveryRegion(Duration timeout) throws InterruptedException {
     return true;
   }

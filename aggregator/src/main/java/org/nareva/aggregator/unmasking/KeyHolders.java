@@ -1,6 +1,7 @@
 package org.nareva.aggregator.unmasking;
 
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -135,6 +137,25 @@ public final class KeyHolders implements AutoCloseable {
   /** Returns whether 5 holders answer within {@code timeout}. */
   public boolean reachesThreshold(Duration timeout) throws InterruptedException {
     return fetchStatuses(timeout, Duration.ZERO).size() >= Roster.KEY_THRESHOLD;
+  }
+
+  /** Starts a call to each holder. The result lists those that fail or exceed {@code timeout}. */
+  public CompletableFuture<List<String>> findUnreachableIds(Duration timeout) {
+    Map<String, CompletableFuture<KeyHolderStatus>> calls = new TreeMap<>();
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    for (Member holder : config.getRoster().getKeyHolders()) {
+      calls.put(
+          holder.id(),
+          CompletableFuture.supplyAsync(
+              () -> call(holder, timeout, stub -> stub.getStatus(request)),
+              Thread::startVirtualThread));
+    }
+    return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) ->
+                List.copyOf(
+                    Maps.filterValues(calls, CompletableFuture::isCompletedExceptionally)
+                        .keySet()));
   }
 
   /** Returns the last round that each holder knows to have opened. A key precedes its opening. */

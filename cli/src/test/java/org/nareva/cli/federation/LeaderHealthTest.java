@@ -1,7 +1,6 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.health.LeaderStep;
@@ -38,7 +36,6 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.RoundResult;
-import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.JsonNode;
 
 /** A hung or slow fsync needs a process of its own: see workloads/failing-leaders.json. */
@@ -210,9 +207,6 @@ class LeaderHealthTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "between rounds, status relies on the operator's own links",
-      withExceptions = MultipleFailuresError.class)
   void keyHolderThatOnlyTheOperatorReachesIsNoSpare(@TempDir Path path) throws Exception {
     federation = new InProcessFederation(path, List.of(8), 1, 1);
     federation.isLinkCut =
@@ -226,9 +220,10 @@ class LeaderHealthTest {
             json -> json.required("failures").isEmpty());
 
     boolean isSafe = status.requiredAt("/key_holders/0/safe_to_restart").asBoolean();
-    assertSoftly(
-        softly ->
-            softly.assertThat(isSafe).as("one of 5 usable holders is safe to restart").isFalse());
+    assertThat(isSafe).as("one of 5 usable holders is safe to restart").isFalse();
+    assertThat(status.requiredAt("/key_holders/6/state").asString()).isEqualTo("isolated");
+    assertThat(status.required("problems").toString())
+        .contains("The national leader gets no answer from");
   }
 
   private void runRounds(int dimension, Fault... faults) throws Exception {

@@ -286,11 +286,11 @@ public record FederationStatus(
   /** A restart erases the holder's key, so 5 others must be able to serve the round. */
   private static Holder createHolder(String id, NodeStatuses replies, ReplicaStatus national) {
     KeyHolderStatus status = replies.holders().get(id);
-    Map<String, KeyHolderStatus> currentHolders = replies.getCurrentHolders();
+    Map<String, KeyHolderStatus> usableHolders = replies.getUsableHolders();
     // A holder that gave no status may have a key for the round.
     long keyRound = status == null ? national.getView().getRound() : status.getRound();
     long usableCount =
-        Maps.filterKeys(currentHolders, otherId -> !otherId.equals(id)).values().stream()
+        Maps.filterKeys(usableHolders, otherId -> !otherId.equals(id)).values().stream()
             .filter(createKeyFilter(keyRound, national.getView()))
             .count();
     // Only the leader is sure to know the spec.
@@ -303,9 +303,10 @@ public record FederationStatus(
         status.getUnmasked()
             ? "unmasked"
             : status.getApproved() ? "approved" : status.getRound() > 0 ? "key issued" : "idle";
+    String fault = replies.getCurrentHolders().containsKey(id) ? "isolated" : "old roster";
     return new Holder(
         id,
-        currentHolders.containsKey(id) ? state : "old roster",
+        usableHolders.containsKey(id) ? state : fault,
         status.getRound(),
         isSafe,
         status.getSoftwareVersion());

@@ -67,7 +67,7 @@ final class ProblemFinder {
               "No national leader answers, so no round can run.",
               "Start every national replica, or repair the network to them."));
     }
-    boolean lacksHolders = replies.getCurrentHolders().size() < Roster.KEY_THRESHOLD;
+    boolean lacksHolders = replies.getUsableHolders().size() < Roster.KEY_THRESHOLD;
     addProblem(
         lacksHolders ? CRITICAL : WARNING,
         listFailedIds(roster.getKeyHolders().stream()),
@@ -81,6 +81,14 @@ final class ProblemFinder {
         "Roster %d has not reached".formatted(national.getRosterVersion()),
         "key holder",
         "Each issues no key until then. If this lasts, run 'nareva enrol install' there.");
+    addProblem(
+        lacksHolders ? CRITICAL : WARNING,
+        Sets.difference(replies.getCurrentHolders().keySet(), replies.getUsableHolders().keySet())
+            .stream()
+            .sorted(),
+        "The national leader gets no answer from",
+        "key holder",
+        "A round needs %d. Repair the network between them.".formatted(Roster.KEY_THRESHOLD));
     if (2 * downRegionIds.size() > roster.getRegionIds().size()) {
       addCause(CRITICAL, "No round can run", "under half of the regions can store a version", "");
     }
