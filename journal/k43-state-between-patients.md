@@ -9,3 +9,11 @@ A deep copy was rejected: it fails on the tensors of `weight_norm`, and would co
 Test: `test_state_outside_the_state_dict_does_not_affect_the_next_patient`, on a mock, since CI has no PyTorch.
 
 An overrun or a failure is still visible under the patient unit. Any substitute for the sum would differ from it by far more than one patient, so it would be just as visible.
+
+## Nested objects and elements
+
+That restoration had one level. `StateSnapshot` now traverses everything that the module reaches through attributes, slots and containers, once, and restores it in place for each patient.
+The cost for each patient is linear in that state. Tests: `test_state_in_a_nested_object_does_not_affect_the_next_patient` and `test_state_in_elements_and_slots_does_not_affect_the_next_patient`.
+
+Globals and closures stay open (`test_state_in_a_closure_does_not_affect_the_next_patient`). They usually reach all records, so restoring them takes quadratic time.
+A `fork` for each patient would isolate them, but is unsafe once PyTorch has started threads or CUDA.

@@ -1,5 +1,6 @@
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -262,7 +263,48 @@ def test_state_outside_the_state_dict_does_not_affect_the_next_patient() -> None
     assert list(updates) == [{"weight": -40}, {"weight": -12}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attributes are restored shallowly")
+def compute_gradients(layer: object, compute_gradient: Callable[[float], float]) -> list[float]:
+    parameter = Mock()
+    network = Mock(state_dict=dict, modules=lambda: [layer])
+    network.named_parameters.return_value = [("weight", parameter)]
+
+    def compute_loss(patient: float) -> Mock:
+        parameter.grad = compute_gradient(patient)
+        return Mock()
+
+    updates = nareva.compute_patient_updates(network, [10.0, 3.0], compute_loss)
+    return [-update["weight"] for update in updates]
+
+
+def test_state_in_elements_and_slots_does_not_affect_the_next_patient() -> None:
+    @dataclass(slots=True)
+    class Statistics:
+        total: float = 0
+
+    layer = SimpleNamespace(items=[{"history": []}, (np.zeros(1),), Statistics()])
+    layer.items.append(layer)
+
+    def compute_gradient(patient: float) -> float:
+        mapping, (array,), statistics, _ = layer.items
+        mapping["history"].append(patient)
+        array += patient
+        statistics.total += patient
+        return float(sum(mapping["history"]) + array[0] + statistics.total)
+
+    assert compute_gradients(layer, compute_gradient) == [30, 9]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the module's state is restored")
+def test_state_in_a_closure_does_not_affect_the_next_patient() -> None:
+    history: list[float] = []
+
+    def compute_gradient(patient: float) -> float:
+        history.append(patient)
+        return sum(history)
+
+    assert compute_gradients(SimpleNamespace(), compute_gradient) == [10, 3]
+
+
 def test_state_in_a_nested_object_does_not_affect_the_next_patient() -> None:
     layer = SimpleNamespace(statistics=SimpleNamespace(maximum=0.0))
     parameter = Mock()

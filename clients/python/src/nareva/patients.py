@@ -4,7 +4,6 @@ import copy
 import os
 import sys
 import traceback
-from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, TypeVar
@@ -14,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from safetensors.numpy import save_file
 
 from nareva._records import read_patient_rows
+from nareva._state import StateSnapshot
 from nareva._tensors import convert_tensor
 from nareva.trainer import TrainingTask, get_variable, load_task
 
@@ -28,8 +28,6 @@ _CLIP_FRACTION = 0.99
 # Adding this many terms in float64 errs by at most 2**-14 clip norms.
 _MAX_PATIENT_COUNT = 2**20
 _MAX_LOGGED_ROW_COUNT = 10
-# A hook may refer to such an attribute, so it is restored in place. A subclass may be immutable.
-_CONTAINER_TYPES = (dict, OrderedDict, defaultdict, Counter, list, set, deque)
 
 
 def run_patient_trainer(
@@ -99,24 +97,14 @@ def compute_patient_updates(
     """Yield the negative gradient of compute_loss(patient) in a PyTorch module's parameters.
 
     Each patient gets the module in evaluation mode and with its initial state_dict, buffers and
-    attributes, so that no update depends on another. A patient whose loss raises an exception is
-    logged and skipped.
+    attributes at any depth, so that no update depends on another. A patient whose loss raises an
+    exception is logged and skipped.
     """
     network.eval()
     initial_state = copy.deepcopy(network.state_dict())
-    initial_attributes = [(module, _copy_attributes(vars(module))) for module in network.modules()]
-    initial_contents = [
-        (value, copy.copy(value))
-        for module in network.modules()
-        for value in vars(module).values()
-        if type(value) in _CONTAINER_TYPES
-    ]
+    snapshot = StateSnapshot(network.modules())
     for patient in patients:
-        for container, contents in initial_contents:
-            _replace_contents(container, contents)
-        for module, attributes in initial_attributes:
-            vars(module).clear()
-            vars(module).update(_copy_attributes(attributes))
+        snapshot.restore_state()
         # A forward pass can modify the state in evaluation mode too, as Embedding's max_norm does.
         network.load_state_dict(initial_state)
         network.zero_grad(set_to_none=True)
@@ -130,27 +118,6 @@ def compute_patient_updates(
             for name, parameter in network.named_parameters()
             if parameter.grad is not None
         }
-
-
-def _replace_contents(container: Any, contents: Any) -> None:
-    container.clear()
-    if isinstance(container, dict | set):
-        container.update(contents)
-    else:
-        container.extend(contents)
-
-
-def _copy_attributes(attributes: Mapping[str, Any]) -> dict[str, Any]:
-    """Copy a module's buffers and arrays. Share its parameters, submodules and _CONTAINER_TYPES."""
-    copies = dict(attributes)
-    for name, value in attributes.items():
-        if name == "_buffers" and isinstance(value, dict):
-            copies[name] = _copy_attributes(value)
-        elif isinstance(value, dict | list | set | deque | np.ndarray):
-            copies[name] = value if type(value) in _CONTAINER_TYPES else copy.copy(value)
-        elif hasattr(value, "data_ptr") and not value.requires_grad:
-            copies[name] = value.clone()
-    return copies
 
 
 def _merge_tied_tensors(

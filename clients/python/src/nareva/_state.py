@@ -1,0 +1,113 @@
+"""Restores the state that a module holds outside its parameters."""
+
+import copy
+from collections import OrderedDict, deque
+from collections.abc import Iterable
+from types import MemberDescriptorType, ModuleType
+from typing import Any
+
+import numpy as np
+
+_SCALAR_TYPES = frozenset({type(None), bool, int, float, str, bytes})
+# Other threads and the interpreter depend on the state of these packages' objects.
+_SHARED_PACKAGES = frozenset(
+    {"builtins", "concurrent", "logging", "multiprocessing", "queue", "threading"}
+)
+# A subclass may override their methods. OrderedDict precedes its base class.
+_CONTAINER_TYPES: tuple[Any, ...] = (OrderedDict, dict, list, set, deque)
+_UNSET = object()
+
+
+class StateSnapshot:
+    """The attributes and elements of all objects that are reachable from roots.
+
+    Objects and containers are restored in place, because a hook may refer to them. Arrays and
+    tensors are replaced by copies, because an operation in place can attach a tensor to a patient's
+    autograd graph. Classes, functions and Python modules are not traversed.
+    """
+
+    def __init__(self, roots: Iterable[Any]) -> None:
+        # Each container has its base type, its contents, and whether they need _copy_arrays.
+        self._containers: list[tuple[Any, Any, Any, bool]] = []
+        self._slots: list[tuple[Any, MemberDescriptorType, Any]] = []
+        visited: dict[int, Any] = {}
+        pending = list(roots)
+        while pending:
+            value = pending.pop()
+            if type(value) not in _SCALAR_TYPES and id(value) not in visited:
+                visited[id(value)] = value
+                pending += self._save_elements(value) + self._save_attributes(value)
+
+    def restore_state(self) -> None:
+        """Undo all changes since the snapshot."""
+        copies: dict[int, Any] = {}
+        for container, base, contents, has_arrays in self._containers:
+            base.clear(container)
+            if base is set or (base is dict and not has_arrays):
+                base.update(container, contents)
+            elif isinstance(container, dict):
+                for key, value in contents.items():
+                    base.__setitem__(
+                        container, key, _copy_arrays(value, copies) if has_arrays else value
+                    )
+            else:
+                base.extend(container, _copy_arrays(contents, copies) if has_arrays else contents)
+        for owner, slot, value in self._slots:
+            slot.__set__(owner, _copy_arrays(value, copies))
+            if value is _UNSET:
+                slot.__delete__(owner)
+
+    def _save_elements(self, container: Any) -> list[Any]:
+        """Return the elements of container, or none if it is another object."""
+        if not isinstance(container, dict | list | set | deque | tuple | frozenset):
+            return []
+        elements = list(container.values() if isinstance(container, dict) else container)
+        if not isinstance(container, tuple | frozenset):
+            contents = dict(container) if isinstance(container, dict) else tuple(elements)
+            has_arrays = any(_copy_arrays(each, {}) is not each for each in elements)
+            base = next(each for each in _CONTAINER_TYPES if isinstance(container, each))
+            self._containers.append((container, base, contents, has_arrays))
+        return elements
+
+    def _save_attributes(self, owner: Any) -> list[Any]:
+        """Return the __dict__ of owner, and the values of its slots."""
+        package = type(owner).__module__.partition(".")[0]
+        if package in _SHARED_PACKAGES or isinstance(owner, type | ModuleType) or _is_array(owner):
+            return []
+        values: list[Any] = [vars(owner)] if type(owner).__dictoffset__ else []
+        for base in type(owner).__mro__:
+            members = vars(base).values() if "__slots__" in vars(base) else ()
+            for slot in members:
+                if isinstance(slot, MemberDescriptorType):
+                    values.append(getattr(owner, slot.__name__, _UNSET))
+                    self._slots.append((owner, slot, values[-1]))
+        return values
+
+
+def _is_array(value: Any) -> bool:
+    return isinstance(value, np.ndarray) or hasattr(type(value), "data_ptr")
+
+
+def _needs_copy(value: Any) -> bool:
+    """Return whether value is a writable array, or a tensor that is no parameter."""
+    if isinstance(value, np.ndarray):
+        return bool(value.flags.writeable)
+    return (
+        _is_array(value)
+        and not value.requires_grad
+        and all(base.__name__ != "Parameter" for base in type(value).__mro__)
+    )
+
+
+def _copy_arrays(value: Any, copies: dict[int, Any]) -> Any:
+    """Copy an array, or those in a tuple. copies is keyed by id, so that aliases remain aliases."""
+    if isinstance(value, tuple):
+        elements = [_copy_arrays(element, copies) for element in value]
+        if all(new is old for new, old in zip(elements, value, strict=True)):
+            return value
+        return getattr(value, "_make", type(value))(elements)
+    if not _needs_copy(value):
+        return value
+    if id(value) not in copies:
+        copies[id(value)] = copy.copy(value) if isinstance(value, np.ndarray) else value.clone()
+    return copies[id(value)]
