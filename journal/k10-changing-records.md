@@ -29,3 +29,19 @@ A built-in trainer's site declines, for free, for at least 11 s after each chang
 ## Tests
 
 `ChangingRecordsTest`, and in `RecordsMonitorTest`: `fileThatWasDeletedDuringTheStartUpIsUnavailableAtOnce`, `stalledExportIsUsedOnlyOnceItIsClosed` and `neverReadsAGrowingFileAndReportsIt`, which had required the old snapshot's use.
+
+## Changes that were no export
+
+A model tester found two cases in which this fix made a site decline indefinitely.
+
+| Trigger | Cause | Fix |
+| --- | --- | --- |
+| `truncate(2)`, or a new modification time | inotify reports a write, and no close follows | `DescriptorTracker` counts opens. A modification has no writer if the file was not open and did not grow. |
+| An unsandboxed trainer reads an SQLite database in its records directory | The `-wal` and `-shm` files changed the stamp, even after their deletion | The stamp omits a directory's own times, and those files while they hold no records. A return to the accepted stamp needs no trial. |
+
+A timeout was rejected, since it would accept a stalled export. Open events have a second inotify instance, because a trainer that reads many files would overflow the first and erase its writers.
+
+The cost: a file that appears and disappears within one training run goes unnoticed. So does another user's writer that opened the file before the site started, until the file grows.
+A modification by path still looks like a write while a reader has the file open, or after an overflow. A cache that the trainer rewrites and keeps still counts as an export, since inotify does not name the writer.
+
+Tests: `temporaryFileOfTheTrainerInItsRecordsDirectoryIsIgnored`, `modificationWithoutADescriptorHasNoWriter`, `growthWithoutAnOpenEventHasAWriter` and `directoryStampCoversOnlyFilesThatCanHoldRecords`.

@@ -18,18 +18,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells a stalled export from a complete one without reading a row: its writer has not closed it.
  * inotify shows every local writer once a path is watched, and {@code /proc} shows earlier ones of
- * this user. A user has few inotify instances, so a process's sites share one. Thread-safe.
+ * this user. A user has few inotify instances, so a process's sites share them. Thread-safe.
  */
 final class OpenWriters {
   static final OpenWriters INSTANCE = new OpenWriters();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenWriters.class);
-  private static final int EVENT_MASK =
+  static final int EVENT_MASK =
       Inotify.MODIFY | Inotify.CLOSE_WRITE | Inotify.MOVED_FROM | Inotify.MOVED_TO | Inotify.DELETE;
 
   private final Map<Path, Integer> watchIds = new HashMap<>();
   private final SetMultimap<Integer, String> unclosedNames = HashMultimap.create();
   private @Nullable Inotify inotify;
+  private @Nullable DescriptorTracker descriptors;
   private boolean hasLoggedFailure;
 
   private OpenWriters() {}
@@ -43,6 +44,10 @@ final class OpenWriters {
       applyEvents();
       Path realPath = path.toRealPath();
       watchIds.put(realPath, inotify.addWatch(realPath, EVENT_MASK));
+      if (descriptors == null) {
+        descriptors = new DescriptorTracker();
+      }
+      descriptors.watchPath(realPath);
     } catch (IOException failure) {
       if (!hasLoggedFailure && Files.isReadable(path)) {
         hasLoggedFailure = true;
@@ -68,13 +73,20 @@ final class OpenWriters {
 
   private synchronized boolean hasUnclosedWrite(Path realPath) {
     applyEvents();
-    return unclosedNames.containsEntry(
-            watchIds.get(realPath.getParent()), String.valueOf(realPath.getFileName()))
-        || watchIds.entrySet().stream()
-            .anyMatch(
-                watch ->
-                    watch.getKey().startsWith(realPath)
-                        && unclosedNames.containsKey(watch.getValue()));
+    for (Map.Entry<Path, Integer> watch : watchIds.entrySet()) {
+      Path watchedPath = watch.getKey();
+      for (String name : unclosedNames.get(watch.getValue())) {
+        boolean isRelevant =
+            watchedPath.startsWith(realPath)
+                || (watchedPath.equals(realPath.getParent())
+                    && name.equals(String.valueOf(realPath.getFileName())));
+        if (isRelevant
+            && (descriptors == null || !descriptors.isModifiedOnlyByPath(watchedPath, name))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void applyEvents() {

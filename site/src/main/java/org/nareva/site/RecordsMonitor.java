@@ -127,7 +127,7 @@ final class RecordsMonitor implements Runnable {
 
   private static String describeChangeDuringTrial(Path file) {
     return file
-        + " changed during the trial; if the trainer writes there, even a temporary file, the site declines every round";
+        + " changed during the trial; if the trainer leaves changed files there, the site declines every round";
   }
 
   private static boolean isSpecialFile(Path file) {
@@ -164,7 +164,10 @@ final class RecordsMonitor implements Runnable {
       case WAIT -> {}
       case REPORT_UNSTABLE -> rejectFile(CsvTrainer.createUnstableError(file));
       case RELOAD -> {
-        if (!hasWriter()) {
+        if (state == RecordsState.CURRENT && stamp.equals(acceptedStamp)) {
+          // A temporary file has been deleted. A trial would create it again.
+          policy.recordReload(/* needsRetry= */ false, nowNanos);
+        } else if (!hasWriter()) {
           reloadFile(stamp, nowNanos);
         }
       }

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -17,6 +18,8 @@ import org.nareva.protocol.config.FileStamp;
 
 /** Detects changes to a records file, or to an own trainer's records directory. Thread-safe. */
 final class RecordsPath {
+  private static final Set<String> EMPTY_FILE_SUFFIXES = Set.of("-wal", "-journal", ".lock");
+
   private final Path path;
 
   /** The result of the last walk, or null if the path was no directory. */
@@ -64,24 +67,36 @@ final class RecordsPath {
 
     @Override
     public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
-      return addEntry(directory);
+      // A temporary file changes the directory's own stamp, even after its deletion.
+      return addEntry(directory, failure == null ? "directory" : "unreadable");
     }
 
     @Override
     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-      return addEntry(file);
+      return isReaderFile(file, attributes.size())
+          ? FileVisitResult.CONTINUE
+          : addEntry(file, FileStamp.read(file).toString());
     }
 
     @Override
     public FileVisitResult visitFileFailed(Path file, IOException failure) {
-      return addEntry(file);
+      return failure instanceof NoSuchFileException
+          ? FileVisitResult.CONTINUE
+          : addEntry(file, FileStamp.read(file).toString());
+    }
+
+    /** Returns whether {@code file} is a lock, or an SQLite file that holds no records. */
+    private static boolean isReaderFile(Path file, long size) {
+      String name = file.toString();
+      return name.endsWith("-shm")
+          || (size == 0 && EMPTY_FILE_SUFFIXES.stream().anyMatch(name::endsWith));
     }
 
     /** A sum does not depend on the order of the entries. */
-    private FileVisitResult addEntry(Path entry) {
+    private FileVisitResult addEntry(Path entry, String state) {
       hash +=
           Hashing.farmHashFingerprint64()
-              .hashString(entry + "\0" + FileStamp.read(entry), StandardCharsets.UTF_8)
+              .hashString(entry + "\0" + state, StandardCharsets.UTF_8)
               .asLong();
       entryCount++;
       return FileVisitResult.CONTINUE;

@@ -10,11 +10,9 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
-import org.opentest4j.MultipleFailuresError;
 
 /** A site whose own trainer reads the records in each round. */
 @Timeout(60)
@@ -55,9 +53,6 @@ class ChangingRecordsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every change in the directory counts as an export",
-      withExceptions = MultipleFailuresError.class)
   void temporaryFileOfTheTrainerInItsRecordsDirectoryIsIgnored() throws Exception {
     Path records = Files.createDirectory(directory.resolve("records"));
     Files.writeString(records.resolve("records.db"), "1\n");

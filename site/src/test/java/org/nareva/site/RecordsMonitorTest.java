@@ -185,9 +185,6 @@ class RecordsMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "inotify reports a change of the mtime alone as a write without a close",
-      withExceptions = MultipleFailuresError.class)
   void modificationWithoutADescriptorHasNoWriter(@TempDir Path records) throws Exception {
     String part = Files.createFile(records.resolve("part.csv")).toString();
     OpenWriters.INSTANCE.watchPath(records);
@@ -198,6 +195,47 @@ class RecordsMonitorTest {
     assertThat(new ProcessBuilder("touch", part).start().waitFor()).isZero();
     assertThat(OpenWriters.INSTANCE.hasWriter(records)).isFalse();
     assertSoftly(softly -> softly.assertThat(hasWriter).isFalse());
+  }
+
+  /** A hard link hides the writer from /proc, and its open precedes the watch. */
+  @Test
+  void growthWithoutAnOpenEventHasAWriter(@TempDir Path records) throws IOException {
+    Path part = Files.createFile(records.resolve("part.csv"));
+    try (var export = Files.newOutputStream(Files.createLink(records.resolve("link"), part))) {
+      OpenWriters.INSTANCE.watchPath(part);
+      export.write('1');
+      assertThat(OpenWriters.INSTANCE.hasWriter(part)).isTrue();
+    }
+    assertThat(OpenWriters.INSTANCE.hasWriter(part)).isFalse();
+  }
+
+  @Test
+  void directoryStampCoversOnlyFilesThatCanHoldRecords(@TempDir Path records) throws IOException {
+    Files.writeString(records.resolve("records.db"), "1");
+    var path = new RecordsPath(records);
+    FileStamp expected = path.readStamp();
+
+    Files.delete(Files.writeString(records.resolve("batch.tmp"), "1"));
+    Files.writeString(records.resolve("records.db-shm"), "index");
+    Path log = Files.createFile(records.resolve("records.db-wal"));
+    assertThat(path.readStamp()).isEqualTo(expected);
+
+    Files.writeString(log, "transaction");
+    assertThat(path.readStamp()).isNotEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "inotify does not identify the writer, so a cache looks like an export",
+      withExceptions = MultipleFailuresError.class)
+  void rewrittenCacheInTheRecordsDirectoryIsIgnored(@TempDir Path records) throws IOException {
+    Path cache = Files.writeString(records.resolve("cache.bin"), "1");
+    var path = new RecordsPath(records);
+    FileStamp expected = path.readStamp();
+
+    Files.writeString(cache, "12");
+
+    assertSoftly(softly -> softly.assertThat(path.readStamp()).isEqualTo(expected));
   }
 
   @Test
