@@ -1,8 +1,8 @@
 """Write format-FORMAT.zip: a stopped federation of an old release, and what it reported.
 
 Usage: generate.py CHECKOUT FORMAT, where CHECKOUT is this project at commit 5d5af29 for format 1,
-2dc7599 for format 2, or 7ac1c93 for format 3. It needs the ports from 9100 to 9140 and the Python
-package's dependencies, and takes under 10 minutes.
+2dc7599 for format 2, 7ac1c93 for format 3, or 74c48b7 for format 4. It needs the ports from 9100 to
+9140 and the Python package's dependencies, and takes under 10 minutes.
 """
 
 import hashlib
@@ -21,7 +21,7 @@ from pathlib import Path
 CHECKOUT = Path(sys.argv[1]).resolve()
 FORMAT = f"format-{sys.argv[2]}"
 # Format 3 added the patient unit, with its own optimizer and evaluation.
-HAS_PATIENT_UNIT = FORMAT == "format-3"
+HAS_PATIENT_UNIT = int(sys.argv[2]) >= 3
 ROOT = Path(tempfile.mkdtemp())
 FEDERATION = ROOT / "federation"
 EXPECTED = ROOT / "expected"
@@ -129,7 +129,7 @@ def publish_second_roster():
 
 def fill_logs():
     jdk = subprocess.check_output([CHECKOUT / "bin/find-jdk"], text=True).strip()
-    name = "FillFormat3Logs.java" if FORMAT == "format-3" else "FillLogs.java"
+    name = "FillFormat3Logs.java" if int(sys.argv[2]) >= 3 else "FillLogs.java"
     source = Path(__file__).with_name(name)
     command = [f"{jdk}/bin/java", "-cp", CHECKOUT / "cli/target/lib/*", source, FEDERATION]
     subprocess.run(command, check=True)
