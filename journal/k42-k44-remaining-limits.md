@@ -5,7 +5,7 @@ Model reviewers recorded these as limits. Apart from the first, none was reprodu
 | Limit | State |
 | --- | --- |
 | A site's masked payload stayed in `outbox/spare` | Fixed: it is deleted, at the cost of allocating the next one. Test: `SiteRoundTest.keepsNoPayloadAfterItsReceipt`. |
-| A site that resumes from a memory snapshot can reuse its key and noise | Open. Drawing later only shortens the window, since the snapshot holds the random generator too. Deriving the secrets from a hash of the update would close it, but rules out drawing ahead and changes the argument in `docs/design/masking.md`. That was not built. |
+| A site that resumes from a memory snapshot can reuse its key and noise | Fixed: [k42-memory-snapshot.md](k42-memory-snapshot.md). |
 | Sites that share cores can reveal their training time | Open. With fewer cores than trainers, one site's start depends on another's end. `nareva site` warns of it. |
 | Dishonest aggregators withhold a header from a site that lost its database and its mark | No fix. The site's disk and its messages are those of a first start. |
 | A hospital enrols under a new site id | No fix. Nothing in the system links the two ids; the old ledger is refused rather than ignored. |

@@ -6,3 +6,11 @@ A process that sees its own signature on a release that it did not make, from a 
 It does not act on `CONFLICTING_HEADER`, which any region could claim. The first round of the two can still be wasted.
 
 Test: `SiteRoundTest.disconnectsOnceACopyOfTheSiteHasReleased`.
+
+## The only running copy stayed disconnected
+
+A model tester paused a site, ran and stopped a copy, and resumed the original, which then disconnected for good: a header shows that a copy ran, not that it still runs.
+`Standby` now polls the spend record, and reconnects after two rounds' time without a new release. Reconnecting at once was rejected, since two live copies would waste every round again.
+A pause of training looks like a stopped copy, so two live copies can waste one more round after it. The interval doubles with each disconnection to limit that.
+
+Test: `SiteRoundTest.reconnectsOnceACopyOfTheSiteHasStopped`.

@@ -237,7 +237,7 @@ public final class JvmCommand {
       case SITE ->
           (160 + 2L * nodeCount) * MIB
               + countBusyNodes(nodeCount) * 13L * vectorSize
-              + SiteProcess.computePrecomputationSize(nodeCount, dimension);
+              + SiteProcess.computeSecretsSize(nodeCount, dimension);
       case REGION -> nodeCount * (104 * MIB + vectorSize);
       case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
       case KEY_HOLDER -> nodeCount * 512L * MIB;

@@ -35,7 +35,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   private final boolean isSite;
   private final Upstream upstream;
   private final Runnable onViewChange;
-  private final Thread thread;
+  private volatile Thread thread;
 
   private RoundView view = RoundView.getDefaultInstance();
   private @Nullable RoundView firstView;
@@ -51,7 +51,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     this.isSite = config.getSelf().role() == Role.SITE;
     this.upstream = upstream;
     this.onViewChange = onViewChange;
-    thread = Thread.ofVirtual().name(config.getSelf().id() + "-subscription").unstarted(this::run);
+    thread = createThread();
+  }
+
+  private Thread createThread() {
+    return Thread.ofVirtual().name(config.getSelf().id() + "-subscription").unstarted(this::run);
   }
 
   /** Returns whether {@code view} follows {@code previous}. Any other view is a repeat or stale. */
@@ -66,7 +70,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
         > 0;
   }
 
+  /** Starts the subscription, or restarts it after {@link #close}. */
   public void start() {
+    if (thread.getState() != Thread.State.NEW) {
+      thread = createThread();
+    }
     thread.start();
   }
 

@@ -5,7 +5,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.nareva.masking.Keystream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.PayloadFormat;
 import org.nareva.protocol.RoundSpec;
@@ -36,7 +35,7 @@ final class ReleaseBuilder {
       throws IOException {
     String siteId = config.getSelf().id();
     List<ByteString> shares =
-        ShareSealing.sealKey(spec, siteId, secrets.key(), Keystream.createSecret());
+        ShareSealing.sealKey(spec, siteId, secrets.key(), secrets.sealingRandom());
     ShareBundle bundle =
         ShareBundle.newBuilder()
             .addSites(SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(shares))

@@ -1,9 +1,9 @@
 package org.nareva.site;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.masking.ExpandedMask;
 import org.nareva.masking.Keystream;
@@ -12,63 +12,73 @@ import org.nareva.protocol.MaskTerms;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing.MaskKey;
 
-/** The random values of one release. None depends on a record, and each can be used once. */
-record ReleaseSecrets(NoiseVector noise, MaskKey key, ExpandedMask mask) {
-  /** Draws secrets into arrays that it reuses. They never reach a disk. Not thread-safe. */
+/** The random values of one release. Each can be used once. */
+record ReleaseSecrets(NoiseVector noise, MaskKey key, ExpandedMask mask, Keystream sealingRandom) {
+  /**
+   * Derives secrets from new entropy and from the values that they protect. Processes that resume
+   * from one memory snapshot can get the same entropy, and must not use the same secrets for two
+   * updates. The secrets never reach a disk. Not thread-safe.
+   */
   static final class Generator {
-    /** A machine that resumes from a memory snapshot steps its wall clock by more than this. */
-    private static final Duration MAX_CLOCK_STEP = Duration.ofSeconds(1);
+    private static final int ENTROPY_SIZE = 32;
+    private static final int CHUNK_LENGTH = 2048;
 
-    private final InstantSource wallClock;
-    private Instant clockOriginAtDraw = Instant.EPOCH;
+    private final Supplier<byte[]> entropySource;
     private int[] noiseStorage = {};
     private byte[] maskStorage = {};
-    private @Nullable ReleaseSecrets unusedSecrets;
-    private @Nullable MaskTerms unusedTerms;
 
     Generator() {
-      this(InstantSource.system());
+      this(Generator::drawEntropy);
     }
 
-    Generator(InstantSource wallClock) {
-      this.wallClock = wallClock;
+    Generator(Supplier<byte[]> entropySource) {
+      this.entropySource = entropySource;
     }
 
-    /** Draws the secrets for these terms, unless it already holds them. */
-    @CanIgnoreReturnValue
-    ReleaseSecrets prepareSecrets(MaskTerms terms, int sigma) {
-      ReleaseSecrets secrets = takeSecrets(terms, sigma);
-      unusedSecrets = secrets;
-      unusedTerms = terms;
-      return secrets;
-    }
-
-    /** Returns secrets that no later call returns. The next call overwrites their arrays. */
-    ReleaseSecrets takeSecrets(RoundSpec spec) {
-      return takeSecrets(spec.getMaskTerms(), spec.getCalibration().sigma());
-    }
-
-    private ReleaseSecrets takeSecrets(MaskTerms terms, int sigma) {
-      ReleaseSecrets secrets = unusedSecrets;
-      unusedSecrets = null;
-      Instant clockOrigin = wallClock.instant().minusNanos(System.nanoTime());
-      boolean mayBeRestored =
-          Duration.between(clockOriginAtDraw, clockOrigin).abs().compareTo(MAX_CLOCK_STEP) > 0;
-      if (secrets == null || !terms.equals(unusedTerms) || mayBeRestored) {
-        clockOriginAtDraw = clockOrigin;
-        var key = new MaskKey(terms, Keystream.createSecret());
-        return new ReleaseSecrets(drawNoise(terms.length(), sigma), key, expandMask(terms, key));
+    /**
+     * Returns the secrets for {@code rounded} and, under the patient unit, {@code quotients}. The
+     * next call overwrites their arrays.
+     */
+    ReleaseSecrets deriveSecrets(RoundSpec spec, int[] rounded, int @Nullable [] quotients) {
+      Hasher hasher = Hashing.hmacSha256(entropySource.get()).newHasher();
+      hasher.putBytes(spec.getHash().toByteArray());
+      hashValues(hasher, rounded);
+      if (quotients != null) {
+        hashValues(hasher, quotients);
       }
-      return secrets.noise.getSigma() == sigma
-          ? secrets
-          : new ReleaseSecrets(drawNoise(terms.length(), sigma), secrets.key, secrets.mask);
+      byte[] seed = hasher.hash().asBytes();
+      MaskTerms terms = spec.getMaskTerms();
+      var key = new MaskKey(terms, Keystream.fromSeed(seed, "nareva/release-key/v1"));
+      return new ReleaseSecrets(
+          drawNoise(terms.length(), spec.getCalibration().sigma(), seed),
+          key,
+          expandMask(terms, key),
+          Keystream.fromSeed(seed, "nareva/release-sealing/v1"));
     }
 
-    private NoiseVector drawNoise(int length, int sigma) {
+    /** The time separates resumed processes whose random generators and updates are both equal. */
+    private static byte[] drawEntropy() {
+      byte[] entropy = new byte[ENTROPY_SIZE + Long.BYTES];
+      Keystream.createSecret().nextBytes(entropy);
+      ByteBuffer.wrap(entropy).putLong(ENTROPY_SIZE, System.nanoTime());
+      return entropy;
+    }
+
+    private static void hashValues(Hasher hasher, int[] values) {
+      byte[] chunk = new byte[CHUNK_LENGTH * Integer.BYTES];
+      for (int start = 0; start < values.length; start += CHUNK_LENGTH) {
+        int count = Math.min(CHUNK_LENGTH, values.length - start);
+        ByteBuffer.wrap(chunk).asIntBuffer().put(values, start, count);
+        hasher.putBytes(chunk, 0, count * Integer.BYTES);
+      }
+    }
+
+    private NoiseVector drawNoise(int length, int sigma, byte[] seed) {
       if (noiseStorage.length != length) {
         noiseStorage = new int[length];
       }
-      return new NoiseVector(sigma, noiseStorage, Keystream.createSecret());
+      return new NoiseVector(
+          sigma, noiseStorage, Keystream.fromSeed(seed, "nareva/release-noise/v1"));
     }
 
     private ExpandedMask expandMask(MaskTerms terms, MaskKey key) {

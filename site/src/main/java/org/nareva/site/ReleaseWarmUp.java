@@ -60,7 +60,7 @@ final class ReleaseWarmUp {
     try {
       for (int index = 0; index < releaseCount; index++) {
         int[] release = new int[spec.getPaddedLength()];
-        ReleaseSecrets secrets = generator.takeSecrets(spec);
+        ReleaseSecrets secrets = generator.deriveSecrets(spec, release, /* quotients= */ null);
         secrets.noise().addTo(release, spec.getCalibration());
         if (index == 0) {
           decodeTrainingCopies(file, release, spec.getCalibration(), releaseCount);

@@ -72,7 +72,6 @@ final class RoundWorker implements Runnable {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
     recordNote();
-    site.precomputation().startDrawing(round + 1);
     RoundView view = site.subscription().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
@@ -84,6 +83,10 @@ final class RoundWorker implements Runnable {
   }
 
   private void performActions() throws IOException, InterruptedException {
+    if (site.standby().findRunningThread().isPresent()) {
+      outcomeReported = true;
+      return;
+    }
     emitEvent(new SiteEvent.RoundOpened(round));
     SpendRecovery.reconcileLedger(site, round);
     site.updateCheckIn();
@@ -91,7 +94,10 @@ final class RoundWorker implements Runnable {
       checkInterrupt();
       RoundView view = site.subscription().getView();
       SpendRecovery.reconcileLedger(site, round);
-      if (stateMachine.showsOtherProcess(site.ledger().getState(), view, firstRound)) {
+      if (stateMachine.showsOtherProcess(
+          site.ledger().getState(),
+          view,
+          Math.max(firstRound, site.standby().getLastForeignRound()))) {
         disconnectDuplicate(view.getHighestHeader());
         return;
       }
@@ -121,12 +127,8 @@ final class RoundWorker implements Runnable {
 
   /** A decline would also cancel the other process's release, so this one falls silent. */
   private void disconnectDuplicate(Signed header) throws IOException {
-    LOGGER.error(
-        "{} has disconnected until its restart: another process with its keys released in round {}. Run only one copy of a site",
-        getSiteId(),
-        SiteHeader.parse(header).getRound());
     outcomeReported = true;
-    site.subscription().close();
+    site.standby().disconnectSite(site, SiteHeader.parse(header).getRound());
     if (site.ledger().getState().isBehind(SiteHeader.parse(header))) {
       PlatformTask.run(() -> site.ledger().adoptHeader(header));
     }

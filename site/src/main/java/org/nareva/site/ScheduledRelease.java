@@ -45,14 +45,10 @@ final class ScheduledRelease {
 
   /** Writes the payload to the outbox, without syncing it, and returns its header. */
   Signed buildPayload() throws IOException, InterruptedException {
-    site.precomputation().stopDrawing();
     long readyNanos = System.nanoTime();
     try (var workspace = site.workspaces().acquire(draw.spec().getCalibration().dimension())) {
       long coreWaitNanos = site.training().sharesCores() ? System.nanoTime() - readyNanos : 0;
       FloatTensors model = site.readModel(draw.model(), workspace);
-      // Drawn beside the trainer, the secrets would be ready at a time that shows its load.
-      ReleaseSecrets secrets =
-          PlatformTask.call(() -> site.precomputation().takeSecrets(draw.spec(), workspace));
       requireTimeForRelease();
       site.unpaidTrainingLimit().recordTraining();
       started = true;
@@ -71,6 +67,8 @@ final class ScheduledRelease {
       Signed header =
           PlatformTask.call(
               () -> {
+                ReleaseSecrets secrets =
+                    workspace.getGenerator().deriveSecrets(draw.spec(), release, quotients);
                 secrets.noise().addTo(release, draw.spec().getCalibration());
                 if (quotients != null) {
                   SiteSum.addQuotients(release, quotients);

@@ -24,7 +24,7 @@ record SiteContext(
     Training training,
     TrainerRetrial retrial,
     WorkspacePool workspaces,
-    Precomputation precomputation,
+    Standby standby,
     Optional<RecordsMonitor> recordsMonitor,
     UnpaidTrainingLimit unpaidTrainingLimit,
     Upstream upstream,

@@ -95,7 +95,7 @@ public final class SiteNode implements AutoCloseable {
               training,
               new TrainerRetrial(config, training),
               process.getWorkspaces(),
-              new Precomputation(config, process),
+              new Standby(),
               recordsMonitor,
               new UnpaidTrainingLimit(
                   config.getRoster().getSettings().schedule().period(), System.nanoTime()),
@@ -191,8 +191,8 @@ public final class SiteNode implements AutoCloseable {
   @Override
   public void close() {
     stopThread(supervisorThread);
+    site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
     site.subscription().close();
-    site.precomputation().stopDrawing();
     monitorThread.ifPresent(SiteNode::stopThread);
     site.retrial().findRunningThread().ifPresent(SiteNode::stopThread);
     site.training().close();
@@ -208,7 +208,6 @@ public final class SiteNode implements AutoCloseable {
     long firstRound = Long.MAX_VALUE;
     try {
       while (true) {
-        site.precomputation().startDrawing(closedRound + 1);
         reconcileBetweenRounds(closedRound);
         awaitRoundAfter(closedRound);
         RoundView view = site.subscription().getView();

@@ -25,7 +25,6 @@ final class Workspace implements AutoCloseable {
     return release;
   }
 
-  /** Returns the generator for a site that has none of its own. */
   ReleaseSecrets.Generator getGenerator() {
     return generator;
   }

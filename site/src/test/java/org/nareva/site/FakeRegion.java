@@ -50,6 +50,7 @@ final class FakeRegion implements Upstream {
   private SpendRecord spendRecord = SpendRecord.getDefaultInstance();
   private Stall stall = Stall.NONE;
   private boolean stalled;
+  private int subscriptionCount;
   private volatile Thread subscriberThread;
 
   synchronized void publishView(RoundView nextView, ByteString servedModel) {
@@ -94,6 +95,9 @@ final class FakeRegion implements Upstream {
   @Override
   public void subscribe(Subscriber subscriber) throws InterruptedException {
     subscriberThread = Thread.currentThread();
+    synchronized (this) {
+      subscriptionCount++;
+    }
     while (!Thread.interrupted()) {
       exchangeMessages(subscriber);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
@@ -155,6 +159,10 @@ final class FakeRegion implements Upstream {
 
   @Override
   public void close() {}
+
+  synchronized void awaitSubscriptionCount(int expectedCount) throws InterruptedException {
+    waitUntil(() -> subscriptionCount >= expectedCount);
+  }
 
   void awaitDisconnection() throws InterruptedException {
     subscriberThread.join();

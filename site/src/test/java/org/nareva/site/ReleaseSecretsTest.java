@@ -2,33 +2,24 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nareva.masking.Keystream;
-import org.nareva.masking.Modulus;
-import org.nareva.protocol.MaskTerms;
 import org.nareva.protocol.RoundSpec;
 import org.nareva.protocol.ShareSealing;
 import org.nareva.protocol.v1.Phase;
-import org.opentest4j.MultipleFailuresError;
 
 class ReleaseSecretsTest {
   private static RoundSpec spec;
+  private static RoundSpec otherSpec;
 
   private final ReleaseSecrets.Generator generator = new ReleaseSecrets.Generator();
 
@@ -38,25 +29,14 @@ class ReleaseSecretsTest {
     spec =
         RoundSpec.verify(
             federation.createView(1, Phase.PHASE_COLLECTING).getSpec(), federation.roster);
+    otherSpec =
+        RoundSpec.verify(
+            federation.createView(2, Phase.PHASE_COLLECTING).getSpec(), federation.roster);
   }
 
-  static Stream<MaskTerms> listPredictions() {
-    MaskTerms exact = spec.getMaskTerms();
-    ByteString hash = exact.rosterHash();
-    return Stream.of(
-        exact,
-        exact.withRound(2),
-        new MaskTerms(ByteString.EMPTY, 1, exact.modulus(), exact.length(), exact.holderPoints()),
-        new MaskTerms(hash, 1, Modulus.of(786433), exact.length(), exact.holderPoints()),
-        new MaskTerms(hash, 1, exact.modulus(), 2048, exact.holderPoints()),
-        new MaskTerms(hash, 1, exact.modulus(), exact.length(), List.of(2, 3, 4, 5, 6)));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listPredictions")
-  void secretsFitTheSpecWhateverWasPredicted(MaskTerms prediction) {
-    generator.prepareSecrets(prediction, spec.getCalibration().sigma() - 1);
-    ReleaseSecrets secrets = generator.takeSecrets(spec);
+  @Test
+  void secretsFitTheSpec() {
+    ReleaseSecrets secrets = generator.deriveSecrets(spec, createValues(0), null);
 
     assertThat(secrets.noise().getSigma()).isEqualTo(spec.getCalibration().sigma());
     assertThat(sealKey(secrets)).hasSameSizeAs(spec.getHolderKeys());
@@ -67,51 +47,45 @@ class ReleaseSecretsTest {
   }
 
   @Test
-  void preparedSecretsServeOneRelease() {
-    generator.prepareSecrets(spec.getMaskTerms(), spec.getCalibration().sigma());
-    ReleaseSecrets first = generator.takeSecrets(spec);
+  void secretsServeOneRelease() {
+    ReleaseSecrets first = generator.deriveSecrets(spec, createValues(0), null);
     int[] firstNoise = addNoise(first);
     sealKey(first);
     assertThatIllegalStateException().isThrownBy(() -> addNoise(first));
     assertThatIllegalStateException().isThrownBy(() -> sealKey(first));
 
-    ReleaseSecrets second = generator.takeSecrets(spec);
+    ReleaseSecrets second = generator.deriveSecrets(spec, createValues(0), null);
     assertThat(addNoise(second)).isNotEqualTo(firstNoise);
     assertThat(second.key().getEntries()).isNotEqualTo(first.key().getEntries());
   }
 
+  /** Both generators get the same entropy, as two machines that resume from one snapshot can. */
   @ParameterizedTest
-  @CsvSource({"0, true", "60, false", "-60, false"})
-  void keepsPreparedSecretsUnlessTheWallClockSteps(long stepSeconds, boolean expectedKept) {
-    var offsetSeconds = new AtomicLong();
-    var resumable =
-        new ReleaseSecrets.Generator(() -> Instant.now().plusSeconds(offsetSeconds.get()));
-    ReleaseSecrets prepared =
-        resumable.prepareSecrets(spec.getMaskTerms(), spec.getCalibration().sigma());
-    offsetSeconds.set(stepSeconds);
+  @CsvSource({"0, 0, false, true", "1, 0, false, false", "0, 1, false, false", "0, 0, true, false"})
+  void memorySnapshotDoesNotDetermineTheNextKey(
+      int lastValue, int lastQuotient, boolean usesOtherSpec, boolean expectedEqual) {
+    ReleaseSecrets first =
+        new ReleaseSecrets.Generator(() -> new byte[32])
+            .deriveSecrets(spec, createValues(0), createValues(0));
+    ReleaseSecrets second =
+        new ReleaseSecrets.Generator(() -> new byte[32])
+            .deriveSecrets(
+                usesOtherSpec ? otherSpec : spec,
+                createValues(lastValue),
+                createValues(lastQuotient));
 
-    ReleaseSecrets taken = resumable.takeSecrets(spec);
-    assertThat(taken.noise() == prepared.noise()).isEqualTo(expectedKept);
-    assertThat(taken.key() == prepared.key()).isEqualTo(expectedKept);
+    assertThat(
+            List.of(
+                Arrays.equals(first.key().getEntries(), second.key().getEntries()),
+                Arrays.equals(addNoise(first), addNoise(second)),
+                first.sealingRandom().nextLong() == second.sealingRandom().nextLong()))
+        .containsOnly(expectedEqual);
   }
 
-  /** Every machine that resumes from the snapshot continues like this until its clock is set. */
-  @Test
-  @ExpectedToFail(
-      value = "only a step of the wall clock reveals a resumed snapshot",
-      withExceptions = MultipleFailuresError.class)
-  void memorySnapshotDoesNotDetermineTheNextKey() {
-    int[] snapshotKey =
-        generator
-            .prepareSecrets(spec.getMaskTerms(), spec.getCalibration().sigma())
-            .key()
-            .getEntries()
-            .clone();
-
-    int[] usedKey = generator.takeSecrets(spec).key().getEntries();
-
-    assertSoftly(
-        softly -> softly.assertThat(Arrays.equals(usedKey, snapshotKey)).as("key reuse").isFalse());
+  private static int[] createValues(int lastValue) {
+    int[] values = new int[spec.getPaddedLength()];
+    values[values.length - 1] = lastValue;
+    return values;
   }
 
   private static int[] addNoise(ReleaseSecrets secrets) {
@@ -122,6 +96,6 @@ class ReleaseSecretsTest {
 
   private static List<ByteString> sealKey(ReleaseSecrets secrets) {
     return ShareSealing.sealKey(
-        spec, TestFederation.SITE_ID, secrets.key(), Keystream.createSecret());
+        spec, TestFederation.SITE_ID, secrets.key(), secrets.sealingRandom());
   }
 }

@@ -273,6 +273,25 @@ class SiteRoundTest {
   }
 
   @Test
+  void reconnectsOnceACopyOfTheSiteHasStopped() throws Exception {
+    site.completeRound(1);
+    Header first = site.readLedger().getFirst().getHeader();
+    region.reserveHeader(
+        2,
+        SiteHeader.sign(
+            site.federation.site.getIdentity(),
+            first.toBuilder().setRound(2).setTotalSpent(2 * first.getCost()).build()));
+    site.publishView(3, Phase.PHASE_OPEN);
+
+    region.awaitSubscriptionCount(2);
+    site.completeRound(4);
+
+    assertThat(region.reports).noneMatch(ChildReport::hasRefusal);
+    assertThat(site.readLedger().getLast().getHeader().getTotalSpent())
+        .isEqualTo(3 * first.getCost());
+  }
+
+  @Test
   void declinesDownloadWithWrongHash() throws Exception {
     region.publishView(
         site.federation.createView(1, Phase.PHASE_COLLECTING),

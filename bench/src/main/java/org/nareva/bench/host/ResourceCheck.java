@@ -57,11 +57,11 @@ final class ResourceCheck {
           case NATIONAL -> 10;
           case KEY_HOLDER, OPERATOR -> 0;
         };
-    long precomputationSize =
+    long secretsSize =
         plan.role() == Role.SITE
-            ? SiteProcess.computePrecomputationSize(plan.nodeIds().size(), dimension)
+            ? SiteProcess.computeSecretsSize(plan.nodeIds().size(), dimension)
             : 0;
-    return vectorCount * Integer.BYTES * dimension + precomputationSize;
+    return vectorCount * Integer.BYTES * dimension + secretsSize;
   }
 
   private static double estimateDiskBytesPerValue(ProcessPlan plan, Workload workload) {
