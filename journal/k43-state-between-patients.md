@@ -17,3 +17,6 @@ The cost for each patient is linear in that state. Tests: `test_state_in_a_neste
 
 Globals and closures stay open (`test_state_in_a_closure_does_not_affect_the_next_patient`). They usually reach all records, so restoring them takes quadratic time.
 A `fork` for each patient would isolate them, but is unsafe once PyTorch has started threads or CUDA.
+Precisely: let one patient make the trainer fail. Without that patient the site releases its sum S, and with it a substitute that cannot depend on S, which was never computed. They differ by up to the norm of S, while the noise covers one clip norm.
+
+Such an overrun raised no alert, because it was reported as a success. It now counts in `site_training_late_total` and raises `SiteTrainingLate`. Tests: `LogsAndMetricsTest` and `alerts-test.yml`.

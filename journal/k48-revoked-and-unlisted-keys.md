@@ -20,6 +20,10 @@ A replica can still pass on a roster that nobody published. That is how `enrol i
 
 `ForwardingTest.acceptsOnlyPermittedOriginsAndOnlyFromPeers` shows it: a peer attaches a site's public certificate, and the call runs as that site's. It takes a dishonest replica. Signing every forwarded message would remove no power from it, since Raft trusts its members: it can win an election with a false log position, and commit the same declines. Only Byzantine consensus prevents that. Privacy and the versions' signatures rest on signed documents, not on the caller's name.
 
-## A stolen site key can end that site's participation: not fixed
+## A stolen site key can end that site's participation: narrowed
 
 A site adopts a higher total that any of its former keys signed. `EnrolmentTest.revokesASiteAndRestoresItsSpendUnderNewKeys` shows that path. A thief's header has the same bytes as one that the site signed before it lost its ledger. So a rule that ignores the first lets the second site pass its cap, and the cap outranks participation. A revocation could pin the total known at that time, but the thief can sign before it. After the revocation, honest aggregators accept no new header under that key.
+
+A doubt serves both cases, since it neither charges nor permits a release. A ledger that ends in a drawn release now adopts only a header of a current key; a replaced key gives a doubt for the operator.
+A lost ledger still adopts either. The cost is one operator's decision after an old backup is restored under new keys. A forgery under a current key, or against a ledger without a last drawn release, remains indistinguishable.
+The test is `SpendDoubtTest.headerForgedWithAReplacedKeyIsNotAdopted`.

@@ -210,6 +210,17 @@ tests:
       - {series: 'nareva_finished', values: 1x100}
     alert_rule_test:
       - {eval_time: 90m, alertname: NarevaNoNewVersion, exp_alerts: []}
+  - name: an overrun under the patient unit alerts its site
+    interval: 1m
+    input_series:
+      - {series: 'nareva_site_training_late_total{node="a"}', values: 0x9 1x100}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NarevaSiteTrainingLate, exp_alerts: []}
+      - eval_time: 10m
+        alertname: NarevaSiteTrainingLate
+        exp_alerts:
+          - exp_labels: {severity: critical, node: a}
+            exp_annotations: {summary: "a overran its training duration under the patient unit, which no noise hides."}
   - name: one failed training alerts its site, and many alert the consortium
     interval: 1m
     input_series:

@@ -45,6 +45,10 @@ groups:
         expr: nareva_site_training_consecutive_failures > 0 or increase(nareva_site_training_failures_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} spent budget on noise alone, because its training failed or overran. Its log has the cause."}
+      - alert: NarevaSiteTrainingLate
+        expr: increase(nareva_site_training_late_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} overran its training duration under the patient unit, which no noise hides."}
       - alert: NarevaSiteRecordsUnavailable
         expr: nareva_site_records_unavailable == 1
         for: 30m

@@ -23,6 +23,7 @@ final class SiteMetrics implements Consumer<SiteEvent> {
   private final Counter delivered;
   private final Counter trainingFailures;
   private final Counter trainingOverruns;
+  private final Counter lateTrainings;
   private final AtomicLong consecutiveFailureCount = new AtomicLong();
   private final AtomicLong round = new AtomicLong();
 
@@ -32,6 +33,7 @@ final class SiteMetrics implements Consumer<SiteEvent> {
     delivered = meters.getCounter("site.releases.delivered");
     trainingFailures = meters.getCounter("site.training.failures");
     trainingOverruns = meters.getCounter("site.training.overruns");
+    lateTrainings = meters.getCounter("site.training.late");
     meters.registerRefusals("site");
   }
 
@@ -65,6 +67,7 @@ final class SiteMetrics implements Consumer<SiteEvent> {
           trainingOverruns.increment();
         }
       }
+      case SiteEvent.TrainedLate _ -> lateTrainings.increment();
       case SiteEvent.Recorded _ -> recorded.increment();
       case SiteEvent.Delivered _ -> delivered.increment();
       case SiteEvent.Declined e -> meters.countRefusal("site", e.refusal());

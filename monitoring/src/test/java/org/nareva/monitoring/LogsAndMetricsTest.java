@@ -49,8 +49,10 @@ class LogsAndMetricsTest {
         .containsPattern("nareva_site_training_consecutive_failures\\{.*} 2.0")
         .doesNotContain("row 7");
 
+    metrics.accept(new SiteEvent.TrainedLate(4));
     metrics.accept(new SiteEvent.Trained(4));
     assertThat(registry.scrape())
+        .containsPattern("nareva_site_training_late_total\\{.*} 1.0")
         .containsPattern("nareva_site_training_consecutive_failures\\{.*} 0.0");
   }
 

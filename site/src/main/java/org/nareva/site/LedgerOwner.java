@@ -48,6 +48,29 @@ public final class LedgerOwner {
     }
   }
 
+  /**
+   * Returns whether {@code header} may raise {@code ledger} without an operator. A replaced key may
+   * be stolen, so it suffices only for a ledger that does not end in a release that it drew.
+   */
+  static boolean canAdoptHeader(LedgerState ledger, Signed header, Roster roster) {
+    try {
+      verifyForAdoption(ledger, header, roster);
+      return true;
+    } catch (RefusedException _) {
+      return false;
+    }
+  }
+
+  /** Throws {@link RefusedException} unless {@link #canAdoptHeader} holds. */
+  static void verifyForAdoption(LedgerState ledger, Signed header, Roster roster) {
+    LedgerEntry lastEntry = ledger.lastEntry();
+    if (lastEntry != null && lastEntry.origin() == LedgerEntry.Origin.DRAWN) {
+      SiteHeader.verifySignature(header, roster);
+    } else {
+      SiteHeader.verifyEarlierSignature(header, roster);
+    }
+  }
+
   private static void requireOwnEntry(
       NodeConfig site, Path file, List<LedgerEntry> entries, boolean hasFormat4Release)
       throws IOException {

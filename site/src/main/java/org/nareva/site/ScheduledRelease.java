@@ -112,6 +112,9 @@ final class ScheduledRelease {
               .computePatientSum(model, draw.spec(), workspace.getReleaseBuffer(), schedule);
       quotients = result.quotients();
       outcome = result.outcome();
+      if (outcome == TrainingOutcome.LATE) {
+        site.listener().accept(new SiteEvent.TrainedLate(round));
+      }
       return new SiteEvent.Trained(round);
     }
     try {

@@ -34,6 +34,9 @@ public sealed interface SiteEvent {
   /** The trainer returned a finite update. */
   record Trained(long round) implements SiteEvent {}
 
+  /** Training overran under the patient unit, so the region can see a late release. */
+  record TrainedLate(long round) implements SiteEvent {}
+
   /** Training failed, so the release is noise alone. {@code cause} must not leave the site. */
   record TrainingFailed(long round, Throwable cause) implements SiteEvent {
     public TrainingOutcome getOutcome() {

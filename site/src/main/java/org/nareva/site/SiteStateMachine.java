@@ -108,7 +108,7 @@ public final class SiteStateMachine {
         && round >= ledger.getLastRound()
         && (lastEntry == null || !lastEntry.signedHeader().equals(header))
         && SiteHeader.parse(header).getSiteId().equals(siteId)
-        && LedgerOwner.hasKnownSignature(header, roster);
+        && LedgerOwner.canAdoptHeader(ledger, header, roster);
   }
 
   /** Returns the next step. {@code view} is the latest, of the progress's round or a later one. */
@@ -142,7 +142,7 @@ public final class SiteStateMachine {
 
     // A header that the ledger covers is not verified: its key may have left the roster.
     if (view.hasHighestHeader() && ledger.isBehind(SiteHeader.parse(view.getHighestHeader()))) {
-      verifyOwnHeader(view.getHighestHeader());
+      verifyOwnHeader(ledger, view.getHighestHeader());
       return new SiteAction.Adopt(view.getHighestHeader());
     }
     BlobRef model = progress.model();
@@ -227,8 +227,9 @@ public final class SiteStateMachine {
     }
   }
 
-  private void verifyOwnHeader(Signed signedHeader) {
-    Header header = SiteHeader.verifyEarlierSignature(signedHeader, roster);
+  private void verifyOwnHeader(LedgerState ledger, Signed signedHeader) {
+    LedgerOwner.verifyForAdoption(ledger, signedHeader, roster);
+    Header header = SiteHeader.parse(signedHeader);
     if (!header.getSiteId().equals(siteId)) {
       throw new RefusedException(
           Reason.INVALID_HEADER,

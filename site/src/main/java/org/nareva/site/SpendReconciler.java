@@ -44,7 +44,10 @@ public record SpendReconciler(String siteId, Roster roster, long allowance) {
         throw new RefusedException(
             Reason.INVALID_HEADER, "the spend record has a header that is not from " + siteId);
       }
-      if (state.isBehind(header) && LedgerOwner.hasKnownSignature(signed, roster)) {
+      if (state.isBehind(header)
+          && (hasLostEntries
+              ? LedgerOwner.hasKnownSignature(signed, roster)
+              : LedgerOwner.canAdoptHeader(ledger, signed, roster))) {
         adopted.add(new LedgerEntry(Origin.ADOPTED, signed, now, null));
         state = state.withEntry(adopted.getLast());
       } else if (header.getTotalSpent() > unverified.getTotalSpent()) {

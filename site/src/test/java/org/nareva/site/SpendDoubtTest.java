@@ -204,9 +204,6 @@ class SpendDoubtTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the site could have signed the same header before it lost its ledger",
-      withExceptions = MultipleFailuresError.class)
   void headerForgedWithAReplacedKeyIsNotAdopted() throws Exception {
     NodeConfig config = site.federation.site;
     Signed forged =
@@ -232,6 +229,7 @@ class SpendDoubtTest {
             Instant.now().toString());
 
     assertSoftly(softly -> softly.assertThat(result.adoptedEntries()).isEmpty());
+    assertThat(result.doubt().maxTotal()).isEqualTo(TestFederation.PLANNED_ROUNDS * cost);
   }
 
   private UnrecordedRounds.Builder createSecondRound() {
