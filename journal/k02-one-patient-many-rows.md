@@ -49,3 +49,16 @@ A model tester found that this cost skipped every row with a height such as `5'1
 | Accept a quote after any digit, as in `wound 2"` | A quoted note that ends with a pasted table has the same last line, and its date would become a patient |
 | Skip the line only after an unclosed quote | One patient's quote would remove another's row |
 | For commas without quoting, read the lines between two stray quotes as rows if all are valid | Python's `csv` and pandas quote cells but not the header. They write the same bytes for one patient whose note holds those lines, so that patient would become many. |
+
+## Both exceptions are reverted under the patient unit
+
+A model tester showed that each split one patient into many.
+
+| Export | Cause |
+| --- | --- |
+| Tabs, with a quoted two-line note that ends in `5'10` | The closing quote was read as an inch mark, so text from the note became an id |
+| R's row names, with a missing label after a 0/1 column | The empty label was read as a trailing separator, so the row name became an id |
+
+Each line has the same bytes as a correct row, and only other patients' rows could distinguish them. Both are invalid again, as in 0.4.0.
+The cost: `unquotedTabFileKeepsARowWithAQuote` and `rowsThatEndWithASeparatorAreRead` are expected to fail again.
+Tests: the shared cases "quoted note that ends with a height" and "row names and a missing label".

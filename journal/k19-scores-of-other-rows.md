@@ -27,3 +27,9 @@ misread under the patient unit if the preceding cell is a valid label, since it 
 
 Tests: `rowsThatEndWithASeparatorAreRead`, `excessEmptyFieldIsIgnoredOnlyIfTheLabelExcludesAShift` and `cellsOfOnePatientChangeNoOtherPatientWithTrailingSeparators` in `PatientRowsTest`.
 The shared case "excess empty field" had required a row with a trailing separator to be invalid. It now has a row that is valid in both readings.
+
+## A shift after the evidence
+
+A model tester got wrong scores and exit status 0 from `predict` for `1,70,Surgery, general,F,` under `mrn,age,ward,sex,readmitted`. The age counted as evidence, although the shift starts after it.
+Evidence must now be in the last used column, and [the patient unit accepts none](k02-one-patient-many-rows.md), so its three tests above are removed or expected to fail.
+The cost: rows with a trailing separator are invalid if the last used column is text. Test: `unquotedSeparatorInACategoryAfterANumberGetsNoScore`.

@@ -18,10 +18,6 @@ _MAX_HEADER_ROW = 100
 _MAX_ROW_LENGTH = 2**20
 _MAX_CELL_LENGTH = 2**17
 _LINE_BREAK = re.compile(r"\r\n?|\n")
-# A quote after this text is an inch mark, as in 5'10".
-_FEET_AND_INCHES = re.compile(
-    r"[0-9] ?(?:['\u2019]|ft)[ -]?[0-9]{1,2}(?:[.,][0-9]{1,2}| [0-9]/[0-9])? ?\Z"
-)
 _TOTALS_WORDS = r"(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal"
 _TOTALS_CAPTION = re.compile(rf"(?!sum$)(?:{_TOTALS_WORDS})(?: ?[:(.].*)?", re.IGNORECASE)
 _SUMMARY_CAPTION = re.compile(
@@ -68,11 +64,6 @@ class _Scanner:
                 return self._closing_quote.match(self.text, offset)
             offset += 2
         return None
-
-    def can_close_quoted_cell(self, offset: int) -> bool:
-        """Return whether the line at offset may end a cell that an earlier line had opened."""
-        closing = self.find_closing_quote(offset, self.find_next_line(offset))
-        return bool(closing and not _FEET_AND_INCHES.search(self.text, offset, closing.start()))
 
     def read_row(self, offset: int, multiline_cell_count: int) -> _Row | None:
         """Return None for a syntax error, or a line break after multiline_cell_count cells."""
@@ -155,7 +146,7 @@ class _Table:
         scanner = self._scanner
         if not self._has_independent_lines:
             row = scanner.read_row(offset, 2 * len(self.header.cells))
-        elif scanner.can_close_quoted_cell(offset):
+        elif scanner.find_closing_quote(offset, scanner.find_next_line(offset)):
             row = None  # The last line of a quoted cell would have a part of that cell as its id.
         else:
             row = scanner.read_row(offset, 0)

@@ -3,7 +3,6 @@ package org.nareva.model;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.nareva.model.CsvHeader.Dialect;
 import org.nareva.model.CsvScanner.Position;
 import org.nareva.model.CsvScanner.Row;
@@ -19,11 +18,6 @@ final class CsvRowReader {
       "; export with quotes around all text cells and the header's names, or without free text";
   private static final String UNBALANCED_QUOTE =
       "malformed CSV: a quote is unbalanced" + QUOTING_ADVICE;
-
-  /** A quote after this text is an inch mark, as in 5'10". */
-  private static final Pattern FEET_AND_INCHES =
-      Pattern.compile(
-          "[0-9] ?(?:['\u2019]|ft)[ -]?[0-9]{1,2}(?:[.,][0-9]{1,2}| [0-9]/[0-9])? ?\\z");
 
   private final CsvScanner scanner;
   private final CsvHeader header;
@@ -43,11 +37,7 @@ final class CsvRowReader {
   Optional<Row> readRow() throws IOException {
     Position start = scanner.getPosition();
     // The last line of a quoted cell would have a part of that cell as its patient id.
-    if (hasIndependentLines
-        && scanner
-            .peekQuotedFieldEnd()
-            .filter(text -> !FEET_AND_INCHES.matcher(text).find())
-            .isPresent()) {
+    if (hasIndependentLines && scanner.canCloseQuotedField()) {
       return skipUnbalancedLine(start);
     }
     // A row with excess fields is invalid, but the lines of its cells must not become rows.

@@ -134,17 +134,12 @@ final class CsvScanner implements Closeable {
     return end == start ? 0 : fieldCount;
   }
 
-  /** Returns the next line's text before a quote that would close an earlier line's field. */
-  Optional<String> peekQuotedFieldEnd() throws IOException {
+  /** Returns whether the next line would close a quoted field that an earlier line had opened. */
+  boolean canCloseQuotedField() throws IOException {
     Position start = getPosition();
-    long end = skipQuotedText(/* allowsLineBreaks= */ false);
-    Optional<String> fieldEnd =
-        end < 0
-            ? Optional.empty()
-            : Optional.of(
-                text.decodeText(start.offset(), Math.min(end, start.offset() + MAX_ROW_SIZE)));
+    boolean isClosed = skipQuotedText(/* allowsLineBreaks= */ false) >= 0;
     setPosition(start);
-    return fieldEnd;
+    return isClosed;
   }
 
   @Override

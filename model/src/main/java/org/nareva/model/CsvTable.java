@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,7 +45,6 @@ final class CsvTable {
   private final int[] fieldIndices;
   private final AnnotationDetector annotations;
   private final TrailingSeparators trailingSeparators;
-  private final int idField;
   private TrailingSeparators.@Nullable FileEvidence fileEvidence;
 
   private CsvTable(
@@ -81,10 +79,6 @@ final class CsvTable {
             mode == Mode.UNLABELLED ? -1 : fieldIndices[columns.indexOf(schema.label())],
             findFields(schema.numeric()),
             findFields(columns));
-    idField =
-        mode == Mode.BY_PATIENT
-            ? fieldIndices[columns.indexOf(Objects.requireNonNull(schema.patientId()))]
-            : -1;
   }
 
   static CsvTable open(Path file, RecordSchema schema, Mode mode, List<String> extraColumns)
@@ -144,7 +138,8 @@ final class CsvTable {
       return header.matchesFieldCount(row.fieldCount());
     }
     if (mode == Mode.BY_PATIENT) {
-      return trailingSeparators.isAligned(row, idField);
+      // A row name and a missing label give the same text, and the row name would become the id.
+      return false;
     }
     if (fileEvidence == null) {
       fileEvidence = collectEvidence();

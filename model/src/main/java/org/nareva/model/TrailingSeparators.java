@@ -18,7 +18,7 @@ final class TrailingSeparators {
   private final int labelField;
   private final Set<Integer> numericFields;
 
-  /** Evidence must be at this field or later, since free text before it could hold a separator. */
+  /** The last used field. An earlier one cannot show a shift that starts after it. */
   private final int minEvidenceField;
 
   /** {@code labelField} is -1 if rows need no valid label. */
@@ -32,16 +32,7 @@ final class TrailingSeparators {
     this.labelParser = labelParser;
     this.labelField = labelField;
     this.numericFields = numericFields;
-    minEvidenceField =
-        usedFields.stream().filter(field -> !usedFields.contains(field - 1)).reduce(0, Math::max);
-  }
-
-  /**
-   * Decides from {@code row} and the header only, for the patient unit. The label shows no shift
-   * that starts after it, so no cell there may precede the id.
-   */
-  boolean isAligned(Row row, int idField) {
-    return idField <= labelField + 1 && hasAlignedLabel(row.fields());
+    minEvidenceField = usedFields.stream().reduce(0, Math::max);
   }
 
   /** Decides from all rows of a file, which the patient unit must not do. Not thread-safe. */

@@ -327,6 +327,17 @@ class CsvRecordsTest {
   }
 
   @Test
+  void unquotedSeparatorInACategoryAfterANumberGetsNoScore() throws IOException {
+    Path file = Files.writeString(directory.resolve("a.csv"), "x,ward,note\n7,Surgery, general,\n");
+    RecordSchema schema =
+        RecordSchema.create("readmitted", null, null, List.of("ward"), List.of("x"), null);
+    CsvRecords records = CsvRecords.createUnlabelled(file, schema, DIMENSION);
+
+    assertThatThrownBy(() -> records.readRows(List.of(), _ -> {}, (_, _) -> {}))
+        .hasMessageContaining("the header has 3");
+  }
+
+  @Test
   void labelledRowsThatEndWithASeparatorGiveTheSameRecords() throws IOException {
     List<String> expected = describeRecords(writeFile(CLEAN));
 

@@ -14,13 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -123,17 +121,6 @@ class PatientRowsTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void cellsOfOnePatientChangeNoOtherPatient(int seed) throws IOException {
-    assertIndependentPatients(seed, /* hasTrailingSeparators= */ false);
-  }
-
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void cellsOfOnePatientChangeNoOtherPatientWithTrailingSeparators(int seed) throws IOException {
-    assertIndependentPatients(seed, /* hasTrailingSeparators= */ true);
-  }
-
-  private void assertIndependentPatients(int seed, boolean hasTrailingSeparators)
-      throws IOException {
     var random = new Random(seed);
     String separator = List.of(",", ";", "\t", "|").get(seed % 4);
     boolean quotesHeader = seed % 3 == 0;
@@ -150,12 +137,6 @@ class PatientRowsTest {
           random.nextInt(1, neighbor.size() + 1),
           exporter.formatRow(createCells(random, "x7", fragmentCount)));
     }
-    if (hasTrailingSeparators) {
-      // The cell after the label must not be "n", which is a valid label.
-      UnaryOperator<String> appendSeparator = row -> row.replaceFirst("n\\z", "note") + separator;
-      rows.subList(1, rows.size()).replaceAll(appendSeparator);
-      neighbor.subList(1, neighbor.size()).replaceAll(appendSeparator);
-    }
     String lineBreak = List.of("\n", "\r\n", "\r").get(random.nextInt(3));
 
     assertThat(describeOtherPatients(encodeText(String.join(lineBreak, neighbor), seed % 5)))
@@ -164,6 +145,9 @@ class PatientRowsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "such a row has the same bytes as one with shifted columns",
+      withExceptions = MultipleFailuresError.class)
   void rowsThatEndWithASeparatorAreRead() throws IOException {
     List<String> ids = readIds("mrn,code,label\n1,A,1,\n2,B,0,\n");
 
@@ -171,48 +155,14 @@ class PatientRowsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "an unbalanced quote could be the end of a quoted cell",
+      withExceptions = MultipleFailuresError.class)
   void unquotedTabFileKeepsARowWithAQuote() throws IOException {
     List<String> ids = readIds("mrn\tcode\tlabel\n1\t5'10\"\t1\n2\tB\t0\n");
 
     assertThat(ids).contains("2");
     assertSoftly(softly -> softly.assertThat(ids).contains("1"));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = ':',
-      textBlock =
-          """
-          mrn,code,label/1,A,1,/2,B,0/3,C,0,1/4,D,0, : 1 2 4
-          label,mrn,code/1,7,A,/0,8,B,               : 7 8
-          mrn,code,label,note/1,A,1,a,/2,B,0,,       : 1 2
-          mrn,code,label,note/1,7,1,0,/2,7,0,1,      : ''
-          mrn,label,name,code,note/7,1,Lee, Ann,A,   : ''
-          label,code,mrn,note/1,A,B,7,               : ''
-          """)
-  void excessEmptyFieldIsIgnoredOnlyIfTheLabelExcludesAShift(String text, String expectedIds)
-      throws IOException {
-    assertThat(String.join(" ", readIds(text.replace('/', '\n')))).isEqualTo(expectedIds);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the row is also valid with a row name and an empty flag",
-      withExceptions = MultipleFailuresError.class)
-  void trailingSeparatorIsIgnoredIfAFlagFollowsTheLabel() throws IOException {
-    List<String> ids = readIds("mrn,code,label,flag\n1,7,1,0,\n");
-
-    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the line could be the end of a quoted cell",
-      withExceptions = MultipleFailuresError.class)
-  void unquotedTabFileKeepsACellThatEndsWithAnyQuote() throws IOException {
-    List<String> ids = readIds("mrn\tcode\tlabel\n1\twound 2\"\t1\n");
-
-    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1"));
   }
 
   private static List<String> createCells(Random random, String id, int fragmentCount) {
