@@ -45,3 +45,15 @@ The cost: a file that appears and disappears within one training run goes unnoti
 A modification by path still looks like a write while a reader has the file open, or after an overflow. A cache that the trainer rewrites and keeps still counts as an export, since inotify does not name the writer.
 
 Tests: `temporaryFileOfTheTrainerInItsRecordsDirectoryIsIgnored`, `modificationWithoutADescriptorHasNoWriter`, `growthWithoutAnOpenEventHasAWriter` and `directoryStampCoversOnlyFilesThatCanHoldRecords`.
+
+## Those exemptions hid exports
+
+A model tester found two ways in which they let a site train on a half-written file.
+
+| Trigger | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| An export fails and deletes its file within one training run | The stamp returned to its accepted value | The stamp counts removals, except of locks and SQLite's files | `directoryStampCoversAFileThatWasCreatedAndDeleted` |
+| A reader and a writer that `/proc` hides open a file, and the writer stalls while it overwrites it | inotify coalesces equal events, so the open count was too low | `DescriptorTracker` is removed | `overwriteAfterAReaderClosesHasAWriter` |
+
+The cost: a trainer's own temporary file and a modification by path cause free declines again, so `modificationWithoutADescriptorHasNoWriter` is expected to fail.
+A file that another machine creates and deletes within one training run still goes unnoticed.

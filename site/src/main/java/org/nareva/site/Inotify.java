@@ -18,8 +18,6 @@ import java.util.List;
 final class Inotify {
   static final int MODIFY = 0x2;
   static final int CLOSE_WRITE = 0x8;
-  static final int CLOSE_NOWRITE = 0x10;
-  static final int OPEN = 0x20;
   static final int MOVED_FROM = 0x40;
   static final int MOVED_TO = 0x80;
   static final int DELETE = 0x200;
@@ -30,11 +28,8 @@ final class Inotify {
   private static final int EVENT_HEADER_SIZE = 4 * Integer.BYTES;
   private static final int BUFFER_SIZE = 16 * 1024;
 
-  /**
-   * {@code name} is that of a watched directory's entry, or empty for the watched file itself. The
-   * two events of a rename have the same {@code cookie}.
-   */
-  record Event(int watchId, int mask, int cookie, String name) {}
+  /** {@code name} is that of a watched directory's entry, or empty for the watched file itself. */
+  record Event(int watchId, int mask, String name) {}
 
   private final MethodHandle addWatchFunction =
       findFunction(
@@ -80,12 +75,7 @@ final class Inotify {
           MemorySegment event = buffer.asSlice(offset);
           int nameSize = event.getAtIndex(JAVA_INT, 3);
           String name = nameSize == 0 ? "" : event.getString(EVENT_HEADER_SIZE);
-          events.add(
-              new Event(
-                  event.getAtIndex(JAVA_INT, 0),
-                  event.getAtIndex(JAVA_INT, 1),
-                  event.getAtIndex(JAVA_INT, 2),
-                  name));
+          events.add(new Event(event.getAtIndex(JAVA_INT, 0), event.getAtIndex(JAVA_INT, 1), name));
           offset += EVENT_HEADER_SIZE + nameSize;
         }
       }

@@ -18,20 +18,21 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells a stalled export from a complete one without reading a row: its writer has not closed it.
  * inotify shows every local writer once a path is watched, and {@code /proc} shows earlier ones of
- * this user. A user has few inotify instances, so a process's sites share them. Thread-safe.
+ * this user. A user has few inotify instances, so a process's sites share one. Thread-safe.
  */
 final class OpenWriters {
   static final OpenWriters INSTANCE = new OpenWriters();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenWriters.class);
-  static final int EVENT_MASK =
+  private static final int EVENT_MASK =
       Inotify.MODIFY | Inotify.CLOSE_WRITE | Inotify.MOVED_FROM | Inotify.MOVED_TO | Inotify.DELETE;
 
   private final Map<Path, Integer> watchIds = new HashMap<>();
   private final SetMultimap<Integer, String> unclosedNames = HashMultimap.create();
+  private final Map<Integer, Long> removalCounts = new HashMap<>();
   private @Nullable Inotify inotify;
-  private @Nullable DescriptorTracker descriptors;
   private boolean hasLoggedFailure;
+  private long overflowCount;
 
   private OpenWriters() {}
 
@@ -44,10 +45,6 @@ final class OpenWriters {
       applyEvents();
       Path realPath = path.toRealPath();
       watchIds.put(realPath, inotify.addWatch(realPath, EVENT_MASK));
-      if (descriptors == null) {
-        descriptors = new DescriptorTracker();
-      }
-      descriptors.watchPath(realPath);
     } catch (IOException failure) {
       if (!hasLoggedFailure && Files.isReadable(path)) {
         hasLoggedFailure = true;
@@ -71,22 +68,26 @@ final class OpenWriters {
     }
   }
 
+  /** Returns a count that increases if {@code directory} loses an entry that could hold records. */
+  synchronized long getRemovalCount(Path directory) {
+    applyEvents();
+    try {
+      int watchId = watchIds.getOrDefault(directory.toRealPath(), -1);
+      return overflowCount + removalCounts.getOrDefault(watchId, 0L);
+    } catch (IOException _) {
+      return -1; // The directory has been removed.
+    }
+  }
+
   private synchronized boolean hasUnclosedWrite(Path realPath) {
     applyEvents();
-    for (Map.Entry<Path, Integer> watch : watchIds.entrySet()) {
-      Path watchedPath = watch.getKey();
-      for (String name : unclosedNames.get(watch.getValue())) {
-        boolean isRelevant =
-            watchedPath.startsWith(realPath)
-                || (watchedPath.equals(realPath.getParent())
-                    && name.equals(String.valueOf(realPath.getFileName())));
-        if (isRelevant
-            && (descriptors == null || !descriptors.isModifiedOnlyByPath(watchedPath, name))) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return unclosedNames.containsEntry(
+            watchIds.get(realPath.getParent()), String.valueOf(realPath.getFileName()))
+        || watchIds.entrySet().stream()
+            .anyMatch(
+                watch ->
+                    watch.getKey().startsWith(realPath)
+                        && unclosedNames.containsKey(watch.getValue()));
   }
 
   private void applyEvents() {
@@ -94,6 +95,12 @@ final class OpenWriters {
       return;
     }
     for (Inotify.Event event : inotify.readEvents()) {
+      if (event.mask() == Inotify.QUEUE_OVERFLOW) {
+        overflowCount++;
+      } else if ((event.mask() & (Inotify.DELETE | Inotify.MOVED_FROM)) != 0
+          && !RecordsPath.isReaderFile(event.name(), /* size= */ 0)) {
+        removalCounts.merge(event.watchId(), 1L, Long::sum);
+      }
       switch (event.mask()) {
         case Inotify.MODIFY -> unclosedNames.put(event.watchId(), event.name());
         case Inotify.QUEUE_OVERFLOW -> unclosedNames.clear(); // Any close may have been dropped.

@@ -127,7 +127,7 @@ final class RecordsMonitor implements Runnable {
 
   private static String describeChangeDuringTrial(Path file) {
     return file
-        + " changed during the trial; if the trainer leaves changed files there, the site declines every round";
+        + " changed during the trial; if the trainer writes there, even a temporary file, the site declines every round";
   }
 
   private static boolean isSpecialFile(Path file) {

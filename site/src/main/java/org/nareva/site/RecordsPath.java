@@ -55,6 +55,12 @@ final class RecordsPath {
     return stamp == null ? FileStamp.read(path) : stamp;
   }
 
+  /** Returns whether {@code name} is a lock, or an SQLite file that holds no records. */
+  static boolean isReaderFile(String name, long size) {
+    return name.endsWith("-shm")
+        || (size == 0 && EMPTY_FILE_SUFFIXES.stream().anyMatch(name::endsWith));
+  }
+
   private static final class StampVisitor extends SimpleFileVisitor<Path> {
     long hash;
     long entryCount;
@@ -67,13 +73,14 @@ final class RecordsPath {
 
     @Override
     public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
-      // A temporary file changes the directory's own stamp, even after its deletion.
-      return addEntry(directory, failure == null ? "directory" : "unreadable");
+      // The trainer may have read a file that is gone. SQLite's files change the directory's ctime.
+      long removalCount = OpenWriters.INSTANCE.getRemovalCount(directory);
+      return addEntry(directory, failure == null ? "directory " + removalCount : "unreadable");
     }
 
     @Override
     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-      return isReaderFile(file, attributes.size())
+      return isReaderFile(file.toString(), attributes.size())
           ? FileVisitResult.CONTINUE
           : addEntry(file, FileStamp.read(file).toString());
     }
@@ -83,13 +90,6 @@ final class RecordsPath {
       return failure instanceof NoSuchFileException
           ? FileVisitResult.CONTINUE
           : addEntry(file, FileStamp.read(file).toString());
-    }
-
-    /** Returns whether {@code file} is a lock, or an SQLite file that holds no records. */
-    private static boolean isReaderFile(Path file, long size) {
-      String name = file.toString();
-      return name.endsWith("-shm")
-          || (size == 0 && EMPTY_FILE_SUFFIXES.stream().anyMatch(name::endsWith));
     }
 
     /** A sum does not depend on the order of the entries. */
