@@ -20,3 +20,6 @@ A `fork` for each patient would isolate them, but is unsafe once PyTorch has sta
 Precisely: let one patient make the trainer fail. Without that patient the site releases its sum S, and with it a substitute that cannot depend on S, which was never computed. They differ by up to the norm of S, while the noise covers one clip norm.
 
 Such an overrun raised no alert, because it was reported as a success. It now counts in `site_training_late_total` and raises `SiteTrainingLate`. Tests: `LogsAndMetricsTest` and `alerts-test.yml`.
+
+A model tester found that a hook's state still reached the next patient if the hook was a bound method or a `functools.partial`, whose arguments are in no `__dict__`.
+The snapshot now follows both. Test: `test_state_in_a_bound_hook_does_not_affect_the_next_patient`.

@@ -1,6 +1,7 @@
 import json
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -292,6 +293,20 @@ def test_state_in_elements_and_slots_does_not_affect_the_next_patient() -> None:
         return float(sum(mapping["history"]) + array[0] + statistics.total)
 
     assert compute_gradients(layer, compute_gradient) == [30, 9]
+
+
+def test_state_in_a_bound_hook_does_not_affect_the_next_patient() -> None:
+    @dataclass
+    class Observer:
+        total: float = 0
+
+        def add_value(self, value: float) -> float:
+            self.total += value
+            return self.total
+
+    layer = SimpleNamespace(hooks=[Observer().add_value, partial(Observer.add_value, Observer())])
+    gradients = compute_gradients(layer, lambda patient: sum(hook(patient) for hook in layer.hooks))
+    assert gradients == [20, 6]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the module's state is restored")

@@ -3,7 +3,8 @@
 import copy
 from collections import OrderedDict, deque
 from collections.abc import Iterable
-from types import MemberDescriptorType, ModuleType
+from functools import partial
+from types import MemberDescriptorType, MethodType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -70,7 +71,11 @@ class StateSnapshot:
         return elements
 
     def _save_attributes(self, owner: Any) -> list[Any]:
-        """Return the __dict__ of owner, and the values of its slots."""
+        """Return the __dict__ of owner, the values of its slots, and its bound arguments."""
+        if isinstance(owner, MethodType):
+            return [owner.__self__]
+        if isinstance(owner, partial):
+            return [vars(owner), owner.func, owner.args, owner.keywords]
         package = type(owner).__module__.partition(".")[0]
         if package in _SHARED_PACKAGES or isinstance(owner, type | ModuleType) or _is_array(owner):
             return []
