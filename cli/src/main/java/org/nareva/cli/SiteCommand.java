@@ -44,8 +44,7 @@ final class SiteCommand extends NodeCommand {
             .map(config -> runTrial(config, sharedCores || (configs.size() > 1 && !needsOwnCores)))
             .toList();
     System.gc(); // The rounds' arrays then reuse the memory of the trials' arrays.
-    var process =
-        new SiteProcess(configs.size(), configs.getFirst().getRoster().getSettings().dimension());
+    var process = new SiteProcess(configs.size());
     for (int index = 0; index < configs.size(); index++) {
       NodeConfig config = configs.get(index);
       String id = config.getSelf().id();

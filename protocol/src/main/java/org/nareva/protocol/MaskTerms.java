@@ -6,18 +6,13 @@ import java.util.List;
 import org.nareva.masking.Modulus;
 
 /**
- * The terms of a spec that a site's mask depends on. They hold neither the model nor a round key,
- * so a site can predict them before the round opens.
+ * The terms of a spec that a site's mask depends on. They hold neither the model nor a round key.
  *
  * @param length the padded length of a release
  * @param holderPoints the Shamir point of each key holder in the spec
  */
 public record MaskTerms(
     ByteString rosterHash, long round, Modulus modulus, int length, List<Integer> holderPoints) {
-  public MaskTerms withRound(long otherRound) {
-    return new MaskTerms(rosterHash, otherRound, modulus, length, holderPoints);
-  }
-
   /** Returns the seed of the public ring elements, from mechanism 3 on. */
   public byte[] createSeed() {
     return ByteBuffer.allocate(rosterHash.size() + Long.BYTES + Integer.BYTES)

@@ -14,7 +14,7 @@ public final class SiteProcess {
   /** The heap has room for one reload of the built-in trainer. */
   private final Semaphore reloadPermit = new Semaphore(1, /* fair= */ true);
 
-  public SiteProcess(int siteCount, int dimension) {
+  public SiteProcess(int siteCount) {
     this.siteCount = siteCount;
     workspaces = new WorkspacePool(countWorkspaces(siteCount));
   }

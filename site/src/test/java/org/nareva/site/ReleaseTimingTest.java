@@ -229,7 +229,7 @@ class ReleaseTimingTest {
       withExceptions = MultipleFailuresError.class)
   void releaseDoesNotWaitForTheTrainerOfASiteThatSharesItsCore(@TempDir Path directory)
       throws Exception {
-    var singleCoreProcess = new SiteProcess(1, DIMENSION);
+    var singleCoreProcess = new SiteProcess(1);
     var trainerEnd = new CountDownLatch(1);
     try (var other =
         new SiteFixture(directory.resolve("other"), DIMENSION, Duration.ofMinutes(15))) {

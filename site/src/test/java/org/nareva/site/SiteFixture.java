@@ -46,7 +46,7 @@ final class SiteFixture implements AutoCloseable {
   }
 
   void startSite() throws IOException {
-    startSite(new SiteProcess(1, federation.dimension));
+    startSite(new SiteProcess(1));
   }
 
   void startSite(SiteProcess process) throws IOException {

@@ -206,9 +206,7 @@ public final class NationalPolicy {
         : Optional.empty();
   }
 
-  /**
-   * Sites draw their noise ahead, for the floor of {@code previous}, so a spec keeps it if it can.
-   */
+  /** The new spec keeps the floor of {@code previous} if it can. */
   private static Optional<Command> createSpec(GroupState state, Spec previous, Inputs inputs) {
     Round round = state.getRound();
     int floor = selectFloor(round, inputs);

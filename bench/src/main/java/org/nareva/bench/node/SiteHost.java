@@ -35,7 +35,7 @@ final class SiteHost {
       RunnerConnection runner, Recorder recorder, Workload workload, int siteCount, Path federation)
       throws IOException {
     readers = workload.sitesRead() ? new SiteReaders(runner, workload, federation) : null;
-    process = new SiteProcess(siteCount, workload.dimension());
+    process = new SiteProcess(siteCount);
     this.runner = runner;
     this.recorder = recorder;
     this.workload = workload;

@@ -132,7 +132,7 @@ class MarkedRecordsTest {
     resources.push(
         SiteNode.start(
             config,
-            new SiteProcess(1, config.getRoster().getSettings().dimension()),
+            new SiteProcess(1),
             plan.withTrainer(observer.plantMarker(plan.trainer())),
             upstream,
             observer));

@@ -330,7 +330,7 @@ final class InProcessFederation implements AutoCloseable {
     SiteNode site =
         SiteNode.start(
             config,
-            new SiteProcess(1, config.getRoster().getSettings().dimension()),
+            new SiteProcess(1),
             new TrainingPlan(trainer, layout, duration, /* sharesCores= */ true),
             upstream,
             event -> {
