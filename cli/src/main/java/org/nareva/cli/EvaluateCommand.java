@@ -25,9 +25,6 @@ import picocli.CommandLine.Option;
 final class EvaluateCommand extends ScoringCommand {
   private static final int MAX_SUBGROUP_COUNT = 1000;
 
-  /** Below this count of either outcome, the intervals of AUC and slope are far too narrow. */
-  private static final int MIN_SUBGROUP_OUTCOME_COUNT = 10;
-
   record JsonReport(@JsonUnwrapped Evaluation.Report report, List<Subgroup> subgroups) {}
 
   record Subgroup(
@@ -41,9 +38,7 @@ final class EvaluateCommand extends ScoringCommand {
       @Nullable Double aucMargin,
       @Nullable CalibrationLine calibrationLine) {
     static Subgroup create(String column, String value, Evaluation.Report report) {
-      boolean isSmall =
-          Math.min(report.positiveCount(), report.recordCount() - report.positiveCount())
-              < MIN_SUBGROUP_OUTCOME_COUNT;
+      boolean isSmall = report.aucMargin() == null;
       return new Subgroup(
           column,
           value,
@@ -170,8 +165,10 @@ final class EvaluateCommand extends ScoringCommand {
         report.constantBrierScore());
     out.printf(
         Locale.ROOT,
-        "95%% intervals: AUC +/- %.4f; Brier score +/- %.5f%n",
-        report.aucMargin(),
+        "95%% intervals: AUC %s; Brier score +/- %.5f%n",
+        report.aucMargin() == null
+            ? "none (too few records of one outcome)"
+            : String.format(Locale.ROOT, "+/- %.4f", report.aucMargin()),
         report.brierScoreMargin());
     out.println(describeSlope(report.calibrationLine()) + System.lineSeparator());
     List<List<String>> rows = new ArrayList<>();

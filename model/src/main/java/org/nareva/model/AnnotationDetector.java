@@ -1,5 +1,6 @@
 package org.nareva.model;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -53,21 +54,32 @@ final class AnnotationDetector {
   private final int firstNamedField;
   private final Set<Integer> textFields;
   private final Set<Integer> numericFields;
+  private final Set<Integer> identifierFields;
   private final int labelField;
   private final boolean hasIdentifierColumn;
 
   /**
    * The sets hold the field indices of the schema's categories and code lists, and numbers. {@code
-   * labelField} is -1 if the header has no label.
+   * labelField} is -1 if the header has no label. {@code declaredIdFields} are those of {@code
+   * patient_id} and {@code --id}.
    */
   AnnotationDetector(
-      List<String> header, Set<Integer> textFields, Set<Integer> numericFields, int labelField) {
+      List<String> header,
+      Set<Integer> textFields,
+      Set<Integer> numericFields,
+      int labelField,
+      Set<Integer> declaredIdFields) {
     this.labelField = labelField;
     firstNamedField = (int) header.stream().takeWhile(String::isBlank).count();
     this.textFields = textFields;
     this.numericFields = numericFields;
     hasIdentifierColumn =
         !textFields.contains(firstNamedField) && !numericFields.contains(firstNamedField);
+    identifierFields = new HashSet<>(declaredIdFields);
+    identifierFields.add(firstNamedField == labelField ? labelField + 1 : firstNamedField);
+    identifierFields.removeAll(textFields);
+    identifierFields.removeAll(numericFields);
+    identifierFields.remove(labelField);
   }
 
   /** Returns nothing for a record. A row that may be either is invalid, so that it is listed. */
@@ -115,7 +127,8 @@ final class AnnotationDetector {
           hasIdentifierColumn
               && firstValueIndex > firstNamedField
               && textFeatureCount == 0
-              && !textFields.isEmpty();
+              && !textFields.isEmpty()
+              && lacksIdentifier(fields);
       return isTotals ? Optional.of(TOTALS) : Optional.empty();
     }
     if (firstWordIndex == firstValueIndex) {
@@ -140,6 +153,12 @@ final class AnnotationDetector {
     return numberCount == 0 && isUnitsRow(fields, wordCount)
         ? Optional.of("a row of units")
         : Optional.empty();
+  }
+
+  private boolean lacksIdentifier(List<String> fields) {
+    return !identifierFields.isEmpty()
+        && identifierFields.stream()
+            .allMatch(index -> index >= fields.size() || isPlaceholder(fields.get(index)));
   }
 
   /** Classifies a row whose only word is at {@code captionIndex}, and which has no category. */

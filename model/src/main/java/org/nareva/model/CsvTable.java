@@ -41,6 +41,7 @@ final class CsvTable {
   private final Mode mode;
   private final Path file;
   private final CsvHeader header;
+  private final List<String> headerNames;
   private final List<String> columns;
   private final int[] fieldIndices;
   private final AnnotationDetector annotations;
@@ -56,6 +57,7 @@ final class CsvTable {
     this.columns = columns;
     fieldIndices = new int[columns.size()];
     List<String> names = header.normalizeNames();
+    headerNames = names;
     for (int i = 0; i < fieldIndices.length; i++) {
       String name = CellText.normalizeColumnName(columns.get(i));
       fieldIndices[i] = names.indexOf(name);
@@ -66,12 +68,21 @@ final class CsvTable {
     }
     Set<Integer> textFields = findFields(schema.categorical());
     textFields.addAll(findFields(schema.codeLists()));
+    Set<Integer> declaredIdFields =
+        mode == Mode.UNLABELLED
+            ? findFields(columns.subList(schema.listFeatureColumns().size(), columns.size()))
+            : new HashSet<>();
+    Optional.ofNullable(schema.patientId())
+        .map(name -> names.indexOf(CellText.normalizeColumnName(name)))
+        .filter(index -> index >= 0)
+        .ifPresent(declaredIdFields::add);
     annotations =
         new AnnotationDetector(
             header.row().fields(),
             textFields,
             findFields(schema.numeric()),
-            names.indexOf(CellText.normalizeColumnName(schema.label())));
+            names.indexOf(CellText.normalizeColumnName(schema.label())),
+            declaredIdFields);
     trailingSeparators =
         new TrailingSeparators(
             header,
@@ -113,11 +124,45 @@ final class CsvTable {
       var reader = new CsvRowReader(scanner, header, mode == Mode.BY_PATIENT, skippedRows);
       while (scanner.hasNextLine()) {
         Row row = reader.readRow().orElse(null);
-        if (row != null && !row.isBlank() && !row.fields().equals(header.row().fields())) {
+        if (row == null || row.isBlank() || row.fields().equals(header.row().fields())) {
+          continue;
+        }
+        Optional<List<String>> names = parseRepeatedHeader(row);
+        if (names.isEmpty()) {
           rows.acceptRow(row);
+        } else if (movesColumns(names.get())) {
+          String detail =
+              "the header is repeated with its columns in another order; use one order in the whole file";
+          if (mode != Mode.BY_PATIENT) {
+            throw new InvalidRecordsException(file, row.line(), detail);
+          }
+          // The sensitivity bound forbids one row to reject or reinterpret other rows.
+          skippedRows.accept(new SkippedRow(row.line(), Kind.INVALID, null, detail));
         }
       }
     }
+  }
+
+  /** Returns the normalized fields of {@code row} if they are the header's names, in any order. */
+  private Optional<List<String>> parseRepeatedHeader(Row row) {
+    List<String> names = new ArrayList<>();
+    for (String field : row.fields()) {
+      // After a byte order mark, the scanner keeps a field's quotes.
+      String name =
+          CellText.normalizeColumnName(
+              field.startsWith("\uFEFF") ? field.replace("\"", "") : field);
+      if (!headerNames.contains(name)) {
+        return Optional.empty();
+      }
+      names.add(name);
+    }
+    return names.containsAll(headerNames) ? Optional.of(names) : Optional.empty();
+  }
+
+  private boolean movesColumns(List<String> names) {
+    return Arrays.stream(fieldIndices)
+        .anyMatch(
+            index -> index >= names.size() || !names.get(index).equals(headerNames.get(index)));
   }
 
   private void visitRow(Row row, RowVisitor visitor, Consumer<SkippedRow> skippedRows)

@@ -12,6 +12,9 @@ public final class Evaluation {
   /** Of a two-sided 95% interval. */
   static final double NORMAL_QUANTILE = 1.96;
 
+  /** Below this count of either outcome, the intervals of AUC and slope are far too narrow. */
+  private static final int MIN_OUTCOME_COUNT = 10;
+
   private static final int BIN_COUNT = 10;
 
   /** The records whose predicted probability is in [lowerBound, upperBound). */
@@ -26,8 +29,8 @@ public final class Evaluation {
    * The quality of a model on labelled records.
    *
    * @param auc area under the ROC curve, ties counting half; NaN unless both labels occur
-   * @param aucMargin half the width of DeLong's 95% interval. All margins take the records as
-   *     independent.
+   * @param aucMargin half the width of DeLong's 95% interval; null with fewer than 10 records of
+   *     either outcome. All margins take the records as independent.
    * @param logLoss mean negative log-likelihood; NaN without records
    * @param brierScore mean squared error of the predictions
    * @param constantBrierScore that of predicting the observed rate for every record
@@ -38,7 +41,7 @@ public final class Evaluation {
       int recordCount,
       int positiveCount,
       double auc,
-      double aucMargin,
+      @Nullable Double aucMargin,
       double logLoss,
       double meanPrediction,
       double brierScore,
@@ -120,7 +123,9 @@ public final class Evaluation {
         recordCount,
         positives.length,
         Arrays.stream(positiveRanks).sum() / ((double) positives.length * negatives.length),
-        NORMAL_QUANTILE * Math.sqrt(aucVariance),
+        Math.min(positives.length, negatives.length) < MIN_OUTCOME_COUNT
+            ? null
+            : NORMAL_QUANTILE * Math.sqrt(aucVariance),
         lossSum / recordCount,
         predictionSum / recordCount,
         Arrays.stream(squaredErrors).sum() / recordCount,

@@ -94,7 +94,8 @@ public final class RecordsComparison {
               "%.1f%% of the records are positive, and %.1f%% nationally; check the label's values",
               100 * rate,
               100 * nationalRate));
-    } else if (report.auc() + 2 * report.aucMargin() < 0.5
+    } else if (report.aucMargin() != null
+        && report.auc() + 2 * report.aucMargin() < 0.5
         && report.positiveCount() >= FineTuning.MIN_OUTCOME_COUNT) {
       addFinding(
           name,
