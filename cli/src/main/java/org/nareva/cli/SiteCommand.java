@@ -34,15 +34,18 @@ final class SiteCommand extends NodeCommand {
   @Override
   void startNodes(Monitor monitor) throws IOException {
     List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
-    boolean needsOwnCores = !sharedCores && configs.stream().anyMatch(TrainerTrial::hasRealRecords);
-    if (needsOwnCores) {
-      SiteProcess.requireCorePerSite(configs.size());
-    }
     // No site starts, and so none spends, unless every trainer has passed its trial.
     List<TrainingPlan> plans =
         configs.parallelStream()
-            .map(config -> runTrial(config, sharedCores || (configs.size() > 1 && !needsOwnCores)))
+            .map(config -> runTrial(config, sharedCores || configs.size() > 1))
             .toList();
+    if (configs.size() > 1
+        && !sharedCores
+        && configs.stream().anyMatch(TrainerTrial::hasRealRecords)) {
+      EventLogs.getLogger(configs.getFirst().getSelf().id())
+          .warn(
+              "sites that compete for a core send at times that depend on their records; give each its own process and cores");
+    }
     System.gc(); // The rounds' arrays then reuse the memory of the trials' arrays.
     var process = new SiteProcess(configs.size());
     for (int index = 0; index < configs.size(); index++) {

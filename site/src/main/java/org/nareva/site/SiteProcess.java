@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import java.util.concurrent.Semaphore;
-import org.nareva.protocol.config.ConfigException;
 
 /** The cores and the memory that the sites of one process share. Thread-safe. */
 public final class SiteProcess {
@@ -22,16 +21,6 @@ public final class SiteProcess {
   /** Returns the heap bytes that the process's noise and masks take. */
   public static long computeSecretsSize(int siteCount, int dimension) {
     return (long) countWorkspaces(siteCount) * SECRET_BYTES_PER_VALUE * dimension;
-  }
-
-  /** Refuses real records in a process where one site would wait for another's trainer. */
-  public static void requireCorePerSite(int siteCount) {
-    int coreCount = countWorkspaces(siteCount);
-    if (coreCount < siteCount) {
-      throw new ConfigException(
-          "%d sites would share %d cores, so their release times would depend on each other's records; give each site with real records its own process and cores"
-              .formatted(siteCount, coreCount));
-    }
   }
 
   int getSiteCount() {
