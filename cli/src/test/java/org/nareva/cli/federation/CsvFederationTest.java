@@ -111,8 +111,8 @@ class CsvFederationTest {
         () ->
             hasGauge("unavailable", 1, 1)
                 && hasGauge("partial", 2, 1)
+                && hasGauge("unavailable", 2, 0)
                 && hasGauge("unavailable", 3, 1));
-    assertThat(hasGauge("unavailable", 2, 0)).isTrue();
     waitUntil(() -> !readNotes(1).isEmpty() && !readNotes(3).isEmpty());
     assertThat(readNotes(1).getFirst().kind()).isEqualTo(LedgerNote.Kind.RECORDS_INVALID);
     LedgerNote decline = readNotes(3).getFirst();
