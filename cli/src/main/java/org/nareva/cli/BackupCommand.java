@@ -12,9 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
+import org.nareva.client.GroupClient;
+import org.nareva.client.NodeStatuses;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.site.Ledger;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
@@ -37,7 +41,9 @@ final class BackupCommand implements Callable<Integer> {
   /** Longer than a round, after which the log is idle. */
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
-  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STATUS_RETRY_DELAY = Duration.ofMillis(500);
+  private static final Set<String> LAGGING_STATES = Set.of("isolated", "starting", "refused");
   private static final Pattern NAME_PATTERN = Pattern.compile("\\d{8}T\\d{6}\\.\\d{3}Z");
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
@@ -57,6 +63,10 @@ final class BackupCommand implements Callable<Integer> {
       description = "Also read the earlier snapshots. Exits with 1 if any is damaged.")
   boolean verify;
 
+  /** Lets tests shorten the wait. No value skips a check. */
+  @Option(names = "--catch-up-timeout", hidden = true, defaultValue = "30")
+  int catchUpTimeoutSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (keptCount < 1) {
@@ -69,9 +79,12 @@ final class BackupCommand implements Callable<Integer> {
     try (var _ = DirectoryLock.acquire(options.directory)) {
       Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
       pruneExcess(repository, replica);
+      if (config.getSelf().role() == Role.NATIONAL) {
+        awaitCurrentReplica(config);
+      }
       ReplicaBackup.Content content =
           replica.isPresent()
-              ? replica.get().copyFiles(TIMEOUT, CATCH_UP_TIMEOUT)
+              ? replica.get().copyFiles(TIMEOUT, Duration.ofSeconds(catchUpTimeoutSeconds))
               : new ReplicaBackup.Content(copyLedger(config, repository), List.of());
       Map<String, BlobId> files = content.files();
       String name = createName(repository.listSnapshots());
@@ -96,6 +109,36 @@ final class BackupCommand implements Callable<Integer> {
       requireIntactCopies(repository);
     }
     return ExitCode.OK;
+  }
+
+  /**
+   * Waits while the replica reports that it may be behind its group, which no file shows. A replica
+   * that does not answer counts as stopped. Only a national replica answers its own identity.
+   */
+  private void awaitCurrentReplica(NodeConfig config) throws IOException, InterruptedException {
+    String id = config.getSelf().id();
+    long endNanos = System.nanoTime() + Duration.ofSeconds(catchUpTimeoutSeconds).toNanos();
+    try (var client = new GroupClient(config, config.getSelf().group(), List.of())) {
+      String state = fetchState(client, id).orElse("down");
+      while (LAGGING_STATES.contains(state)) {
+        if (System.nanoTime() - endNanos >= 0) {
+          throw new IOException(
+              ("%s is %s and may lack served versions, so no snapshot was saved; back up another"
+                      + " replica, or try again once nareva status shows it as a leader or follower")
+                  .formatted(id, state));
+        }
+        Thread.sleep(STATUS_RETRY_DELAY);
+        state = fetchState(client, id).orElse(state);
+      }
+    }
+  }
+
+  private static Optional<String> fetchState(GroupClient client, String id)
+      throws InterruptedException {
+    return client
+        .getStatuses(STATUS_TIMEOUT)
+        .getOrDefault(id, Optional.empty())
+        .map(NodeStatuses::describeState);
   }
 
   /**

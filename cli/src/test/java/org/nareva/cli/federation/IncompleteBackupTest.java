@@ -1,6 +1,7 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
@@ -23,6 +25,7 @@ import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.storage.DurableFiles;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * The national group restarts from the disk of a slow follower, whose log is ahead of its files.
@@ -95,6 +98,41 @@ class IncompleteBackupTest {
   @Test
   void lostVersionIsRecordedAndReturnsWithItsFiles() throws Exception {
     Version version = trainVersion();
+    recordVersionAsLost();
+    federation.isMethodBlocked = _ -> false;
+    waitUntil(() -> fetchWeights().statusCode() == 200);
+    assertThat(Hashes.compute(fetchWeights().body())).isEqualTo(version.getWeights().getHash());
+    assertThat(runAudit()).contains("0 to 2 are verified");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The audit's state does not mark the versions whose files were missing",
+      withExceptions = MultipleFailuresError.class)
+  void auditVerifiesReturnedVersionAndNoLongerReportsIt() throws Exception {
+    var _ = trainVersion();
+    recordVersionAsLost();
+    assertThat(runAudit()).contains("were lost", "0 sites have contributed");
+    federation.isMethodBlocked = _ -> false;
+    URI uri = federation.getHttpUri(NATIONAL_ID);
+
+    String newOutput =
+        waitUntil(
+            () -> {
+              Files.deleteIfExists(directory.resolve("new-audit"));
+              return AuditRunner.runAudit(federation, uri, "new-audit").out();
+            },
+            output -> output.contains("8 sites have contributed"));
+    String resumedOutput = runAudit();
+
+    assertSoftly(
+        softly -> {
+          softly.assertThat(newOutput).doesNotContain("were lost");
+          softly.assertThat(resumedOutput).contains("8 sites have contributed");
+        });
+  }
+
+  private void recordVersionAsLost() throws Exception {
     federation.isMethodBlocked = "Download"::equals;
     restartWithoutFiles();
 
@@ -108,10 +146,6 @@ class IncompleteBackupTest {
 
     assertThat(federation.getLatestVersion().getLostVersionsList()).containsExactly(1L);
     assertThat(fetchWeights().statusCode()).isEqualTo(404);
-    federation.isMethodBlocked = _ -> false;
-    waitUntil(() -> fetchWeights().statusCode() == 200);
-    assertThat(Hashes.compute(fetchWeights().body())).isEqualTo(version.getWeights().getHash());
-    assertThat(runAudit()).contains("0 to 2 are verified");
   }
 
   private Version trainVersion() throws Exception {
