@@ -75,6 +75,9 @@ final class Blob {
 
   private PrefixVerifier verifier;
 
+  /** Covers what this process has appended to an unfinished prefix. */
+  private @Nullable PrefixParity parity;
+
   /** The origin of the first {@link #length} bytes. It is written before that field. */
   private volatile Origin origin = Origin.UNKNOWN;
 
@@ -164,6 +167,9 @@ final class Blob {
     if (offset < 0 || end > id.size()) {
       throw new CorruptPayloadException("bytes " + offset + " to " + end + " lie outside " + id);
     }
+    if (offset <= length && end > length && verifier.needsReread(source)) {
+      repairPrefix(0, length);
+    }
     if (offset > length || end <= length) {
       return length;
     }
@@ -181,6 +187,7 @@ final class Blob {
       closeAppendChannel();
       throw e;
     }
+    updateParity(newData, end);
     origin = verifier.getOrigin();
     length = end;
     lastAppendNanos = System.nanoTime();
@@ -189,6 +196,39 @@ final class Blob {
       notifyAll();
     }
     return end;
+  }
+
+  private void updateParity(ByteBuffer data, long end) {
+    if (end == id.size()) {
+      parity = null;
+      return;
+    }
+    if (parity == null) {
+      parity = new PrefixParity(prefixFile, length);
+    }
+    parity.addBytes(data);
+  }
+
+  /** Repairs damage between the offsets {@code from} and {@code to}, or truncates before it. */
+  synchronized void repairPrefix(long from, long to) throws IOException {
+    if (parity == null) {
+      return;
+    }
+    try (var _ = work.startOperation(length)) {
+      long intactLength = parity.repairRange(from, to);
+      if (intactLength < length) {
+        resetPrefix(intactLength);
+        try (FileChannel channel = FileChannel.open(prefixFile, WRITE)) {
+          channel.truncate(intactLength);
+        }
+      }
+    } catch (IOException e) {
+      if (ReadErrors.isDamage(e, prefixFile)) {
+        writeFailureHandler.accept(e);
+        deletePrefix();
+      }
+      throw e;
+    }
   }
 
   /** The verifier may read the prefix again, and every later append would repeat a read error. */
@@ -298,6 +338,7 @@ final class Blob {
   private synchronized void markComplete(FileTime modified, Origin fileOrigin) throws IOException {
     Files.deleteIfExists(prefixFile);
     closeAppendChannel();
+    parity = null;
     verifiedTime = modified;
     origin = fileOrigin;
     length = id.size();
@@ -425,11 +466,16 @@ final class Blob {
   }
 
   private synchronized void deletePrefix() throws IOException {
-    origin = Origin.UNKNOWN;
-    length = 0;
-    verifier = new PrefixVerifier(prefixFile, 0);
-    closeAppendChannel();
+    resetPrefix(0);
     Files.deleteIfExists(prefixFile);
+  }
+
+  private synchronized void resetPrefix(long newLength) throws IOException {
+    origin = Origin.UNKNOWN;
+    length = newLength;
+    verifier = new PrefixVerifier(prefixFile, newLength);
+    parity = null;
+    closeAppendChannel();
   }
 
   /** As {@link #deleteFiles}, for a file that is not known to be damaged. */

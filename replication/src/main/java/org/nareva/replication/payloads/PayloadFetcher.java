@@ -36,6 +36,12 @@ final class PayloadFetcher {
     long getLength() {
       return status == null ? 0 : status.length();
     }
+
+    /** An equally slow peer may share the bottleneck, where a repeated read only adds load. */
+    boolean canReplace(Answer source) {
+      return getLength() == source.getLength()
+          && 2 * peer.reads.estimateLatencyNanos() < source.peer.reads.estimateLatencyNanos();
+    }
   }
 
   private PayloadFetcher() {}
@@ -119,7 +125,7 @@ final class PayloadFetcher {
           fetchWhole(
               blob,
               answer.peer(),
-              () -> answers.stream().anyMatch(other -> other.getLength() == answer.getLength()));
+              () -> answers.stream().anyMatch(other -> other.canReplace(answer)));
           return true;
         } catch (IOException e) {
           failure = e;
@@ -157,17 +163,23 @@ final class PayloadFetcher {
       Blob blob, PeerClient peer, long length, BooleanSupplier hasAlternative) throws IOException {
     Deque<CompletableFuture<byte[]>> chunks = new ArrayDeque<>();
     long requestedEnd = blob.getLength();
-    for (long offset = requestedEnd; offset < length; offset += PayloadService.CHUNK_SIZE) {
-      // The peer verifies its copy before the first chunk.
-      while (requestedEnd < length && chunks.size() < (offset == 0 ? 1 : READ_AHEAD_COUNT)) {
-        chunks.add(PayloadService.requestChunk(peer, blob.getId(), requestedEnd));
-        requestedEnd += PayloadService.CHUNK_SIZE;
+    try {
+      for (long offset = requestedEnd; offset < length; offset += PayloadService.CHUNK_SIZE) {
+        // The peer verifies its copy before the first chunk.
+        while (requestedEnd < length && chunks.size() < (offset == 0 ? 1 : READ_AHEAD_COUNT)) {
+          chunks.add(PayloadService.requestChunk(peer, blob.getId(), requestedEnd));
+          requestedEnd += PayloadService.CHUNK_SIZE;
+        }
+        byte[] chunk =
+            PayloadService.awaitChunk(peer, blob.getId(), chunks.element(), hasAlternative);
+        var _ = chunks.remove();
+        long newLength = blob.append(offset, ByteBuffer.wrap(chunk));
+        if (newLength >= length || newLength < offset + PayloadService.CHUNK_SIZE) {
+          return;
+        }
       }
-      byte[] chunk = PayloadService.awaitChunk(peer, blob.getId(), chunks.remove(), hasAlternative);
-      long newLength = blob.append(offset, ByteBuffer.wrap(chunk));
-      if (newLength >= length || newLength < offset + PayloadService.CHUNK_SIZE) {
-        return;
-      }
+    } finally {
+      chunks.forEach(chunk -> chunk.cancel(false));
     }
   }
 

@@ -5,6 +5,7 @@ import io.grpc.netty.shaded.io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -154,10 +155,12 @@ public final class PayloadService implements PeerNetwork.Handler {
 
   /** Requests the peer's chunk at {@code offset}, which is empty where its prefix ends. */
   static CompletableFuture<byte[]> requestChunk(PeerClient peer, BlobId id, long offset) {
-    return Futures.startTask(
+    Callable<byte[]> call =
         () ->
             peer.callBulk(
-                PeerMethod.READ_PAYLOAD, () -> Unpooled.wrappedBuffer(createHeader(id, offset))));
+                PeerMethod.READ_PAYLOAD, () -> Unpooled.wrappedBuffer(createHeader(id, offset)));
+    return peer.reads.submitRead(
+        Math.min(CHUNK_SIZE, id.size() - offset), () -> Futures.startTask(call));
   }
 
   /**
@@ -185,6 +188,7 @@ public final class PayloadService implements PeerNetwork.Handler {
         // A peer that rejects this copy starts again at offset 0, and may have no other source.
         pin.getBlob().verify(true);
       }
+      pin.getBlob().repairPrefix(offset, offset + CHUNK_SIZE);
       byte[] chunk = new byte[Math.clamp(pin.getBlob().getLength() - offset, 0, CHUNK_SIZE)];
       if (chunk.length > 0) {
         pin.getBlob().read(offset, ByteBuffer.wrap(chunk));

@@ -59,14 +59,18 @@ final class PrefixVerifier {
     return origin;
   }
 
+  /** Returns whether bytes from {@code source} make {@link #update} read the file again. */
+  boolean needsReread(Origin source) {
+    return digest == null
+        && (source.id() == Origin.UNKNOWN.id() || (length > 0 && source.id() != origin.id()));
+  }
+
   /** Adds the next bytes. Does not move {@code data}'s position. */
   void update(ByteBuffer data, Origin source) throws IOException {
-    if (digest == null) {
-      if (source.id() != Origin.UNKNOWN.id() && (length == 0 || source.id() == origin.id())) {
-        origin = source;
-      } else {
-        hashFile();
-      }
+    if (needsReread(source)) {
+      hashFile();
+    } else if (digest == null) {
+      origin = source;
     }
     if (digest != null) {
       digest.update(data.duplicate());

@@ -32,6 +32,8 @@ public final class PeerClient {
 
   private record BulkConnection(PeerConnection connection, AtomicInteger callCount) {}
 
+  public final ReadWindow reads = new ReadWindow(System::nanoTime);
+
   private final String id;
   private final PeerConnection control;
   private final List<BulkConnection> bulkConnections;

@@ -2,7 +2,6 @@ package org.nareva.replication.payloads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +10,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -19,13 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.TestCluster;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
-import org.opentest4j.MultipleFailuresError;
 
 class BlobStoreTest {
   @TempDir Path directory;
@@ -213,21 +211,33 @@ class BlobStoreTest {
     assertThat(blob.getFile()).hasBinaryContent(content);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a prefix has one checksum, so nothing locates its damage",
-      withExceptions = MultipleFailuresError.class)
-  void corruptPrefixKeepsItsIntactPart() throws IOException {
-    int prefixSize = 4 << 20;
-    Blob blob = createBlob("replica", new byte[prefixSize + 1]);
-    blob.append(0, ByteBuffer.allocate(prefixSize), Origin.create(-1));
-    Path prefix = directory.resolve("replica/uploads").resolve(blob.getId().toFileName());
-    Files.write(prefix, ByteBuffer.allocate(prefixSize).put(prefixSize - 1, (byte) 1).array());
-    assertThatThrownBy(() -> blob.append(prefixSize, ByteBuffer.allocate(1)))
-        .isInstanceOf(CorruptPayloadException.class);
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, 4000003",
+    "4000002, 1, 4000003",
+    "1048576, 4096, 4000003",
+    "3145728, 20000, 3145728"
+  })
+  void corruptPrefixKeepsItsIntactPart(int damageOffset, int damageSize, int expectedLength)
+      throws IOException {
+    int prefixSize = 4_000_003;
+    byte[] content = TestCluster.createContent(1, prefixSize + 1);
+    Blob blob = createBlob("replica", content);
+    Origin origin = Origin.create(-1);
+    blob.append(0, ByteBuffer.wrap(content, 0, 1001), origin);
+    blob.append(0, ByteBuffer.wrap(content, 0, prefixSize), origin);
+    byte[] damaged = Arrays.copyOf(content, prefixSize);
+    for (int index = damageOffset; index < damageOffset + damageSize; index++) {
+      damaged[index] ^= 1;
+    }
+    Files.write(directory.resolve("replica/uploads").resolve(blob.getId().toFileName()), damaged);
 
-    assertSoftly(
-        softly -> softly.assertThat(prefixSize - blob.getLength()).isLessThanOrEqualTo(2 << 20));
+    long length = blob.append(prefixSize, ByteBuffer.wrap(content, prefixSize, 1));
+
+    assertThat(Math.min(length, prefixSize)).isEqualTo(expectedLength);
+    blob.append(length, ByteBuffer.wrap(content).position((int) length));
+    assertThat(blob.seal()).isTrue();
+    assertThat(BlobId.compute(blob.getFile())).isEqualTo(blob.getId());
   }
 
   @Test
