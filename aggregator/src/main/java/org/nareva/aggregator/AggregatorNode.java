@@ -22,6 +22,7 @@ import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.LeaderLoop;
 import org.nareva.aggregator.rounds.NationalRole;
 import org.nareva.aggregator.rounds.RegionalRole;
+import org.nareva.aggregator.rounds.RoundAgeRecorder;
 import org.nareva.aggregator.rounds.Subscriptions;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.rpc.Authorizer;
@@ -101,6 +102,9 @@ public final class AggregatorNode implements AutoCloseable {
   }
 
   private void startServices(AggregatorOptions options) throws IOException {
+    if (replica.tier == Tier.NATIONAL) {
+      closers.push(new RoundAgeRecorder(replica)::close);
+    }
     ChildMonitor children = new ChildMonitor(replica);
     RunningSum sum = new RunningSum(replica);
     TierRole role =

@@ -2,8 +2,10 @@ package org.nareva.aggregator.transfers;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.TierRole;
@@ -31,14 +33,16 @@ import org.nareva.storage.BlobId;
 
 /** Checks a child's offer and payload, and commits the reservation, acceptance or rejection. */
 final class UploadValidator {
-  /** A summary's verification mostly waits for the key holders. */
   private static final int NATIONAL_PERMIT_COUNT = 32;
 
   /** Leaves one of four carrier threads to the running sum, calls and chunks. */
   private static final int REGIONAL_PERMIT_COUNT = 3;
 
-  /** Bounds the buffers and share bundles in memory, whatever the number of children. */
+  /** Bounds the buffers in memory, whatever the number of children. */
   private final Semaphore verificationPermits;
+
+  /** Limits each child to one share bundle in memory, since superseded uploads continue. */
+  private final Map<String, Semaphore> childPermits = new ConcurrentHashMap<>();
 
   private final LocalReplica replica;
   private final TierRole role;
@@ -100,22 +104,31 @@ final class UploadValidator {
     Offer offer = child.getOffer();
     RoundSpec spec = replica.getSpec(round.getSpec());
     List<Header> headers = SiteHeader.parseAll(offer.getHeadersList());
-    verificationPermits.acquire();
+    Semaphore childPermit = childPermits.computeIfAbsent(child.getId(), _ -> new Semaphore(1));
+    childPermit.acquire();
     try {
-      // The child is at fault only if the bytes that fail are the bytes that it sent.
-      ShareBundle shares =
-          replica.readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
-      role.checkShares(offer, shares, spec);
+      role.checkShares(offer, verifyPayload(child, spec, headers), spec);
     } catch (RefusedException e) {
       throw rejectChild(round.getNumber(), child.getId(), e);
     } finally {
-      verificationPermits.release();
+      childPermit.release();
     }
     writer.awaitMajority(); // Here, so that the other commands of a batch do not wait for it.
     replica.commit(
         Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build(),
         List.of(getPayloadId(offer)));
     return createReceipt(round, child);
+  }
+
+  private ShareBundle verifyPayload(Child child, RoundSpec spec, List<Header> headers)
+      throws IOException, InterruptedException {
+    verificationPermits.acquire();
+    try {
+      // The child is at fault only if the bytes that fail are the bytes that it sent.
+      return replica.readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
+    } finally {
+      verificationPermits.release();
+    }
   }
 
   /** Commits a final refusal of the child, so that the round stops waiting, and returns it. */

@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationFile;
@@ -22,7 +21,6 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.transport.Channels;
-import org.opentest4j.MultipleFailuresError;
 
 /** Rounds under the default timeouts, with slow links and repeated restarts. */
 class SlowLinksAndRestartsTest {
@@ -81,9 +79,6 @@ class SlowLinksAndRestartsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the round's age, which times the next opening, is only in memory",
-      withExceptions = MultipleFailuresError.class)
   void restartOfTheWholeNationalGroupContinuesThePeriod() throws Exception {
     var schedule = new Schedule(Duration.ofHours(1), TIMEOUT, TIMEOUT, null, null, 2, true);
     try (var federation = provision(createPlan(schedule, InProcessFederation.DIMENSION, 8, 1))) {

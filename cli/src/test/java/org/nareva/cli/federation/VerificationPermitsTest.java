@@ -8,19 +8,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.transfers.BlockedShareRelays;
-import org.opentest4j.MultipleFailuresError;
 
 class VerificationPermitsTest {
   private static final int REGION_COUNT = 36;
 
   @Test
-  @ExpectedToFail(
-      value = "a summary holds one of 32 verification permits while its shares are relayed",
-      withExceptions = MultipleFailuresError.class)
   void slowKeyHoldersDelayNoOtherVerification(@TempDir Path directory) throws Exception {
     var leaderId = new CompletableFuture<String>();
     var leaderResumed = new CompletableFuture<Boolean>();
