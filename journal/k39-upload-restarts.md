@@ -1,12 +1,14 @@
-# K39: an upload restarts from zero (open)
+# K39: an upload restarted from zero
 
 **Found by** a model tester. After a flipped bit in the follower's prefix and the leader's death, or after a power loss of all replicas, a site sent its whole payload again. It drew once and was counted.
 
-**Cause.** A prefix has one checksum, which is checked at its end, and is not fsynced.
+**Cause.** A prefix had one checksum, which was checked at its end, and is not fsynced.
 
-**Not fixed.** No data or budget is lost. Two designs were considered, and neither was built:
+**Fix, for corruption.** Checksums alone locate the damage, but cutting the prefix there repeats everything after it. `PrefixParity` therefore also keeps the XOR of all 16 KiB blocks, and rebuilds one damaged block.
+With more damage it cuts the prefix before the first. The parity is in memory, so it covers only what the running process appended.
 
-- An fsync for each MiB would cover the power loss, at the cost of several more fsyncs in every upload.
-- Checksums for each chunk locate the damage, but cutting the prefix there still repeats everything after it. Staying within 2 MiB needs an upload of single ranges, which the protocol lacks.
+**Cost.** A CRC32C and an XOR over each uploaded byte, and 16 KiB for each unfinished upload.
 
-**Test.** `BlobStoreTest.corruptPrefixKeepsItsIntactPart` is expected to fail.
+**Test.** `BlobStoreTest.corruptPrefixKeepsItsIntactPart`. It replaces an expected failure that damaged only the last byte and required the append to fail; the append now succeeds.
+
+**Open: power loss.** An fsync for each MiB would cover it, at the cost of several more fsyncs in every upload. It was not built. No data or budget is lost.

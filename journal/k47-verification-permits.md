@@ -1,7 +1,9 @@
-# Slow key holders hold every verification permit
+# Slow key holders held every verification permit
 
-**Open.** It was noted with [the simulation](simulation.md). `UploadValidator` holds one of 32 national permits while it relays a summary's shares, for up to 20 s if three key holders are slow.
-Further summaries wait for that time. `VerificationPermitsTest` expects the failure: with a relay that blocks, 32 of 36 verifications reach it. It uses the real validator and one real summary, not 36 regions.
+It was noted with [the simulation](simulation.md). `UploadValidator` held one of 32 national permits while it relayed a summary's shares, for up to 20 s if three key holders were slow. Further summaries waited for that time.
 
-No fix was built. Releasing the permit before the relay was rejected, because nothing else bounds the share bundles in memory: a superseded upload leaves `Uploads`'s limit, and its verification continues.
-A fix needs a separate budget in bytes, or one relay for each region.
+**Fix.** The permit covers only the reading of the payload. It had also bounded the share bundles in memory, since a superseded upload's verification continues. One permit for each child now does that.
+
+**Cost.** Up to one share bundle in memory for each region, instead of 32 in all.
+
+**Test.** `VerificationPermitsTest`: with a relay that blocks, only 32 of 36 verifications reached it before. It uses the real validator and one real summary, not 36 regions.
