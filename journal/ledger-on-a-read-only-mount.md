@@ -4,4 +4,7 @@
 
 **Cause.** A read-only SQLite connection to a database in WAL mode creates the `-wal` and `-shm` files, which a clean stop has deleted.
 
+**Fix.** Without a log, `LedgerLoader` reads the file as immutable. That takes no lock, so it repeats the read with locks if a log has appeared or the file has changed meanwhile.
+Always reading it as immutable would miss a running site's latest releases.
+
 **Test.** `LedgerTest.readsClosedLedgerWithoutCreatingFiles`.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Signed;
@@ -29,6 +30,21 @@ record LedgerLoader(Path file) {
   LedgerContents loadContents() throws IOException {
     // SQLite takes an empty file for a new database, and deletes its write-ahead log.
     require(Files.size(file) > 0, "it is empty");
+    // A locking connection would create the log. A site that starts during this read writes to the
+    // file only while its log exists, and changes the stamp.
+    FileStamp stamp = FileStamp.read(file);
+    if (isClosedAndUnchanged(stamp)) {
+      try (var database = new SqlConnection(file, Mode.IMMUTABLE)) {
+        LedgerContents contents = selectContents(database);
+        if (isClosedAndUnchanged(stamp)) {
+          return contents;
+        }
+      } catch (IOException failure) {
+        if (isClosedAndUnchanged(stamp)) {
+          throw failure;
+        }
+      }
+    }
     byte[] log = readLog();
     long checkpointedTotal = log.length == 0 ? 0 : readCheckpointedTotal();
     try (var database = new SqlConnection(file, Mode.READ_ONLY)) {
@@ -52,6 +68,11 @@ record LedgerLoader(Path file) {
               .formatted(file, version, LedgerSchema.FORMAT_VERSION));
     }
     return version;
+  }
+
+  private boolean isClosedAndUnchanged(FileStamp stamp) throws IOException {
+    return Files.notExists(Path.of(file.toRealPath() + "-wal"))
+        && stamp.equals(FileStamp.read(file));
   }
 
   private byte[] readLog() throws IOException {

@@ -29,7 +29,8 @@ final class RecordsMonitor implements Runnable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final int MIN_LINE_PERCENT = 90;
-  private static final LineStatistics NO_LINES = new LineStatistics(0, false);
+  private static final LineStatistics NO_LINES =
+      new LineStatistics(0, /* endsWithLineBreak= */ false, /* isBinary= */ false);
 
   /** A large directory is polled less often, so that its walks take little of a core. */
   private static final int MIN_INTERVAL_TO_WALK_RATIO = 10;
@@ -193,7 +194,9 @@ final class RecordsMonitor implements Runnable {
       LineStatistics lines = NO_LINES;
       if (hasSnapshot() || !Files.isDirectory(file)) {
         lines = LineStatistics.read(file);
-        compareLines(lines);
+        if (hasSnapshot() || !acceptedLines.isBinary()) {
+          compareLines(lines);
+        }
       }
       // The region sees when the declines end, and can open rounds at no cost to find out.
       if (training.getTrainer() instanceof CsvTrainer previous) {

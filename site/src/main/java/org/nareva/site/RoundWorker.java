@@ -170,6 +170,14 @@ final class RoundWorker implements Runnable {
     } catch (IOException | RuntimeException failure) {
       release.awaitEnd();
       throw failure;
+    } finally {
+      if (release.hasUnfinishedOverrun()) {
+        note = LedgerNote.Kind.TRAINING_FAILED;
+        LOGGER.error(
+            "{} overran its training duration and sent nothing in round {}, which is outside the privacy guarantee",
+            getSiteId(),
+            round);
+      }
     }
     release.awaitEnd();
     // An earlier report would reveal when the payload was complete.

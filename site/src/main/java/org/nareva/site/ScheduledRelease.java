@@ -27,6 +27,7 @@ final class ScheduledRelease {
   private final long round;
   private final long openingNanos;
   private boolean started;
+  private boolean hasUnfinishedOverrun;
   private long startNanos;
   private TrainingOutcome outcome = TrainingOutcome.SUCCEEDED;
 
@@ -84,6 +85,11 @@ final class ScheduledRelease {
     return outcome;
   }
 
+  /** Returns whether a sum over patients was interrupted after the end of the duration. */
+  boolean hasUnfinishedOverrun() {
+    return hasUnfinishedOverrun;
+  }
+
   /** Returns once the site may send the release or a decline. */
   void awaitEnd() throws InterruptedException {
     if (started) {
@@ -107,9 +113,17 @@ final class ScheduledRelease {
   private SiteEvent trainModel(FloatTensors model, Workspace workspace)
       throws IOException, InterruptedException {
     if (draw.spec().getCalibration().query().hasPatientUnit()) {
-      Training.PatientResult result =
-          site.training()
-              .computePatientSum(model, draw.spec(), workspace.getReleaseBuffer(), schedule);
+      long trainingStartNanos = System.nanoTime();
+      Training.PatientResult result;
+      try {
+        result =
+            site.training()
+                .computePatientSum(model, draw.spec(), workspace.getReleaseBuffer(), schedule);
+      } catch (InterruptedException interrupt) {
+        hasUnfinishedOverrun =
+            System.nanoTime() - trainingStartNanos >= schedule.duration().toNanos();
+        throw interrupt;
+      }
       quotients = result.quotients();
       outcome = result.outcome();
       if (outcome == TrainingOutcome.LATE) {

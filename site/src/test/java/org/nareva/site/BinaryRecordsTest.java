@@ -2,7 +2,6 @@ package org.nareva.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,12 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
-import org.opentest4j.MultipleFailuresError;
 
 /** The truncation check applies to an own trainer's records only if they are text. */
 class BinaryRecordsTest {
@@ -30,13 +27,10 @@ class BinaryRecordsTest {
 
   /** A gzip file ends with its uncompressed size, and 660,000 is 0x000A1220. */
   @Test
-  @ExpectedToFail(
-      value = "a final byte 0x0A counts as a line break",
-      withExceptions = MultipleFailuresError.class)
   void acceptsCompleteGzipExport() throws Exception {
     RecordsState state = replaceRecords(compressRows(66_000), compressRows(73_000));
 
-    assertSoftly(softly -> softly.assertThat(state).isEqualTo(RecordsState.CURRENT));
+    assertThat(state).isEqualTo(RecordsState.CURRENT);
   }
 
   @ParameterizedTest

@@ -1,17 +1,14 @@
 package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Signed;
-import org.opentest4j.MultipleFailuresError;
 
 class LedgerTest {
   private static final String SITE_ID = "site";
@@ -45,18 +42,13 @@ class LedgerTest {
 
   /** A reader that creates a file fails on a read-only mount. */
   @Test
-  @ExpectedToFail(
-      value = "SQLite creates the -wal and -shm files",
-      withExceptions = MultipleFailuresError.class)
   void readsClosedLedgerWithoutCreatingFiles() throws IOException {
     Ledger.open(directory, SITE_ID).close();
     String[] expectedNames = directory.toFile().list();
 
     assertThat(Ledger.readState(directory).totalSpent()).isZero();
 
-    assertSoftly(
-        softly ->
-            softly.assertThat(directory.toFile().list()).containsExactlyInAnyOrder(expectedNames));
+    assertThat(directory.toFile().list()).containsExactlyInAnyOrder(expectedNames);
   }
 
   private Path copyFiles(Path source, String... names) throws IOException {

@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,10 +9,8 @@ import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.v1.Phase;
-import org.opentest4j.MultipleFailuresError;
 
 /** Under the patient unit, a round closes while the trainer is running. */
 @Timeout(60)
@@ -21,19 +18,11 @@ class TrainerOverrunTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(
-      value = "only a decline sets the note",
-      withExceptions = MultipleFailuresError.class)
   void notesTrainerThatOutlastsItsDurationAndRound() throws Exception {
     Duration duration = Duration.ofMillis(400);
     List<LedgerNote> notes = closeRoundDuringTraining(duration, duration);
 
-    assertSoftly(
-        softly ->
-            softly
-                .assertThat(notes)
-                .extracting(LedgerNote::kind)
-                .containsExactly(LedgerNote.Kind.TRAINING_FAILED));
+    assertThat(notes).extracting(LedgerNote::kind).containsExactly(LedgerNote.Kind.TRAINING_FAILED);
   }
 
   @Test
