@@ -7,4 +7,6 @@
 **Fix.** An own trainer's file is not compared with a binary predecessor: one with a zero byte in its first 8,000 bytes and no UTF-16 byte order mark. Only the trial checks such records,
 which include UTF-16 without the mark. Skipping the comparison for every own trainer would have accepted a truncated CSV file.
 
-**Test.** `BinaryRecordsTest.acceptsCompleteGzipExport`.
+**Cost.** None for text. A truncated binary file was accepted before too, unless its predecessor happened to end with such a byte.
+
+**Test.** `BinaryRecordsTest.acceptsCompleteGzipExport`. The other cases of that class require that truncated text is still rejected.

@@ -7,4 +7,6 @@
 **Fix.** Without a log, `LedgerLoader` reads the file as immutable. That takes no lock, so it repeats the read with locks if a log has appeared or the file has changed meanwhile.
 Always reading it as immutable would miss a running site's latest releases.
 
+**Cost.** None. A ledger with a log, as after a crash, is read as before.
+
 **Test.** `LedgerTest.readsClosedLedgerWithoutCreatingFiles`.

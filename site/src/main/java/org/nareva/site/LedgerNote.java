@@ -12,7 +12,7 @@ public record LedgerNote(long round, Kind kind, String recordedAt) {
     RECORDS_STALE("the records file was invalid, so the site used its last valid records"),
     RECORDS_INVALID("the site declined at no cost, because it had no valid records"),
     TRAINING_FAILED(
-        "the site sent no release and paid nothing, because its trainer failed or did not finish under the patient unit"),
+        "the site sent no release and paid nothing, because its trainer failed or overran under the patient unit"),
     LAYOUT_MISMATCH("the site declined at no cost, because it cannot train the model's layout");
 
     private final String description;

@@ -1,8 +1,9 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
@@ -33,8 +34,8 @@ final class RoundWorker implements Runnable {
   private final long round;
   private final long firstRound;
   private final long startNanos;
+  private final Set<LedgerNote.Kind> notes = EnumSet.noneOf(LedgerNote.Kind.class);
   private RoundProgress progress;
-  private LedgerNote.@Nullable Kind note;
   private boolean payloadVerified;
   private boolean outcomeReported;
   private volatile boolean delivering;
@@ -71,7 +72,7 @@ final class RoundWorker implements Runnable {
     } catch (InterruptedException _) {
       // The round has closed or the node is stopping. This thread ends in either case.
     }
-    recordNote();
+    notes.forEach(this::recordNote);
     RoundView view = site.subscription().getView();
     if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
       reportRefusal(
@@ -171,12 +172,15 @@ final class RoundWorker implements Runnable {
       release.awaitEnd();
       throw failure;
     } finally {
-      if (release.hasUnfinishedOverrun()) {
-        note = LedgerNote.Kind.TRAINING_FAILED;
+      if (release.getOutcome() == TrainingOutcome.LATE && !payloadVerified) {
+        notes.add(LedgerNote.Kind.TRAINING_FAILED);
         LOGGER.error(
             "{} overran its training duration and sent nothing in round {}, which is outside the privacy guarantee",
             getSiteId(),
             round);
+      }
+      if (release.hasUnfinishedOverrun()) {
+        startRetrial();
       }
     }
     release.awaitEnd();
@@ -253,27 +257,28 @@ final class RoundWorker implements Runnable {
     }
     outcomeReported = true;
     if (refusal.getReason() == Reason.RECORDS_UNAVAILABLE) {
-      note = LedgerNote.Kind.RECORDS_INVALID;
+      notes.add(LedgerNote.Kind.RECORDS_INVALID);
     } else if (refusal.equals(Training.LAYOUT_REFUSAL)) {
-      note = LedgerNote.Kind.LAYOUT_MISMATCH;
+      notes.add(LedgerNote.Kind.LAYOUT_MISMATCH);
     } else if (refusal.equals(Training.FAILURE_REFUSAL)) {
-      note = LedgerNote.Kind.TRAINING_FAILED;
+      notes.add(LedgerNote.Kind.TRAINING_FAILED);
       // Not before the decline: a round that closes early must not show whether training had
       // failed.
-      site.retrial().startTrials();
-      site.subscription().updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
+      startRetrial();
     }
     emitEvent(new SiteEvent.Declined(round, refusal));
     site.subscription().updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
   }
 
+  private void startRetrial() {
+    site.retrial().startTrials();
+    site.subscription().updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
+  }
+
   /** Follows the round's last message, whose time must not depend on the note's fsync. */
-  private void recordNote() {
-    LedgerNote.Kind kind = note;
+  private void recordNote(LedgerNote.Kind kind) {
     try {
-      if (kind != null) {
-        PlatformTask.run(() -> site.ledger().recordNote(round, kind));
-      }
+      PlatformTask.run(() -> site.ledger().recordNote(round, kind));
     } catch (IOException failure) {
       LOGGER.warn("{} cannot record {} for round {}", getSiteId(), kind, round, failure);
     }

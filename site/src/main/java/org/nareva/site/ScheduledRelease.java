@@ -122,12 +122,14 @@ final class ScheduledRelease {
       } catch (InterruptedException interrupt) {
         hasUnfinishedOverrun =
             System.nanoTime() - trainingStartNanos >= schedule.duration().toNanos();
+        if (hasUnfinishedOverrun) {
+          recordOverrun();
+        }
         throw interrupt;
       }
       quotients = result.quotients();
-      outcome = result.outcome();
-      if (outcome == TrainingOutcome.LATE) {
-        site.listener().accept(new SiteEvent.TrainedLate(round));
+      if (result.outcome() == TrainingOutcome.LATE) {
+        recordOverrun();
       }
       return new SiteEvent.Trained(round);
     }
@@ -149,6 +151,11 @@ final class ScheduledRelease {
       outcome = event.getOutcome();
       return event;
     }
+  }
+
+  private void recordOverrun() {
+    outcome = TrainingOutcome.LATE;
+    site.listener().accept(new SiteEvent.TrainedLate(round));
   }
 
   private Duration getTimeUntil(Duration offset) {

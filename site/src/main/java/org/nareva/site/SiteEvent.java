@@ -34,7 +34,7 @@ public sealed interface SiteEvent {
   /** The trainer returned a finite update. */
   record Trained(long round) implements SiteEvent {}
 
-  /** Training overran under the patient unit, so the region can see a late release. */
+  /** Training overran under the patient unit, so the region can see a late or missing release. */
   record TrainedLate(long round) implements SiteEvent {}
 
   /** Training failed, so the release is noise alone. {@code cause} must not leave the site. */
