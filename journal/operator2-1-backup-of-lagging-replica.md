@@ -6,14 +6,23 @@
 On a rolled-back replica that waited at the fence, `--keep 1` also deleted the complete snapshot.
 
 **Cause.** The backup tested only for the files `stale` and `chain-unconfirmed`. An isolated or fenced replica has neither.
+Pruning and `restore` also took the newest snapshot for the most complete one.
 
-**Fix.** Before the copy, `BackupCommand` requests a national replica's status with that replica's identity. It exits with 1 if the replica stays
-`isolated`, `starting` or `refused` for 30 s. Rejected: a marker file for isolation, which would outlive a stop and forbid a backup of the last disk.
+**First fix.** The backup asked a national replica for its state, and exited with 1 while that was `isolated`, `starting` or `refused`. It missed a replica that was regional, stopped or silent,
+and one whose `disk failed` hid its isolation. Its review found a regression too: a follower is `starting` while a file is lost on every replica, which ended all of its backups.
 
-**Cost.** Up to 10 s if a national replica does not answer. The last replica of a group without a quorum must be stopped for a backup.
+**Fix.** The backup asks every replica of the group before the copy, and compares the copied log with their versions and rounds. For that, a regional replica now answers `GetStatus` to its own group.
+If no leader answers, it compares the log with the earlier snapshots' logs. An outdated snapshot is saved, since it may be of the last disk, but the exit status is 1 and nothing is pruned for it.
+Pruning always keeps the furthest snapshot and the one with the most served versions, and `restore` selects the furthest.
 
-**Tests.** `LaggingBackupTest`.
+Snapshots are ordered by generation, served versions and round, and only then by term and index. A restore lowers the last two, but raises the generation.
 
-**Still open.** A replica that is stopped, does not answer, or is regional is copied however old its log is, and earlier snapshots are pruned for it.
-So is one that reports `disk failed` or `failing`. Comparing the log's position with the newest snapshot's would prevent that pruning, but a restore
-also lowers the position, so it needs the history's identity too. That was not tried.
+**Rejected.** A marker file for isolation would outlive a stop, and forbid a backup of the last disk. A position stored in each snapshot would be missing from those of earlier releases.
+Comparing log indexes with the peers' would fail every stopped replica after an election, although it has every version.
+
+**Cost.** Up to 10 s if a replica does not answer, and 30 s before the failure for one that lags. `backup` and `restore` replay each snapshot's log. Up to two snapshots are kept beyond `--keep`,
+and those with an unreadable log until a leader confirms a new one. The last replica of a group without a quorum must be stopped for a backup.
+
+**What remains.** If no replica answers and no earlier snapshot is further, nothing shows that a disk is old. A regional replica of 0.4.0 refuses the status request, and counts as silent.
+
+**Tests.** `LaggingBackupTest`, `SnapshotRankingTest`.

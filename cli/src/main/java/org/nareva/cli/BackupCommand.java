@@ -11,20 +11,23 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.nareva.client.GroupClient;
-import org.nareva.client.NodeStatuses;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Role;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.site.Ledger;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DirectoryLock;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.ReplicaBackup;
+import org.nareva.storage.ReplicaProgress;
+import org.nareva.storage.SnapshotRanking;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -38,12 +41,19 @@ import picocli.CommandLine.Spec;
         "Add a snapshot of a replica's data, or a site's ledger. The node may be running.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class BackupCommand implements Callable<Integer> {
+  /**
+   * The files of a new snapshot.
+   *
+   * @param isConfirmed whether they have the progress that a leader reported
+   * @param lag the evidence that they are outdated
+   */
+  private record Copy(ReplicaBackup.Content content, boolean isConfirmed, Optional<String> lag) {}
+
   /** Longer than a round, after which the log is idle. */
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration STATUS_RETRY_DELAY = Duration.ofMillis(500);
-  private static final Set<String> LAGGING_STATES = Set.of("isolated", "starting", "refused");
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final Pattern NAME_PATTERN = Pattern.compile("\\d{8}T\\d{6}\\.\\d{3}Z");
   private static final DateTimeFormatter NAME_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'").withZone(ZoneOffset.UTC);
@@ -55,7 +65,7 @@ final class BackupCommand implements Callable<Integer> {
       names = "--keep",
       paramLabel = "N",
       defaultValue = "14",
-      description = "Delete all but the newest N snapshots. Default: 14.")
+      description = "Keep the newest N snapshots, and the furthest in the log. Default: 14.")
   int keptCount;
 
   @Option(
@@ -79,13 +89,14 @@ final class BackupCommand implements Callable<Integer> {
     try (var _ = DirectoryLock.acquire(options.directory)) {
       Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
       pruneExcess(repository, replica);
-      if (config.getSelf().role() == Role.NATIONAL) {
-        awaitCurrentReplica(config);
-      }
-      ReplicaBackup.Content content =
+      Copy copy =
           replica.isPresent()
-              ? replica.get().copyFiles(TIMEOUT, Duration.ofSeconds(catchUpTimeoutSeconds))
-              : new ReplicaBackup.Content(copyLedger(config, repository), List.of());
+              ? copyReplica(config, replica.get())
+              : new Copy(
+                  new ReplicaBackup.Content(copyLedger(config, repository), List.of()),
+                  false,
+                  Optional.empty());
+      ReplicaBackup.Content content = copy.content;
       Map<String, BlobId> files = content.files();
       String name = createName(repository.listSnapshots());
       repository.writeSnapshot(name, files);
@@ -98,6 +109,12 @@ final class BackupCommand implements Callable<Integer> {
                     config.getDataDirectory(),
                     BackupOptions.describePayloads(content.missingIds())));
       }
+      if (copy.lag.isPresent()) {
+        throw new IOException(
+            ("snapshot %s is outdated, so nothing was pruned: %s. Back up another replica, or try"
+                    + " again once nareva status shows %s as a leader or follower")
+                .formatted(name, copy.lag.get(), config.getSelf().id()));
+      }
       out.printf(
           "Saved snapshot %s of %s: %d %s, %d bytes.%n",
           name,
@@ -105,40 +122,82 @@ final class BackupCommand implements Callable<Integer> {
           files.size(),
           files.size() == 1 ? "file" : "files",
           files.values().stream().mapToLong(BlobId::size).sum());
-      repository.pruneSnapshots(keptCount, name);
+      repository.pruneSnapshots(
+          keptCount, name, rankSnapshots(replica).selectRetained(copy.isConfirmed));
+      if (replica.isPresent()) {
+        repository.repairLogs();
+      }
       requireIntactCopies(repository);
     }
     return ExitCode.OK;
   }
 
+  /** Repeats the copy while it is behind the group, since a follower can lag briefly. */
+  private Copy copyReplica(NodeConfig config, ReplicaBackup replica)
+      throws IOException, InterruptedException {
+    Duration catchUpTimeout = Duration.ofSeconds(catchUpTimeoutSeconds);
+    GroupProgress group = awaitCurrentReplica(config, catchUpTimeout);
+    long endNanos = System.nanoTime() + catchUpTimeout.toNanos();
+    while (true) {
+      boolean isLastAttempt = System.nanoTime() - endNanos >= 0;
+      ReplicaBackup.Content content = replica.copyFiles(TIMEOUT, catchUpTimeout);
+      ReplicaProgress progress = replica.readProgress(content.files());
+      Optional<String> lag = group.findLag(progress);
+      if (lag.isEmpty() && !group.hasLeader()) {
+        SnapshotRanking ranking = replica.rankSnapshots();
+        return new Copy(
+            content,
+            false,
+            ranking
+                .findFurthest()
+                .filter(
+                    name ->
+                        progress.compareTo(
+                                Objects.requireNonNull(ranking.progressByName().get(name)))
+                            < 0)
+                .map("the log of snapshot %s reaches further"::formatted));
+      }
+      if (lag.isEmpty() || isLastAttempt) {
+        return new Copy(content, lag.isEmpty(), lag);
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+
   /**
    * Waits while the replica reports that it may be behind its group, which no file shows. A replica
-   * that does not answer counts as stopped. Only a national replica answers its own identity.
+   * that has never answered counts as stopped.
    */
-  private void awaitCurrentReplica(NodeConfig config) throws IOException, InterruptedException {
+  private static GroupProgress awaitCurrentReplica(NodeConfig config, Duration timeout)
+      throws IOException, InterruptedException {
     String id = config.getSelf().id();
-    long endNanos = System.nanoTime() + Duration.ofSeconds(catchUpTimeoutSeconds).toNanos();
+    long endNanos = System.nanoTime() + timeout.toNanos();
     try (var client = new GroupClient(config, config.getSelf().group(), List.of())) {
-      String state = fetchState(client, id).orElse("down");
-      while (LAGGING_STATES.contains(state)) {
+      Map<String, ReplicaStatus> statuses = new TreeMap<>();
+      while (true) {
+        statuses.keySet().retainAll(Set.of(id));
+        client
+            .getStatuses(STATUS_TIMEOUT)
+            .forEach(
+                (replicaId, answer) -> answer.ifPresent(status -> statuses.put(replicaId, status)));
+        var group = new GroupProgress(id, List.copyOf(statuses.values()));
+        Optional<String> state = group.findLaggingState();
+        if (state.isEmpty()) {
+          return group;
+        }
         if (System.nanoTime() - endNanos >= 0) {
           throw new IOException(
               ("%s is %s and may lack served versions, so no snapshot was saved; back up another"
                       + " replica, or try again once nareva status shows it as a leader or follower")
-                  .formatted(id, state));
+                  .formatted(id, state.get()));
         }
-        Thread.sleep(STATUS_RETRY_DELAY);
-        state = fetchState(client, id).orElse(state);
+        Thread.sleep(RETRY_DELAY);
       }
     }
   }
 
-  private static Optional<String> fetchState(GroupClient client, String id)
-      throws InterruptedException {
-    return client
-        .getStatuses(STATUS_TIMEOUT)
-        .getOrDefault(id, Optional.empty())
-        .map(NodeStatuses::describeState);
+  private static SnapshotRanking rankSnapshots(Optional<ReplicaBackup> replica) throws IOException {
+    return replica.isPresent() ? replica.get().rankSnapshots() : SnapshotRanking.EMPTY;
   }
 
   /**
@@ -152,7 +211,10 @@ final class BackupCommand implements Callable<Integer> {
           && (replica.isPresent()
               ? replica.get().isComplete(names.getLast())
               : repository.verifySnapshot(names.getLast()))) {
-        repository.pruneSnapshots(keptCount, names.getLast());
+        repository.pruneSnapshots(
+            keptCount,
+            names.getLast(),
+            rankSnapshots(replica).selectRetained(/* isNewestCurrent= */ false));
       }
     } catch (IOException e) {
       spec.commandLine().getErr().println("Not pruning before the copy: " + e.getMessage());

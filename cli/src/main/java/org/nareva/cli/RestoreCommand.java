@@ -18,6 +18,7 @@ import org.nareva.storage.DirectoryLock;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.ReplicaBackup;
 import org.nareva.storage.ReplicaBackup.Extraction;
+import org.nareva.storage.SnapshotRanking;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -38,7 +39,7 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--snapshot",
       paramLabel = "NAME",
-      description = "A file's name in DIRECTORY/snapshots. Default: the newest.")
+      description = "A file's name in DIRECTORY/snapshots. Default: the furthest in the log.")
   @Nullable String snapshotName;
 
   @Override
@@ -77,12 +78,21 @@ final class RestoreCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** Prefers a snapshot of a replica that had caught up, since another may lack log entries. */
+  /**
+   * Prefers a snapshot of a replica that had caught up, since another may lack log entries. The
+   * newest of those is skipped only for one that is known to be further in the log.
+   */
   private static String selectSnapshot(List<String> names, Optional<ReplicaBackup> replica)
       throws IOException {
     for (String name : names.reversed()) {
-      if (replica.isEmpty() || !replica.get().isStale(name)) {
+      if (replica.isEmpty()) {
         return name;
+      }
+      if (!replica.get().isStale(name)) {
+        SnapshotRanking ranking = replica.get().rankSnapshots();
+        return ranking.unreadableNames().contains(name)
+            ? name
+            : ranking.findFurthest().orElse(name);
       }
     }
     return names.getLast();

@@ -77,9 +77,7 @@ public final class BackupRepository {
 
   /** The first line identifies the rest of the file. */
   public void writeSnapshot(String name, Map<String, BlobId> files) throws IOException {
-    for (BlobId id : selectMutableFiles(files).values()) {
-      repairCopies(id);
-    }
+    repairMutableFiles(files);
     StringBuilder body = new StringBuilder();
     files.forEach((path, id) -> body.append(id.toFileName() + " " + path + "\n"));
     String text = computeChecksum(body.toString()) + "\n" + body;
@@ -109,19 +107,22 @@ public final class BackupRepository {
   }
 
   /**
-   * Keeps {@code keptCount} snapshots: {@code completeName} and the newest others. Deletes the
-   * rest, and the objects that only they use.
+   * Keeps {@code keptCount} snapshots: {@code completeName} and the newest others. Also keeps
+   * {@code retainedNames}. Deletes the rest, and the objects that only they use.
    */
-  public void pruneSnapshots(int keptCount, String completeName) throws IOException {
+  public void pruneSnapshots(int keptCount, String completeName, Set<String> retainedNames)
+      throws IOException {
     List<String> names =
         Stream.concat(Stream.of(completeName), listSnapshots().reversed().stream())
             .distinct()
             .toList();
+    Set<String> keptNames = new HashSet<>(retainedNames);
+    names.stream().limit(keptCount).forEach(keptNames::add);
     Set<String> usedNames = new HashSet<>();
-    for (String name : names.stream().limit(keptCount).toList()) {
+    for (String name : keptNames) {
       readSnapshot(name).values().forEach(id -> usedNames.add(id.toFileName()));
     }
-    for (String name : names.stream().skip(keptCount).toList()) {
+    for (String name : names.stream().filter(other -> !keptNames.contains(other)).toList()) {
       DurableFiles.deleteRecursively(snapshotDirectory.resolve(name));
     }
     for (Path directory : List.of(objectDirectory, duplicateDirectory)) {
@@ -137,10 +138,21 @@ public final class BackupRepository {
   /** Reads the snapshot's objects, repairs those with a second copy, and returns if it is whole. */
   public boolean verifySnapshot(String name) throws IOException {
     Map<String, BlobId> files = readSnapshot(name);
+    repairMutableFiles(files);
+    return files.values().stream().filter(this::hasObject).count() == files.size();
+  }
+
+  /** Gives each snapshot's log two intact copies, if it has one. Release 0.3.0 stored only one. */
+  public void repairLogs() throws IOException {
+    for (String name : listSnapshots()) {
+      repairMutableFiles(readSnapshot(name));
+    }
+  }
+
+  private void repairMutableFiles(Map<String, BlobId> files) throws IOException {
     for (BlobId id : selectMutableFiles(files).values()) {
       repairCopies(id);
     }
-    return files.values().stream().filter(this::hasObject).count() == files.size();
   }
 
   /** Returns how many copies were found damaged or unreadable, including those replaced since. */

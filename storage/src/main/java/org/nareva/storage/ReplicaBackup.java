@@ -35,9 +35,19 @@ public final class ReplicaBackup {
     /** Returns the names of the files that exist while a replica may be behind what it served. */
     List<String> listStaleMarkers();
 
-    /** Returns the payloads that the log retains, each with whether a replica must have it. */
-    Map<BlobId, Boolean> readPayloads(Path dataDirectory) throws IOException;
+    /** Returns an index that the log must reach, or -1. The replica may be running. */
+    long readCommitIndex(Path dataDirectory) throws IOException;
+
+    /** Replays the log of a directory that no replica uses. */
+    Log readLog(Path dataDirectory) throws IOException;
   }
+
+  /**
+   * The result of a replay.
+   *
+   * @param payloads those that the log retains, each with whether a replica must have it
+   */
+  public record Log(Map<BlobId, Boolean> payloads, ReplicaProgress progress) {}
 
   /**
    * A snapshot's content.
@@ -69,6 +79,7 @@ public final class ReplicaBackup {
   private final BackupRepository repository;
   private final Format format;
   private final Map<FileStamp, BlobId> idCache = new HashMap<>();
+  private final Map<Map<String, BlobId>, ReplicaProgress> progressCache = new HashMap<>();
   private final Set<BlobId> damagedIds = new HashSet<>();
 
   public ReplicaBackup(Path dataDirectory, BackupRepository repository, Format format) {
@@ -90,9 +101,16 @@ public final class ReplicaBackup {
     }
     awaitCatchUp(catchUpTimeout);
     var _ = storeFiles(listPayloads()); // Can take hours, so it precedes the timeout.
+    long commitIndex = format.readCommitIndex(dataDirectory);
     Map<String, BlobId> files = copyConsistentFiles(logTimeout);
     awaitCatchUp(Duration.ZERO); // The disk may have been replaced during the copy.
     Content content = completeContent(files);
+    long lastIndex = readProgress(files).index();
+    if (lastIndex < commitIndex) {
+      throw new IOException(
+          "the replica's log ends at entry %d, but it has committed entry %d, so no snapshot was saved"
+              .formatted(lastIndex, commitIndex));
+    }
     // A follower applies a version before it has fetched the version's files.
     long endNanos = System.nanoTime() + catchUpTimeout.toNanos();
     while (!content.missingIds.isEmpty() && System.nanoTime() - endNanos < 0) {
@@ -105,6 +123,28 @@ public final class ReplicaBackup {
       }
     }
     return content;
+  }
+
+  /** Returns the progress of the log among {@code files}, which the repository has. */
+  public ReplicaProgress readProgress(Map<String, BlobId> files) throws IOException {
+    ReplicaProgress progress = progressCache.get(BackupRepository.selectMutableFiles(files));
+    return progress == null ? readLog(files).progress : progress;
+  }
+
+  /** Replays the log of every snapshot. */
+  public SnapshotRanking rankSnapshots() throws IOException {
+    Map<String, ReplicaProgress> progressByName = new HashMap<>();
+    Set<String> unreadableNames = new HashSet<>();
+    for (String name : repository.listSnapshots()) {
+      try {
+        if (!isStale(name)) {
+          progressByName.put(name, readProgress(repository.readSnapshot(name)));
+        }
+      } catch (IOException _) {
+        unreadableNames.add(name);
+      }
+    }
+    return new SnapshotRanking(progressByName, unreadableNames);
   }
 
   /** Returns whether 0.3.0 or earlier took the snapshot from a replica that had not caught up. */
@@ -128,7 +168,7 @@ public final class ReplicaBackup {
     Map<BlobId, Boolean> logPayloads = Map.of();
     Optional<IOException> replayFailure = Optional.empty();
     try {
-      logPayloads = readPayloads(BackupRepository.selectMutableFiles(files));
+      logPayloads = readLog(files).payloads;
     } catch (IOException e) {
       replayFailure = Optional.of(e);
     }
@@ -138,7 +178,7 @@ public final class ReplicaBackup {
   }
 
   private Content completeContent(Map<String, BlobId> files) throws IOException {
-    return completeContent(files, readPayloads(BackupRepository.selectMutableFiles(files)));
+    return completeContent(files, readLog(files).payloads);
   }
 
   /**
@@ -165,11 +205,14 @@ public final class ReplicaBackup {
     return content;
   }
 
-  private Map<BlobId, Boolean> readPayloads(Map<String, BlobId> mutableFiles) throws IOException {
+  private Log readLog(Map<String, BlobId> files) throws IOException {
+    Map<String, BlobId> mutableFiles = BackupRepository.selectMutableFiles(files);
     Path temporary = Files.createTempDirectory("nareva-log");
     try {
       repository.extractFiles(mutableFiles, temporary);
-      return format.readPayloads(temporary);
+      Log log = format.readLog(temporary);
+      progressCache.put(mutableFiles, log.progress);
+      return log;
     } catch (IOException e) {
       String cause = String.valueOf(e.getMessage()).replace(temporary + "/", "");
       throw new IOException("cannot replay the replica's log: " + cause, e);

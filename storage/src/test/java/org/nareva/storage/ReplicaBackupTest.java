@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,9 +27,16 @@ class ReplicaBackupTest {
         }
 
         @Override
-        public Map<BlobId, Boolean> readPayloads(Path dataDirectory) throws IOException {
+        public long readCommitIndex(Path dataDirectory) {
+          return -1;
+        }
+
+        @Override
+        public ReplicaBackup.Log readLog(Path dataDirectory) throws IOException {
           String index = Files.readString(dataDirectory.resolve("raft/log"));
-          return Map.of(BlobId.compute(("payload " + index).getBytes(UTF_8)), true);
+          return new ReplicaBackup.Log(
+              Map.of(BlobId.compute(("payload " + index).getBytes(UTF_8)), true),
+              new ReplicaProgress(0, 0, 0, 0, Long.parseLong(index)));
         }
       };
 
@@ -80,9 +88,9 @@ class ReplicaBackupTest {
     commitEntry(1);
     saveSnapshot("3");
 
-    repository.pruneSnapshots(2, "3");
+    repository.pruneSnapshots(2, "3", Set.of());
     assertThat(getObject(0)).exists();
-    repository.pruneSnapshots(1, "3");
+    repository.pruneSnapshots(1, "3", Set.of());
 
     assertThat(repository.listSnapshots()).containsExactly("3");
     assertThat(getObject(0)).doesNotExist();

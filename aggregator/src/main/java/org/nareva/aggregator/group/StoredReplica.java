@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.consensus.LogReplay;
 import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.ReplicaBackup;
+import org.nareva.storage.ReplicaProgress;
 
 /** Interprets the data directory of a replica of {@code tier} for a backup. */
 public record StoredReplica(Tier tier) implements ReplicaBackup.Format {
@@ -23,12 +25,29 @@ public record StoredReplica(Tier tier) implements ReplicaBackup.Format {
   }
 
   @Override
-  public Map<BlobId, Boolean> readPayloads(Path dataDirectory) throws IOException {
+  public long readCommitIndex(Path dataDirectory) throws IOException {
+    return LogReplay.readCommitIndex(dataDirectory);
+  }
+
+  @Override
+  public ReplicaBackup.Log readLog(Path dataDirectory) throws IOException {
     var state = new AppliedState(tier, _ -> {}, () -> false);
-    LogReplay.replayLog(dataDirectory, state);
+    LogReplay.LastEntry last = LogReplay.replayLog(dataDirectory, state);
     PayloadArchive archive = state.getArchive();
     Map<BlobId, Boolean> requiredById = new HashMap<>();
     archive.iterateIds().forEachRemaining(id -> requiredById.put(id, archive.isRequired(id)));
-    return requiredById;
+    return new ReplicaBackup.Log(requiredById, createProgress(state.getCurrent().state(), last));
+  }
+
+  private ReplicaProgress createProgress(GroupState state, LogReplay.LastEntry last) {
+    boolean isNational = tier == Tier.NATIONAL;
+    return new ReplicaProgress(
+        isNational ? state.getRecovery().getGeneration() : state.getWitness().getGeneration(),
+        isNational
+            ? state.getRecovery().getWitnessed().getCount()
+            : state.getWitness().getWitnessedCount(),
+        state.getRound().getNumber(),
+        last.term(),
+        last.index());
   }
 }

@@ -52,9 +52,13 @@ public final class StatusHandlers {
   }
 
   private ReplicaStatus getStatus(StatusRequest request) {
-    // National replicas show the status on their dashboard.
+    // National replicas show the status on their dashboard. A backup asks its replica's group.
     Member caller = Callers.getCaller();
-    boolean isMonitor = caller.role() == Role.NATIONAL || caller.role() == Role.OPERATOR;
+    boolean isMonitor =
+        caller.role() == Role.NATIONAL
+            || caller.role() == Role.OPERATOR
+            || (caller.role() == Role.REGION
+                && caller.group().equals(replica.config.getSelf().group()));
     if (caller.role() == Role.OPERATOR) {
       health.refreshSteps(getReportedSteps());
     }

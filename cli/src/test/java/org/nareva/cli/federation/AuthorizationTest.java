@@ -60,7 +60,7 @@ class AuthorizationTest {
     Map<List<String>, Set<String>> admitted =
         Map.of(
             List.of("region-0-site-0", REGION_ID), CHILD_METHODS,
-            List.of(REGION_ID, REGION_ID), Set.of("GetRoster"),
+            List.of(REGION_ID, REGION_ID), Set.of("GetStatus", "GetRoster"),
             List.of("operator", REGION_ID), READ_METHODS,
             List.of("national-0", REGION_ID),
                 Set.of(

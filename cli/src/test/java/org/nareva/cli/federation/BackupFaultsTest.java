@@ -1,14 +1,18 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,11 +23,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.Blobs;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
+import org.opentest4j.MultipleFailuresError;
 
 /** Each test starts with a stopped replica that has served version 1, and with one snapshot. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -84,6 +90,59 @@ class BackupFaultsTest {
 
     assertThat(runRestore().status()).isZero();
     assertThat(BlobId.compute(findSegment())).isEqualTo(id);
+  }
+
+  /** Release 0.3.0 stored no duplicates. */
+  @Test
+  void backupAddsSecondCopyOfAnEarlierSnapshotsLog() throws IOException {
+    String name = listSnapshots().getLast();
+    BlobId id = BlobId.compute(findSegment());
+    DurableFiles.deleteRecursively(backups.resolve("duplicates"));
+    Files.write(findSegment(), new byte[1], StandardOpenOption.APPEND); // Padding, as Ratis adds.
+
+    runSuccessfully("backup", node, backups);
+
+    flipBit(backups.resolve("objects").resolve(id.toFileName()));
+    DurableFiles.deleteRecursively(data);
+    runSuccessfully("restore", node, backups, "--snapshot", name);
+    assertThat(BlobId.compute(findSegment())).isEqualTo(id);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Release 0.3.0 stored one copy of the log, and no other file has its content",
+      withExceptions = MultipleFailuresError.class)
+  void snapshotWithoutDuplicatesSurvivesDamageToItsLog() throws IOException {
+    DurableFiles.deleteRecursively(backups.resolve("duplicates"));
+    flipBit(backups.resolve("objects").resolve(BlobId.compute(findSegment()).toFileName()));
+
+    CommandResult result = runRestore();
+
+    assertSoftly(softly -> softly.assertThat(result.status()).as("%s", result).isZero());
+  }
+
+  @Test
+  void logWithZeroedTailIsNotSaved() throws IOException {
+    zeroLogTail(findSegment());
+    Path newBackups = backups.resolve("new");
+
+    assertFailure(runCommand("backup", node, newBackups), "it has committed entry");
+
+    assertThat(newBackups.resolve("snapshots")).isEmptyDirectory();
+  }
+
+  /** Zeroes the second half of the entries. Each has a varint size, a message and a checksum. */
+  private static void zeroLogTail(Path segment) throws IOException {
+    byte[] content = Files.readAllBytes(segment);
+    CodedInputStream input = CodedInputStream.newInstance(content);
+    input.skipRawBytes(Long.BYTES); // The segment's header.
+    List<Integer> endOffsets = new ArrayList<>();
+    while (!input.isAtEnd() && content[input.getTotalBytesRead()] != 0) {
+      input.skipRawBytes(input.readRawVarint32() + Integer.BYTES);
+      endOffsets.add(input.getTotalBytesRead());
+    }
+    Arrays.fill(content, endOffsets.get(endOffsets.size() / 2), content.length, (byte) 0);
+    Files.write(segment, content);
   }
 
   @Test

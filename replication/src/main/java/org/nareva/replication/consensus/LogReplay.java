@@ -22,39 +22,47 @@ import org.nareva.replication.ReplicatedState;
 public final class LogReplay {
   private LogReplay() {}
 
+  /** The position of a log's last entry. Both values are -1 for an empty log. */
+  public record LastEntry(long term, long index) {}
+
+  /** Returns an index that the replica has recorded as committed, or -1. It may be running. */
+  public static long readCommitIndex(Path dataDirectory) throws IOException {
+    return new CommitIndexFile(dataDirectory).readIndex().orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
   /** Gives {@code state} the newest snapshot and every later entry, committed or not. */
-  public static void replayLog(Path dataDirectory, ReplicatedState state) throws IOException {
+  public static LastEntry replayLog(Path dataDirectory, ReplicatedState state) throws IOException {
     List<Path> groups = LogRecovery.listFiles(dataDirectory.resolve("raft"), "*-*");
     if (groups.size() != 1) {
       throw new IOException("raft/ has " + groups.size() + " logs, expected 1");
     }
     try {
-      long appliedIndex = restoreSnapshot(groups.getFirst(), state);
+      LastEntry last = restoreSnapshot(groups.getFirst(), state);
       for (LogSegmentPath segment : listSegments(groups.getFirst())) {
         for (LogEntryProto entry : readEntries(segment)) {
-          if (entry.getIndex() > appliedIndex + 1) {
-            throw new IOException("log entry " + (appliedIndex + 1) + " is missing");
+          if (entry.getIndex() > last.index + 1) {
+            throw new IOException("log entry " + (last.index + 1) + " is missing");
           }
-          if (entry.getIndex() > appliedIndex) {
+          if (entry.getIndex() > last.index) {
             EntryFormat.readCommand(entry).ifPresent(state::apply);
-            appliedIndex++;
+            last = new LastEntry(entry.getTerm(), entry.getIndex());
           }
         }
       }
+      return last;
     } catch (IllegalStateException e) {
       throw new IOException(e.getMessage(), e); // Ratis reports some damage by an assertion.
     }
   }
 
-  /** Returns the snapshot's index, or -1 without one. */
-  private static long restoreSnapshot(Path group, ReplicatedState state) throws IOException {
-    long index = RaftLog.INVALID_LOG_INDEX;
+  private static LastEntry restoreSnapshot(Path group, ReplicatedState state) throws IOException {
+    var last = new LastEntry(-1, RaftLog.INVALID_LOG_INDEX);
     Path newest = null;
     for (Path file : MetadataRecovery.listSnapshotFiles(group)) {
       Matcher name =
           SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString());
-      if (name.matches() && Long.parseLong(name.group(2)) > index) {
-        index = Long.parseLong(name.group(2));
+      if (name.matches() && Long.parseLong(name.group(2)) > last.index) {
+        last = new LastEntry(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)));
         newest = file;
       }
     }
@@ -63,7 +71,7 @@ public final class LogReplay {
           SnapshotFormat.readFile(newest, MD5FileUtil.readStoredMd5ForFile(newest.toFile()));
       state.restoreSnapshot(SnapshotFormat.readState(content));
     }
-    return index;
+    return last;
   }
 
   private static List<LogSegmentPath> listSegments(Path group) throws IOException {
