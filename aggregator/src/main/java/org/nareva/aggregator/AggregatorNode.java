@@ -1,5 +1,6 @@
 package org.nareva.aggregator;
 
+import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -133,8 +134,9 @@ public final class AggregatorNode implements AutoCloseable {
         .bindMethods(binder, marshaller);
     List<ServerInterceptor> interceptors = new ArrayList<>(options.interceptors());
     interceptors.addFirst(marshaller);
-    closers.push(
-        RpcServer.start(replica.config, List.of(binder, role.getService()), interceptors)::close);
+    List<BindableService> services = new ArrayList<>(role.getServices());
+    services.addFirst(binder);
+    closers.push(RpcServer.start(replica.config, services, interceptors)::close);
     status = statusHandlers::createStatus;
     stepChecker = health::checkStep;
     Dashboard dashboard =

@@ -6,18 +6,19 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.state.ContinuityRule;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.config.Role;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.ConfirmedTerm;
 import org.nareva.protocol.v1.ConfirmedTermRequest;
 import org.nareva.protocol.v1.ContinuityGrpc;
 import org.nareva.transport.Callers;
 
-/** Confirms each Raft term of a national replica from its peers, and answers their probes. */
+/** Confirms each Raft term of a replica from its peers, and answers their probes. */
 public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
     implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
@@ -27,11 +28,13 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
   private static final Duration IDLE_PROBE_INTERVAL = Duration.ofMinutes(1);
 
   private final LocalReplica replica;
+  private final TermConfirmation confirmation;
   private final List<ManagedChannel> peers;
   private final Thread thread;
 
-  public ContinuityProbe(LocalReplica replica) {
+  public ContinuityProbe(LocalReplica replica, TermConfirmation confirmation) {
     this.replica = replica;
+    this.confirmation = confirmation;
     peers = List.copyOf(replica.openPeerChannels().values());
     thread = Thread.ofVirtual().name("continuity").start(this::runProbes);
   }
@@ -39,10 +42,11 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
   @Override
   public void getConfirmedTerm(
       ConfirmedTermRequest request, StreamObserver<ConfirmedTerm> response) {
-    Callers.require(caller -> caller.role() == Role.NATIONAL);
+    Member self = replica.config.getSelf();
+    Callers.require(caller -> caller.role() == self.role() && caller.group().equals(self.group()));
     response.onNext(
         ConfirmedTerm.newBuilder()
-            .setTerm(replica.confirmation.getConfirmedTerm())
+            .setTerm(confirmation.getConfirmedTerm())
             .setHasLostData(replica.dataLossMarker.isPresent())
             .build());
     response.onCompleted();
@@ -70,22 +74,28 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
   }
 
   private boolean hasUnconfirmedTerm() {
-    return replica.group.isReady()
-        && replica.group.getTerm() > replica.confirmation.getConfirmedTerm();
+    return replica.group.isReady() && replica.group.getTerm() > confirmation.getConfirmedTerm();
   }
 
   private boolean tryConfirmTerm(long term) throws InterruptedException {
-    BlockingQueue<ConfirmedTerm> replies = startCalls();
+    BlockingQueue<Optional<ConfirmedTerm>> replies = startCalls();
+    int majorityCount = (peers.size() + 1) / 2 + 1;
     int lostCount = 0;
-    List<Long> confirmedTerms = new ArrayList<>(List.of(replica.confirmation.getConfirmedTerm()));
+    int intactCount = 0;
+    List<Long> confirmedTerms = new ArrayList<>(List.of(confirmation.getConfirmedTerm()));
     while (!ContinuityRule.confirmsTerm(term, peers.size() + 1, confirmedTerms)) {
       if (confirmedTerms.size() > peers.size()) {
-        replica.confirmation.recordFailedProbe(term, lostCount > (peers.size() + 1) / 2);
+        confirmation.recordFailedProbe(
+            term, lostCount >= majorityCount, intactCount >= majorityCount);
         return false;
       }
-      ConfirmedTerm reply = replies.take();
-      confirmedTerms.add(reply.getTerm());
-      lostCount += reply.getHasLostData() ? 1 : 0;
+      Optional<ConfirmedTerm> reply = replies.take();
+      confirmedTerms.add(reply.map(ConfirmedTerm::getTerm).orElse(0L));
+      if (reply.isPresent() && reply.get().getHasLostData()) {
+        lostCount++;
+      } else if (reply.isPresent()) {
+        intactCount++;
+      }
     }
     try {
       // A leader has applied every earlier commit.
@@ -97,25 +107,26 @@ public final class ContinuityProbe extends ContinuityGrpc.ContinuityImplBase
     }
     if (replica.group.getTerm() == term) {
       replica.dataLossMarker.deleteMarker();
-      replica.confirmation.confirmTerm(term);
+      confirmation.confirmTerm(term);
     }
     return true;
   }
 
-  /** Returns a queue that receives one term for each peer. */
-  private BlockingQueue<ConfirmedTerm> startCalls() {
-    BlockingQueue<ConfirmedTerm> replies = new LinkedBlockingQueue<>();
+  /** Returns a queue that receives one result for each peer, which is empty if its call failed. */
+  private BlockingQueue<Optional<ConfirmedTerm>> startCalls() {
+    BlockingQueue<Optional<ConfirmedTerm>> replies = new LinkedBlockingQueue<>();
     peers.forEach(peer -> Thread.startVirtualThread(() -> replies.add(fetchConfirmedTerm(peer))));
     return replies;
   }
 
-  private static ConfirmedTerm fetchConfirmedTerm(ManagedChannel peer) {
+  private static Optional<ConfirmedTerm> fetchConfirmedTerm(ManagedChannel peer) {
     try {
-      return ContinuityGrpc.newBlockingStub(peer)
-          .withDeadlineAfter(CALL_TIMEOUT)
-          .getConfirmedTerm(ConfirmedTermRequest.getDefaultInstance());
+      return Optional.of(
+          ContinuityGrpc.newBlockingStub(peer)
+              .withDeadlineAfter(CALL_TIMEOUT)
+              .getConfirmedTerm(ConfirmedTermRequest.getDefaultInstance()));
     } catch (StatusRuntimeException _) {
-      return ConfirmedTerm.getDefaultInstance();
+      return Optional.empty();
     }
   }
 }

@@ -139,6 +139,8 @@ public final class NationalRecovery {
       while (true) {
         if (!survey.waitUntil(_ -> checkQuorum(createQuorum(state, survey)), STRAGGLER_TIMEOUT)) {
           PendingRosters.adoptForAwaitedNodes(replica, survey.getUnansweredIds());
+          // A region's new leader may have reached its peers since its answer.
+          survey.refreshReplies(answer -> answer.page().getIsConfirmed());
           continue;
         }
         survey.waitUntil(
@@ -184,7 +186,7 @@ public final class NationalRecovery {
         state,
         replica.getRoster(),
         answers,
-        replica.dataLossMarker.isPresent() || replica.confirmation.hasMajorityLostData(),
+        replica.confirmation.mayHaveLostEntries(replica.dataLossMarker.isPresent()),
         reportedRounds);
   }
 

@@ -45,6 +45,17 @@ public final class RegionSurvey<T> implements AutoCloseable {
         timeout);
   }
 
+  /** Repeats the call once for each reply that is not final. Only a final reply replaces it. */
+  void refreshReplies(Predicate<T> isFinal) {
+    threads.replaceAll(
+        (regionId, thread) ->
+            thread.isAlive()
+                    || !replies.containsKey(regionId)
+                    || isFinal.test(replies.get(regionId))
+                ? thread
+                : Thread.ofVirtual().name(name).start(() -> refreshReply(regionId, isFinal)));
+  }
+
   Map<String, T> getReplies() {
     return Map.copyOf(replies);
   }
@@ -58,6 +69,20 @@ public final class RegionSurvey<T> implements AutoCloseable {
   @Override
   public void close() {
     threads.values().forEach(Thread::interrupt);
+  }
+
+  private void refreshReply(String regionId, Predicate<T> isFinal) {
+    try {
+      T reply = call.callRegion(regionId);
+      if (isFinal.test(reply)) {
+        replies.put(regionId, reply);
+        replica.applied.stateChanged.raise();
+      }
+    } catch (IOException | RuntimeException e) {
+      replica.listener.accept(new AggregatorEvent.StepFailed(name, e));
+    } catch (InterruptedException _) {
+      // The survey is closed.
+    }
   }
 
   private void repeatCall(String regionId) {

@@ -13,8 +13,9 @@ import org.nareva.protocol.v1.RegionWaiver;
 import org.nareva.protocol.v1.WitnessStatus;
 
 /**
- * Whether this national process knows that its group's log has every served version. That holds for
- * one Raft term, and is never stored, since a backup would restore it. Thread-safe.
+ * Whether this process knows that its group's log has every served version or, in a region, every
+ * record that the group has acknowledged. That holds for one Raft term, and is never stored, since
+ * a backup would restore it. Thread-safe.
  */
 public final class TermConfirmation {
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(2);
@@ -27,6 +28,10 @@ public final class TermConfirmation {
   private volatile long confirmedTerm;
   private volatile long recoveryTerm;
   private boolean hasMajorityLostData;
+
+  /** The last term in which a majority of the group reported no emptied or restored disk. */
+  private long intactMajorityTerm = -1;
+
   private volatile String detail = DEFAULT_DETAIL;
   private final Set<String> waivedIds = new HashSet<>();
   private final Set<String> acceptedLossIds = new HashSet<>();
@@ -66,16 +71,26 @@ public final class TermConfirmation {
   }
 
   /** Reports that the peers did not confirm {@code term}. */
-  synchronized void recordFailedProbe(long term, boolean hasMajorityLostData) {
+  synchronized void recordFailedProbe(
+      long term, boolean hasMajorityLostData, boolean hasIntactMajority) {
     this.hasMajorityLostData |= hasMajorityLostData && term > confirmedTerm;
+    if (hasIntactMajority && term > intactMajorityTerm) {
+      intactMajorityTerm = term;
+      applied.stateChanged.raise();
+    }
     if (term > confirmedTerm && term > recoveryTerm) {
       requestRecovery(term);
     }
   }
 
-  /** Returns whether a majority has reported emptied or restored disks since the last term. */
-  synchronized boolean hasMajorityLostData() {
-    return hasMajorityLostData;
+  /**
+   * Returns whether emptied or restored disks may have cost the group a committed entry. An intact
+   * majority has a copy of each, which the start-up fence keeps.
+   *
+   * @param hasLostData whether this replica's disk was emptied or restored
+   */
+  synchronized boolean mayHaveLostEntries(boolean hasLostData) {
+    return hasMajorityLostData || (hasLostData && intactMajorityTerm != currentTerm.getAsLong());
   }
 
   synchronized void requestRecovery(long term) {
@@ -137,6 +152,11 @@ public final class TermConfirmation {
 
   public void setDetail(String progress) {
     detail = DEFAULT_DETAIL + "; " + progress;
+  }
+
+  /** Waits at most {@code timeout} until a probe of the current term has succeeded or failed. */
+  void awaitProbe(Duration timeout) throws InterruptedException {
+    var _ = applied.stateChanged.waitUntil(() -> isConfirmed() || needsRecovery(), timeout);
   }
 
   /** Returns the current term once it is confirmed, or else refuses with BUSY. */

@@ -4,6 +4,7 @@ import static org.nareva.aggregator.rpc.MethodBinder.sendReply;
 
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -42,19 +43,22 @@ import org.slf4j.LoggerFactory;
 public final class WitnessService extends WitnessGrpc.WitnessImplBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(WitnessService.class);
 
+  /** Exceeds the timeout of a {@link ContinuityProbe}'s call. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
   private final LocalReplica replica;
   private final GroupClient national;
   private final VersionFileCopier copier;
   private final Supplier<Liveness> liveness;
-
-  /** The last term in which this process, as the leader, stored the whole national chain. */
-  private volatile long confirmedTerm = -1;
+  private final TermConfirmation confirmation;
 
   public WitnessService(
       LocalReplica replica,
       GroupClient national,
       VersionFileCopier copier,
-      Supplier<Liveness> liveness) {
+      Supplier<Liveness> liveness,
+      TermConfirmation confirmation) {
+    this.confirmation = confirmation;
     this.liveness = liveness;
     this.copier = copier;
     this.replica = replica;
@@ -67,8 +71,9 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
     sendReply(
         response,
         () -> {
+          confirmation.awaitProbe(PROBE_TIMEOUT);
           // The flags must not be newer than the state.
-          long term = confirmedTerm;
+          long term = confirmation.getConfirmedTerm();
           boolean hasLostData = replica.dataLossMarker.isPresent();
           return WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber())
               .toBuilder()
@@ -104,6 +109,8 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
         response,
         () -> {
           long term = replica.group.getTerm();
+          // Peers inherit the confirmation of this term, so this replica must lead in it.
+          replica.requireLeader();
           // The applied state is committed, so a repeated update needs no log entry.
           WitnessState witness = replica.getState().getWitness();
           if (!WitnessTransitions.storeChain(witness, update).equals(witness)) {
@@ -112,7 +119,9 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
           ChainUpdateReply reply = WitnessTransitions.createReply(replica.getState(), update);
           if (reply.getStored() && update.getHead().getIsLatest()) {
             replica.dataLossMarker.deleteMarker();
-            confirmedTerm = term;
+            if (term > confirmation.getConfirmedTerm()) {
+              confirmation.confirmTerm(term);
+            }
           }
           return reply;
         });

@@ -97,7 +97,7 @@ public final class NationalRole implements TierRole {
     fileRepair = new FileRepair(replica, deriver, regions);
     witnesses = new Witnesses(replica, regions, signatures);
     publisher = new ModelPublisher(replica, witnesses, deriver);
-    continuity = new ContinuityProbe(replica);
+    continuity = new ContinuityProbe(replica, replica.confirmation);
     shareRelay = new ShareRelay(replica, keyHolders);
     versionPublisher =
         new VersionPublisher(replica, keyHolders, shareRelay, versionWriter, deriver);
@@ -143,8 +143,8 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
-  public BindableService getService() {
-    return continuity;
+  public List<BindableService> getServices() {
+    return List.of(continuity);
   }
 
   @Override

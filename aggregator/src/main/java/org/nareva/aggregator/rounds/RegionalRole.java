@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.recovery.ContinuityProbe;
+import org.nareva.aggregator.recovery.TermConfirmation;
 import org.nareva.aggregator.recovery.WitnessService;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
@@ -74,6 +76,11 @@ public final class RegionalRole implements TierRole {
   private final String regionId;
   private final GroupClient national;
   private final HeaderForwarder headers;
+
+  /** Separate from the replica's own, whose failed probe would start a national recovery. */
+  private final TermConfirmation confirmation;
+
+  private final ContinuityProbe continuity;
   private final AtomicInteger openingFailureCount = new AtomicInteger();
 
   /** Each term starts with no view, so a restarted region offers no spec on its own authority. */
@@ -91,6 +98,8 @@ public final class RegionalRole implements TierRole {
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());
     summaries = new SummarySender(replica, national, sum);
     versions = new RegionalVersions(replica, national);
+    confirmation = new TermConfirmation(replica.group::getTerm, replica.applied);
+    continuity = new ContinuityProbe(replica, confirmation);
   }
 
   @Override
@@ -204,8 +213,9 @@ public final class RegionalRole implements TierRole {
   }
 
   @Override
-  public BindableService getService() {
-    return new WitnessService(replica, national, copier, () -> liveness);
+  public List<BindableService> getServices() {
+    return List.of(
+        new WitnessService(replica, national, copier, () -> liveness, confirmation), continuity);
   }
 
   @Override
@@ -232,6 +242,7 @@ public final class RegionalRole implements TierRole {
 
   @Override
   public void close() {
+    continuity.close();
     national.close();
   }
 

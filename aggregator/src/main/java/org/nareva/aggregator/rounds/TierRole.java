@@ -70,8 +70,8 @@ public interface TierRole extends AutoCloseable {
   Set<Action> decide(
       AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock);
 
-  /** Returns the gRPC service that only this tier offers. */
-  BindableService getService();
+  /** Returns the gRPC services that this tier offers besides {@code Aggregator}. */
+  List<BindableService> getServices();
 
   /** Performs an action of this tier. */
   void perform(Action action) throws IOException, InterruptedException;

@@ -2,7 +2,7 @@ package org.nareva.aggregator.state;
 
 import java.util.Collection;
 
-/** Decides whether a national group knows, without the regions, that it has lost no log entry. */
+/** Decides whether a group knows, without the other tier, that it has lost no log entry. */
 public final class ContinuityRule {
   private ContinuityRule() {}
 

@@ -12,7 +12,8 @@ import org.nareva.protocol.config.Roster;
 /**
  * Decides whether a recovery may stop waiting for the regions that have not answered.
  *
- * @param hasLostData whether the leader, or a majority of its group, was emptied or restored
+ * @param hasLostData whether a majority of the group was emptied or restored, or the leader was and
+ *     no majority is known to be intact
  * @param reportedRounds the rounds that key holders and sites are known to have reached
  */
 public record RecoveryQuorum(

@@ -1,7 +1,6 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -13,7 +12,6 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.recovery.DataLossMarker;
@@ -29,9 +27,8 @@ import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.replication.ReplicaGroup;
 import org.nareva.storage.DurableFiles;
-import org.opentest4j.MultipleFailuresError;
 
-/** Regions 0 and 1 have lost nothing, so a national recovery must finish without region 2. */
+/** A national recovery finishes without region 2 only if the other answers have every record. */
 @SuppressWarnings("NullAway.Init")
 class RecoveryMajorityTest {
   private static final String NATIONAL_ID = "national-0";
@@ -45,10 +42,61 @@ class RecoveryMajorityTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a regional election discards the confirmation of the region's chain",
-      withExceptions = MultipleFailuresError.class)
   void restoreNeedsOnlyAMajorityAfterARegionalFailover() throws Exception {
+    String leaderId = prepareRestore();
+
+    restartNode(leaderId);
+    federation.startNode(NATIONAL_ID);
+
+    assertMajoritySuffices(() -> getStatus(NATIONAL_ID));
+  }
+
+  @Test
+  void restoreCountsARegionThatIsConfirmedAfterItsFirstAnswer() throws Exception {
+    String leaderId = prepareRestore();
+    federation.isMethodBlocked = "GetConfirmedTerm"::equals;
+    restartNode(leaderId);
+    federation.startNode(NATIONAL_ID);
+    assertThat(awaitProgress(() -> getStatus(NATIONAL_ID))).contains("may have the only copy");
+
+    federation.isMethodBlocked = _ -> false;
+
+    waitUntil(
+        () -> getStatus(NATIONAL_ID).getRecoveryProgress(),
+        text -> text.contains("which get at most 30 s"));
+  }
+
+  /** The replica that kept running may have lagged, and the others may have old disks. */
+  @Test
+  void restoreNeedsEveryRegionAfterARestartOfARegionalMajority() throws Exception {
+    String leaderId = prepareRestore();
+    String followerId = "region-0-replica-" + (leaderId.endsWith("0") ? 1 : 0);
+
+    federation.stopNode(followerId);
+    restartNode(leaderId);
+    federation.startNode(followerId);
+    federation.startNode(NATIONAL_ID);
+
+    assertThat(awaitProgress(() -> getStatus(NATIONAL_ID))).contains("may have the only copy");
+  }
+
+  @Test
+  void emptiedLeaderWithIntactPeersNeedsOnlyAMajority() throws Exception {
+    restartWithEmptyDisks(NATIONAL_ID);
+
+    assertMajoritySuffices(this::transferLeadershipAndGetStatus);
+  }
+
+  @Test
+  void emptiedLeaderWithAnEmptiedPeerNeedsEveryRegion() throws Exception {
+    restartWithEmptyDisks(NATIONAL_ID, "national-1");
+
+    assertThat(awaitProgress(this::transferLeadershipAndGetStatus))
+        .contains("may have the only copy");
+  }
+
+  /** Stops region 2 and the national group, and returns the id of region 0's leader. */
+  private String prepareRestore() throws Exception {
     startFederation(3, 1);
     awaitConfirmedChain("region-0");
     awaitConfirmedChain("region-1");
@@ -58,20 +106,11 @@ class RecoveryMajorityTest {
     for (Member replica : federation.roster.getReplicas("region-2")) {
       federation.stopNode(replica.id());
     }
-    String leaderId =
-        waitUntil(() -> getStatus("region-0-replica-0").getLeaderId(), id -> !id.isEmpty());
-
-    restartNode(leaderId);
-    federation.startNode(NATIONAL_ID);
-
-    assertMajoritySuffices(() -> getStatus(NATIONAL_ID));
+    return waitUntil(() -> getStatus("region-0-replica-0").getLeaderId(), id -> !id.isEmpty());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the leader takes its own emptied disk for a loss of the whole group",
-      withExceptions = MultipleFailuresError.class)
-  void emptiedLeaderWithIntactPeersNeedsOnlyAMajority() throws Exception {
+  /** Stops region 2, and restarts every other aggregator. */
+  private void restartWithEmptyDisks(String... emptiedIds) throws Exception {
     startFederation(1, 3);
     List<String> nationalIds = List.of("national-1", "national-2", NATIONAL_ID);
     for (String id : nationalIds) {
@@ -84,7 +123,9 @@ class RecoveryMajorityTest {
     federation.stopNode("region-2-replica-0");
     restartNode("region-0-replica-0");
     restartNode("region-1-replica-0");
-    DurableFiles.deleteRecursively(getDataDirectory(NATIONAL_ID));
+    for (String id : emptiedIds) {
+      DurableFiles.deleteRecursively(getDataDirectory(id));
+    }
     // No other leader may finish the recovery first.
     federation.isMethodBlocked = "ClaimGeneration"::equals;
     for (String id : nationalIds) {
@@ -92,15 +133,15 @@ class RecoveryMajorityTest {
     }
 
     waitUntil(getGroup(NATIONAL_ID)::isReady);
-    assertMajoritySuffices(
-        () -> {
-          for (String id : List.of("national-1", "national-2")) {
-            if (getGroup(id).isLeader()) {
-              getGroup(id).transferLeadership(NATIONAL_ID);
-            }
-          }
-          return getStatus(NATIONAL_ID);
-        });
+  }
+
+  private ReplicaStatus transferLeadershipAndGetStatus() throws Exception {
+    for (String id : List.of("national-1", "national-2")) {
+      if (getGroup(id).isLeader()) {
+        getGroup(id).transferLeadership(NATIONAL_ID);
+      }
+    }
+    return getStatus(NATIONAL_ID);
   }
 
   private void startFederation(int regionalReplicaCount, int nationalReplicaCount)
@@ -137,11 +178,13 @@ class RecoveryMajorityTest {
 
   private static void assertMajoritySuffices(Callable<ReplicaStatus> statusSource)
       throws Exception {
-    String progress =
-        waitUntil(
-            () -> statusSource.call().getRecoveryProgress(),
-            text -> text.contains("no answer from [region-2]"));
-    assertSoftly(softly -> softly.assertThat(progress).contains("which get at most 30 s"));
+    assertThat(awaitProgress(statusSource)).contains("which get at most 30 s");
+  }
+
+  private static String awaitProgress(Callable<ReplicaStatus> statusSource) throws Exception {
+    return waitUntil(
+        () -> statusSource.call().getRecoveryProgress(),
+        text -> text.contains("no answer from [region-2]"));
   }
 
   private void restartNode(String id) throws Exception {
