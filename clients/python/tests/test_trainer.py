@@ -1,9 +1,11 @@
+import array
 import json
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 from unittest.mock import Mock
 
 import numpy as np
@@ -286,13 +288,51 @@ def test_state_in_elements_and_slots_does_not_affect_the_next_patient() -> None:
     layer.items.append(layer)
 
     def compute_gradient(patient: float) -> float:
-        mapping, (array,), statistics, _ = layer.items
+        mapping, (values,), statistics, _ = layer.items
         mapping["history"].append(patient)
-        array += patient
+        values += patient
         statistics.total += patient
-        return float(sum(mapping["history"]) + array[0] + statistics.total)
+        return float(sum(mapping["history"]) + values[0] + statistics.total)
 
     assert compute_gradients(layer, compute_gradient) == [30, 9]
+
+
+def test_state_in_a_trainable_attribute_does_not_affect_the_next_patient() -> None:
+    @dataclass
+    class Tensor:
+        value: float = 0
+        data: Any = None
+        requires_grad: bool = False
+        is_leaf = True
+        data_ptr = 0
+
+        def clone(self) -> "Tensor":
+            return Tensor(self.value)
+
+        def copy_(self, source: "Tensor") -> "Tensor":
+            self.value = source.value
+            return self
+
+    layer = SimpleNamespace(hidden=Tensor(data=Tensor(), requires_grad=True))
+
+    def compute_gradient(patient: float) -> float:
+        layer.hidden.data.value += patient
+        gradient = layer.hidden.data.value * layer.hidden.requires_grad
+        layer.hidden.requires_grad = False
+        return float(gradient)
+
+    assert compute_gradients(layer, compute_gradient) == [10, 3]
+
+
+def test_state_in_other_kinds_of_array_does_not_affect_the_next_patient() -> None:
+    layer = SimpleNamespace(total=array.array("d", [0]), objects=np.array([{"total": 0}]))
+
+    def compute_gradient(patient: float) -> float:
+        layer.total[0] += patient
+        layer.objects[0]["total"] += patient
+        return float(layer.total[0] + layer.objects[0]["total"])
+
+    assert compute_gradients(layer, compute_gradient) == [20, 6]
 
 
 def test_state_in_a_bound_hook_does_not_affect_the_next_patient() -> None:

@@ -1,5 +1,6 @@
-"""Restores the state that a module holds outside its parameters."""
+"""Restores the state that a module holds."""
 
+import array
 import copy
 from collections import OrderedDict, deque
 from collections.abc import Iterable
@@ -24,13 +25,16 @@ class StateSnapshot:
 
     Objects and containers are restored in place, because a hook may refer to them. Arrays and
     tensors are replaced by copies, because an operation in place can attach a tensor to a patient's
-    autograd graph. Classes, functions and Python modules are not traversed.
+    autograd graph. Parameters receive the gradients, so they are restored in place. Classes,
+    functions and Python modules are not traversed.
     """
 
     def __init__(self, roots: Iterable[Any]) -> None:
         # Each container has its base type, its contents, and whether they need _copy_arrays.
         self._containers: list[tuple[Any, Any, Any, bool]] = []
         self._slots: list[tuple[Any, MemberDescriptorType, Any]] = []
+        # Each parameter has its data, a copy of that, and its requires_grad.
+        self._parameters: list[tuple[Any, Any, Any, bool]] = []
         visited: dict[int, Any] = {}
         pending = list(roots)
         while pending:
@@ -38,9 +42,16 @@ class StateSnapshot:
             if type(value) not in _SCALAR_TYPES and id(value) not in visited:
                 visited[id(value)] = value
                 pending += self._save_elements(value) + self._save_attributes(value)
+                if _is_parameter(value):
+                    data = value.data
+                    self._parameters.append((value, data, data.clone(), value.requires_grad))
 
     def restore_state(self) -> None:
         """Undo all changes since the snapshot."""
+        for parameter, data, initial_data, requires_grad in self._parameters:
+            parameter.data = data.copy_(initial_data)
+            parameter.requires_grad = requires_grad
+            parameter.grad = None
         copies: dict[int, Any] = {}
         for container, base, contents, has_arrays in self._containers:
             base.clear(container)
@@ -60,6 +71,8 @@ class StateSnapshot:
 
     def _save_elements(self, container: Any) -> list[Any]:
         """Return the elements of container, or none if it is another object."""
+        if isinstance(container, np.ndarray) and container.dtype == object:
+            return list(container.flat)
         if not isinstance(container, dict | list | set | deque | tuple | frozenset):
             return []
         elements = list(container.values() if isinstance(container, dict) else container)
@@ -89,19 +102,32 @@ class StateSnapshot:
         return values
 
 
+def _is_tensor(value: Any) -> bool:
+    return hasattr(type(value), "data_ptr")
+
+
 def _is_array(value: Any) -> bool:
-    return isinstance(value, np.ndarray) or hasattr(type(value), "data_ptr")
+    """Include tensors, and the tables of pandas."""
+    return (
+        isinstance(value, np.ndarray | array.array | bytearray)
+        or _is_tensor(value)
+        or hasattr(type(value), "iloc")
+    )
+
+
+def _is_parameter(value: Any) -> bool:
+    """Return whether value is a Parameter or a trainable leaf, registered with a module or not."""
+    return _is_tensor(value) and (
+        (value.requires_grad and value.is_leaf)
+        or any(base.__name__ == "Parameter" for base in type(value).__mro__)
+    )
 
 
 def _needs_copy(value: Any) -> bool:
     """Return whether value is a writable array, or a tensor that is no parameter."""
     if isinstance(value, np.ndarray):
         return bool(value.flags.writeable)
-    return (
-        _is_array(value)
-        and not value.requires_grad
-        and all(base.__name__ != "Parameter" for base in type(value).__mro__)
-    )
+    return _is_array(value) and not _is_parameter(value)
 
 
 def _copy_arrays(value: Any, copies: dict[int, Any]) -> Any:
@@ -114,5 +140,5 @@ def _copy_arrays(value: Any, copies: dict[int, Any]) -> Any:
     if not _needs_copy(value):
         return value
     if id(value) not in copies:
-        copies[id(value)] = copy.copy(value) if isinstance(value, np.ndarray) else value.clone()
+        copies[id(value)] = value.clone() if _is_tensor(value) else copy.copy(value)
     return copies[id(value)]
