@@ -7,3 +7,7 @@ If the signatures fail and the server has another root-signed roster of the same
 the draft may be the server's, and would then undo a revocation. The cost is no verdict until the next roster or a new state file.
 
 `SignatureAuditTest.storedDraftGivesNoVerdictOnAnotherRosterOfItsVersion` shows it.
+
+**Renewals.** The reader now adopts the server's roster if each national key is the stored one or its renewal, and those keys signed the record. A renewal names the certificate that it replaces,
+so such a key is newer than the stored roster's, which cannot have revoked it. The reverse change is still refused. So is a replaced machine: its key names no predecessor, and cannot be
+distinguished from a revoked one. This has no cost. `SignatureAuditTest.publishedRosterReplacesAStoredDraft` shows both directions.

@@ -5,11 +5,14 @@ import static org.nareva.audit.ViolationException.require;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.nareva.audit.VerifiedVersion.Kind;
 import org.nareva.audit.ViolationException.Rule;
@@ -38,7 +41,18 @@ public final class AuditState {
       long round,
       long rosterVersion,
       boolean isSupplied,
-      @Nullable Integer copyOf) {}
+      @Nullable Integer copyOf) {
+    private VersionEntry merge(VersionEntry other) {
+      return new VersionEntry(
+          hash,
+          weightsHash,
+          optimizerStateHash,
+          Math.max(round, other.round),
+          Math.max(rosterVersion, other.rosterVersion),
+          isSupplied || other.isSupplied,
+          copyOf == null ? other.copyOf : copyOf);
+    }
+  }
 
   /**
    * One site's contributions.
@@ -46,7 +60,14 @@ public final class AuditState {
    * @param totalSpent in its newest listed header, in units of 1e-12 rho
    * @param versions the versions that list it; callers must not modify the set
    */
-  public record SiteEntry(long totalSpent, BitSet versions) {}
+  public record SiteEntry(long totalSpent, BitSet versions) {
+    private SiteEntry merge(SiteEntry other) {
+      var listedVersions = new BitSet();
+      listedVersions.or(versions);
+      listedVersions.or(other.versions);
+      return new SiteEntry(Math.max(totalSpent, other.totalSpent), listedVersions);
+    }
+  }
 
   /** A version that records a national restore, and the versions whose files that restore lost. */
   public record Restore(int version, int copyOf, List<Long> lostVersions) {}
@@ -54,6 +75,7 @@ public final class AuditState {
   private final List<VersionEntry> versions;
   private final SortedMap<String, SiteEntry> sites;
   private final List<Restore> restores;
+  private final NavigableSet<Long> lostVersions;
 
   /** The newest roster whose national keys any audit has counted. */
   private long signingRosterVersion;
@@ -65,13 +87,19 @@ public final class AuditState {
       List<VersionEntry> versions,
       Map<String, SiteEntry> sites,
       List<Restore> restores,
+      Collection<Long> lostVersions,
       long signingRosterVersion,
       ByteString signingRoster) {
     this.signingRoster = signingRoster;
     this.restores = new ArrayList<>(restores);
+    this.lostVersions = new TreeSet<>(lostVersions);
     this.signingRosterVersion = signingRosterVersion;
     this.versions = new ArrayList<>(versions);
     this.sites = new TreeMap<>(sites);
+  }
+
+  static AuditState createEmpty() {
+    return new AuditState(List.of(), Map.of(), List.of(), List.of(), 0, ByteString.EMPTY);
   }
 
   /** Returns the verified versions. An entry's index is its version number. */
@@ -86,6 +114,11 @@ public final class AuditState {
 
   public List<Restore> getRestores() {
     return Collections.unmodifiableList(restores);
+  }
+
+  /** Returns the versions that a restore lost, and whose files no audit has seen since. */
+  public NavigableSet<Long> getLostVersions() {
+    return Collections.unmodifiableNavigableSet(lostVersions);
   }
 
   long getSigningRosterVersion() {
@@ -118,8 +151,9 @@ public final class AuditState {
    * Adds the next version, or throws {@link ViolationException} and changes nothing.
    *
    * @param cap on each site's total, in units of 1e-12 rho
+   * @param firstNumber the first version whose files the current audit has read
    */
-  void appendVersion(VerifiedVersion next, long cap) {
+  void appendVersion(VerifiedVersion next, long cap, int firstNumber) {
     int number = versions.size();
     long round = number == 0 ? 0 : versions.getLast().round();
     long rosterVersion = number == 0 ? 0 : versions.getLast().rosterVersion();
@@ -138,6 +172,12 @@ public final class AuditState {
     if (record.getOrigin() == Version.Origin.RESTORED) {
       int copyOf = verifyCopy(record.getRepublishedVersion(), weightsHash, stateHash);
       restores.add(new Restore(number, copyOf, record.getLostVersionsList()));
+      record.getLostVersionsList().stream()
+          .filter(lost -> lost >= 0 && lost < firstNumber)
+          .forEach(lostVersions::add);
+    }
+    if (next.kind() == Kind.LOST) {
+      lostVersions.add((long) number);
     }
     versions.add(
         new VersionEntry(
@@ -156,6 +196,19 @@ public final class AuditState {
       listedVersions.set(number);
       sites.put(header.getSiteId(), new SiteEntry(header.getTotalSpent(), listedVersions));
     }
+  }
+
+  /**
+   * Adds the findings of {@code repeated}, a later audit of the same versions. Either audit may
+   * have verified files that the other lacked.
+   */
+  void mergeAudit(AuditState repeated) {
+    for (int number = 0; number < versions.size(); number++) {
+      versions.set(number, versions.get(number).merge(repeated.versions.get(number)));
+    }
+    repeated.sites.forEach((id, entry) -> sites.merge(id, entry, SiteEntry::merge));
+    lostVersions.clear();
+    lostVersions.addAll(repeated.lostVersions);
   }
 
   private void verifyRoundOrder(VerifiedVersion next, long previousRound) {

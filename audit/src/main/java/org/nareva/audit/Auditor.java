@@ -54,7 +54,6 @@ public final class Auditor {
   private final Options options;
   private final PublishedHistory history;
   private final TrustedRosters rosters;
-  private final SpendCap spendCap;
   private final StateFile stateFile;
   private final AuditState state;
 
@@ -65,7 +64,6 @@ public final class Auditor {
         new PublishedHistory(
             reader, options.temporaryDirectory(), roster.getSettings().dimension());
     rosters = new TrustedRosters(roster, history);
-    spendCap = new SpendCap(roster, rosters);
     stateFile =
         new StateFile(
             options.stateFile(), roster.getFederation(), Hashes.toHex(options.rootPublicKey()));
@@ -105,35 +103,69 @@ public final class Auditor {
     DownloadedVersion previous = null;
     if (firstNumber > 0) {
       PublishedVersion lastVerified = history.getVersion(firstNumber - 1);
-      requireVerified(lastVerified);
+      requireVerified(state, lastVerified);
       if (lastNumber >= firstNumber) {
         previous = history.downloadOptimizerState(lastVerified);
       }
     }
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      try {
-        verifyRange(executor, previous, lastNumber);
-      } finally {
-        executor.shutdownNow();
-        if (state.getVersions().size() > firstNumber) {
-          stateFile.write(state);
-        }
+    try {
+      verifyRange(state, previous, lastNumber);
+    } finally {
+      if (state.getVersions().size() > firstNumber) {
+        stateFile.write(state);
       }
     }
-    requireVerified(latest);
+    requireVerified(state, latest);
+    verifyReturnedVersions(firstNumber, latest);
     return new Result(state, state.getVersions().size() - firstNumber);
   }
 
-  private void verifyRange(
-      ExecutorService executor, @Nullable DownloadedVersion lastVerified, long lastNumber)
+  /**
+   * Verifies the history again if the files of a lost version below {@code endNumber} have
+   * returned, since the checks of its spends and its server step involve other versions.
+   */
+  private void verifyReturnedVersions(long endNumber, PublishedVersion latest)
       throws IOException, InterruptedException {
+    for (long number : state.getLostVersions().headSet(endNumber, false)) {
+      if (history.hasReturned(number)) {
+        AuditState repeated = AuditState.createEmpty();
+        verifyRange(repeated, null, latest.version().getNumber());
+        requireVerified(repeated, latest);
+        state.mergeAudit(repeated);
+        stateFile.write(state);
+        return;
+      }
+    }
+  }
+
+  /** Appends the versions up to {@code lastNumber} to {@code target}. */
+  private void verifyRange(
+      AuditState target, @Nullable DownloadedVersion lastVerified, long lastNumber)
+      throws IOException, InterruptedException {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        verifyRange(executor, target, lastVerified, lastNumber);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  private void verifyRange(
+      ExecutorService executor,
+      AuditState target,
+      @Nullable DownloadedVersion lastVerified,
+      long lastNumber)
+      throws IOException, InterruptedException {
+    int firstNumber = target.getVersions().size();
+    var spendCap = new SpendCap(options.roster(), rosters);
     int windowSize = computeWindowSize();
     Queue<Future<VerifiedVersion>> window = new ArrayDeque<>();
     Future<DownloadedVersion> previous =
         lastVerified == null ? null : CompletableFuture.completedFuture(lastVerified);
-    for (long number = state.getVersions().size(); number <= lastNumber; number++) {
+    for (long number = firstNumber; number <= lastNumber; number++) {
       if (window.size() == windowSize) {
-        applyResult(window.remove());
+        applyResult(window.remove(), target, spendCap, firstNumber);
       }
       long currentNumber = number;
       Future<DownloadedVersion> predecessor = previous;
@@ -143,7 +175,7 @@ public final class Auditor {
       previous = download;
     }
     while (!window.isEmpty()) {
-      applyResult(window.remove());
+      applyResult(window.remove(), target, spendCap, firstNumber);
     }
   }
 
@@ -161,22 +193,24 @@ public final class Auditor {
     }
   }
 
-  private void applyResult(Future<VerifiedVersion> pending)
+  private void applyResult(
+      Future<VerifiedVersion> pending, AuditState target, SpendCap spendCap, int firstNumber)
       throws IOException, InterruptedException {
     VerifiedVersion verified = TaskFailures.awaitResult(pending);
     OptionalLong capOverride = options.capOverride();
-    state.appendVersion(
+    target.appendVersion(
         verified,
         capOverride.isPresent()
             ? capOverride.getAsLong()
-            : spendCap.getCap(state.getVersions(), verified));
+            : spendCap.getCap(target.getVersions(), verified),
+        firstNumber);
     history.deleteFiles(verified.record().getNumber() - 1);
-    if (state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
+    if (target.equals(state) && state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
       stateFile.write(state);
     }
   }
 
-  private void requireVerified(PublishedVersion published) {
+  private static void requireVerified(AuditState state, PublishedVersion published) {
     int number = Math.toIntExact(published.version().getNumber());
     String servedHash = Hashes.toHex(published.hash());
     String verifiedHash = state.getVersions().get(number).hash();

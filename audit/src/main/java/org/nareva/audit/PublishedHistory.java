@@ -101,6 +101,16 @@ final class PublishedHistory {
             : DOWNLOADED_ARTIFACTS);
   }
 
+  /** Returns whether the files of a version that a signed record lists as lost are served again. */
+  boolean hasReturned(long number) throws IOException, InterruptedException {
+    synchronized (this) {
+      lostNumbers.add(number);
+    }
+    boolean isLost = downloadVersion(number).isLost();
+    deleteFiles(number);
+    return !isLost;
+  }
+
   /** Format 1 has no packed aggregate, and a replica of release 0.2.0 does not serve it. */
   private boolean tryDownloadPacked(Version version) throws IOException, InterruptedException {
     try {
@@ -186,6 +196,9 @@ final class PublishedHistory {
 
   /** Returns whether a later signed record lists the version as lost. Reads each record once. */
   private synchronized boolean isRecordedAsLost(long number) throws InterruptedException {
+    if (lostNumbers.contains(number)) {
+      return true;
+    }
     if (lowestScannedNumber == Long.MAX_VALUE) {
       lowestScannedNumber = getLatestVersion().version().getNumber() + 1;
     }

@@ -18,6 +18,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Stores an {@link AuditState} as JSON. A write is atomic, and an unusable file is left intact. */
@@ -36,6 +37,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       List<VersionEntry> versions,
       Map<String, Site> sites,
       List<Restore> restores,
+      List<Long> lostVersions,
       long signingRosterVersion,
       String signingRoster) {}
 
@@ -54,7 +56,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
   /** Returns the empty state if the file does not exist. */
   AuditState read() {
     if (Files.notExists(path)) {
-      return new AuditState(List.of(), Map.of(), List.of(), 0, ByteString.EMPTY);
+      return AuditState.createEmpty();
     }
     try {
       JsonNode tree = MAPPER.readTree(path);
@@ -67,6 +69,12 @@ record StateFile(Path path, String federation, String rootPublicKey) {
       } else if (formatVersion != FORMAT_VERSION) {
         throw new IllegalArgumentException("format_version is not 1, 2 or " + FORMAT_VERSION);
       }
+      if (!tree.has("lost_versions")) {
+        // Release 0.4.0 did not record which of the listed versions have returned.
+        ArrayNode lostVersions = ((ObjectNode) tree).putArray("lost_versions");
+        tree.path("restores")
+            .forEach(restore -> restore.path("lost_versions").forEach(lostVersions::add));
+      }
       Content content = MAPPER.treeToValue(tree, Content.class);
       if (!federation.equals(content.federation())
           || !rootPublicKey.equals(content.rootPublicKey())) {
@@ -76,6 +84,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
           content.versions(),
           Maps.transformValues(content.sites(), Site::decodeEntry),
           content.restores(),
+          content.lostVersions(),
           content.signingRosterVersion(),
           ByteString.copyFrom(Base64.getDecoder().decode(content.signingRoster())));
     } catch (JacksonException | IllegalArgumentException e) {
@@ -95,6 +104,7 @@ record StateFile(Path path, String federation, String rootPublicKey) {
             state.getVersions(),
             Maps.transformValues(state.getSites(), Site::encodeEntry),
             state.getRestores(),
+            List.copyOf(state.getLostVersions()),
             state.getSigningRosterVersion(),
             Base64.getEncoder().encodeToString(state.getSigningRoster().toByteArray()));
     DurableFiles.createDirectories(path.toAbsolutePath().resolveSibling(""));

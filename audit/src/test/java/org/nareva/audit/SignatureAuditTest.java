@@ -3,8 +3,6 @@ package org.nareva.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +14,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.Checkpoint;
@@ -34,7 +31,6 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.Version.Origin;
-import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -135,6 +131,41 @@ class SignatureAuditTest extends AuditFixture {
         .containsExactly(new AuditState.Restore(4, 2, List.of(1L, 3L)));
   }
 
+  /** Version 1 is verified before its loss, and stays lost. Version 3 is not, and returns. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumedAuditVerifiesReturnedVersionAndKeepsEarlierFindings(boolean isStateOfRelease040)
+      throws Exception {
+    assertThat(runAudit().newVersionCount()).isEqualTo(2);
+    history.publishRound(_ -> {});
+    history.publishRound(_ -> {});
+    byte[] manifest = Files.readAllBytes(history.getFile("3.manifest"));
+    Files.delete(history.getFile("1.manifest"));
+    Files.delete(history.getFile("3.manifest"));
+    publishRestored(2, List.of(1L, 3L));
+    AuditState before = runAudit().state();
+    assertThat(before.getLostVersions()).containsExactly(1L, 3L);
+    if (isStateOfRelease040) {
+      var state = (ObjectNode) JsonMapper.shared().readTree(getStateFile());
+      state.remove("lost_versions");
+      JsonMapper.shared().writeValue(getStateFile(), state);
+    }
+
+    Files.write(history.getFile("3.manifest"), new byte[manifest.length]);
+    assertViolation(3, Rule.FILE, "does not have the hash");
+    Files.write(history.getFile("3.manifest"), manifest);
+    AuditState after = runAudit().state();
+
+    assertThat(after.getLostVersions()).containsExactly(1L);
+    String siteId = after.getSites().firstKey();
+    assertThat(after.getSites().get(siteId).versions().stream()).containsExactly(1, 2, 3);
+    assertThat(after.getSites().get(siteId).totalSpent())
+        .isGreaterThan(before.getSites().get(siteId).totalSpent());
+    api.requestedFiles.clear();
+    assertThat(runAudit().state().getLostVersions()).containsExactly(1L);
+    assertThat(api.requestedFiles).doesNotContain("2.manifest", "3.manifest");
+  }
+
   @Test
   void pendingRevocationGivesNoVerdict() throws Exception {
     Roster pending = signNextRoster(draft -> draft.revokeMember("national-0"));
@@ -202,9 +233,6 @@ class SignatureAuditTest extends AuditFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the state file keeps the first roster of each version",
-      withExceptions = MultipleFailuresError.class)
   void publishedRosterReplacesAStoredDraft() throws Exception {
     Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
     assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
@@ -232,11 +260,18 @@ class SignatureAuditTest extends AuditFixture {
                   .addSignatures(VersionSignatures.sign(identity, signed.getRecord())));
     }
 
-    UnavailableException failure = catchThrowableOfType(UnavailableException.class, this::runAudit);
+    assertThat(runAudit().state().getSigningRoster()).isEqualTo(published.toBytes());
 
-    Files.delete(getStateFile());
-    assertThat(runAudit().newVersionCount()).as("without the stored draft").isEqualTo(2);
-    assertSoftly(softly -> softly.assertThat(failure).isNull());
+    // The replaced key does not count again.
+    Files.write(history.getFile("roster"), discarded.toBytes().toByteArray());
+    var formerIdentity = federationDirectory.loadNode("national-0").getIdentity();
+    editSignedRecord(
+        "latest",
+        signed ->
+            signed
+                .clearSignatures()
+                .addSignatures(VersionSignatures.sign(formerIdentity, signed.getRecord())));
+    assertThatThrownBy(this::runAudit).hasMessageContaining("another roster 2");
   }
 
   private void publishSupplied(Consumer<Version.Builder> edit) throws IOException {

@@ -55,8 +55,16 @@ record AuditSummary(
         Accountant.computeEpsilonForUnits(highestTotal, delta),
         delta,
         operatorVersions,
-        state.getRestores(),
+        state.getRestores().stream().map(restore -> omitReturnedVersions(restore, state)).toList(),
         siteId == null ? null : createSite(state, siteId, delta));
+  }
+
+  private static AuditState.Restore omitReturnedVersions(
+      AuditState.Restore restore, AuditState state) {
+    return new AuditState.Restore(
+        restore.version(),
+        restore.copyOf(),
+        restore.lostVersions().stream().filter(state.getLostVersions()::contains).toList());
   }
 
   private static Site createSite(AuditState state, String id, double delta) {
@@ -87,10 +95,14 @@ record AuditSummary(
     }
     for (AuditState.Restore restore : restores) {
       out.printf(
-          "Version %d records a national restore, and continues from version %d. The files of versions %s were lost, so a new audit can verify only their signed records.%n",
-          restore.version(),
-          restore.copyOf(),
-          formatRanges(restore.lostVersions().stream().map(Long::intValue).toList()));
+          "Version %d records a national restore, and continues from version %d.",
+          restore.version(), restore.copyOf());
+      if (!restore.lostVersions().isEmpty()) {
+        out.printf(
+            " The files of versions %s were lost, so a new audit can verify only their signed records.",
+            formatRanges(restore.lostVersions().stream().map(Long::intValue).toList()));
+      }
+      out.println();
     }
     if (site != null && site.versions().isEmpty()) {
       out.printf("%s is not included in any version.%n", site.id());

@@ -213,29 +213,56 @@ public final class ModelReader implements AutoCloseable {
             "the server uses roster %d, and not yet roster %d: %s"
                 .formatted(signed.getRosterVersion(), known.getVersion(), e.getMessage()));
       }
-      if (known != null
-          && signed.getRosterVersion() == known.getVersion()
-          && hasConflictingRoster(endpoint, known)) {
-        throw new VerificationException(
-            Kind.CONFLICTING_ROSTER,
-            number,
-            "the server uses another roster %d than the one supplied or stored earlier, so one is a discarded draft: %s"
-                .formatted(known.getVersion(), e.getMessage()));
+      Optional<Roster> conflicting =
+          known != null && signed.getRosterVersion() == known.getVersion()
+              ? findConflictingRoster(endpoint, known)
+              : Optional.empty();
+      if (conflicting.isPresent()) {
+        return replaceDraft(conflicting.get(), signed)
+            .orElseThrow(
+                () ->
+                    new VerificationException(
+                        Kind.CONFLICTING_ROSTER,
+                        number,
+                        "the server uses another roster %d than the one supplied or stored earlier, so one is a discarded draft: %s"
+                            .formatted(signed.getRosterVersion(), e.getMessage())));
       }
       throw new VerificationException(Kind.SIGNATURE, number, String.valueOf(e.getMessage()));
     }
   }
 
-  private boolean hasConflictingRoster(URI endpoint, Roster known) throws InterruptedException {
+  /**
+   * Adopts {@code served} in place of another roster of its version, if its keys signed the record.
+   * Either may be the discarded draft, so {@code served} must undo no revocation of a national key.
+   */
+  private synchronized Optional<PublishedVersion> replaceDraft(
+      Roster served, SignedVersion signed) {
+    Roster known = Objects.requireNonNull(newestRoster);
+    if (served.getVersion() != known.getVersion() || !served.continuesNationalKeysOf(known)) {
+      return Optional.empty();
+    }
     try {
-      Roster served =
-          known.verifyOtherVersion(
-              ByteString.copyFrom(endpoints.fetchDocument(endpoint, "roster")));
-      return served.getVersion() == known.getVersion()
-          && served.getFederation().equals(known.getFederation())
-          && !served.getHash().equals(known.getHash());
+      Version version = VersionSignatures.verify(signed, served);
+      newestRoster = served;
+      return Optional.of(new PublishedVersion(version, Hashes.compute(signed.getRecord())));
+    } catch (RefusedException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Roster> findConflictingRoster(URI endpoint, Roster known)
+      throws InterruptedException {
+    try {
+      return Optional.of(
+              known.verifyOtherVersion(
+                  ByteString.copyFrom(endpoints.fetchDocument(endpoint, "roster"))))
+          .filter(
+              served ->
+                  served.getVersion() == known.getVersion()
+                      && served.getFederation().equals(known.getFederation())
+                      && !served.getHash().equals(known.getHash()));
     } catch (IOException | RefusedException | ConfigException _) {
-      return false;
+      return Optional.empty();
     }
   }
 }

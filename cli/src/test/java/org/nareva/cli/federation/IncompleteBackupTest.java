@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
@@ -25,7 +24,6 @@ import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.WitnessGrpc;
 import org.nareva.storage.DurableFiles;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * The national group restarts from the disk of a slow follower, whose log is ahead of its files.
@@ -106,9 +104,6 @@ class IncompleteBackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The audit's state does not mark the versions whose files were missing",
-      withExceptions = MultipleFailuresError.class)
   void auditVerifiesReturnedVersionAndNoLongerReportsIt() throws Exception {
     var _ = trainVersion();
     recordVersionAsLost();
@@ -128,7 +123,10 @@ class IncompleteBackupTest {
     assertSoftly(
         softly -> {
           softly.assertThat(newOutput).doesNotContain("were lost");
-          softly.assertThat(resumedOutput).contains("8 sites have contributed");
+          softly
+              .assertThat(resumedOutput)
+              .contains("8 sites have contributed")
+              .doesNotContain("were lost");
         });
   }
 
