@@ -8,11 +8,14 @@ import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.OptionalLong;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RosterRecovery;
+import org.nareva.client.UnavailableException;
 import org.nareva.model.FloatTensors;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.Versions;
@@ -34,8 +37,10 @@ final class ModelDownload {
   static FloatTensors readBuiltIn(NodeConfig config, Download download)
       throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("nareva-model");
+    directory.toFile().deleteOnExit();
     try {
       Path file = directory.resolve("model.safetensors");
+      file.toFile().deleteOnExit();
       download.saveWeights(file);
       return ModelFiles.readBuiltIn(config, file);
     } finally {
@@ -49,9 +54,39 @@ final class ModelDownload {
     if (config.getSelf().role() == Role.OPERATOR) {
       ClientOptions.refreshRoster(config, timeout);
     }
+    long rosterVersion = config.getRoster().getVersion();
+    try {
+      return downloadWeights(config, number, target, timeout);
+    } catch (UnavailableException e) {
+      // A site that is stopped has not followed its region's renewal.
+      if (config.getSelf().role() == Role.SITE) {
+        new RosterRecovery(config, timeout).exchangeRosters();
+      }
+      if (config.getRoster().getVersion() == rosterVersion) {
+        throw e;
+      }
+      return downloadWeights(config, number, target, timeout);
+    }
+  }
+
+  private static Version downloadWeights(
+      NodeConfig config, OptionalLong number, Path path, Duration timeout)
+      throws IOException, InterruptedException {
     try (GroupClient client = ClientOptions.openClient(config)) {
       Version version = fetchVersion(client, number, timeout);
-      DurableFiles.write(target, output -> copyBlob(client, version.getWeights(), output, timeout));
+      Path target = DurableFiles.resolveTarget(path).toAbsolutePath();
+      Path temporary =
+          Files.createTempFile(target.resolveSibling(""), ".", DurableFiles.TEMPORARY_SUFFIX);
+      temporary.toFile().deleteOnExit(); // A signal skips the finally block.
+      try {
+        try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.WRITE)) {
+          copyBlob(client, version.getWeights(), output, timeout);
+        }
+        DurableFiles.syncRecursively(temporary);
+        DurableFiles.move(temporary, target);
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
       return version;
     }
   }

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.http;
 
 import com.google.common.base.Ascii;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -27,6 +28,10 @@ import org.nareva.aggregator.serving.FileLease;
 record FileReply(FileLease lease, long size, String key, String contentType, boolean isImmutable)
     implements Reply {
   private static final int BUFFER_SIZE = 32 << 10;
+
+  /** A position of 10^18 or more, which is past any file's end and may overflow Jetty's parser. */
+  private static final Pattern LARGE_NUMBER = Pattern.compile("[1-9]\\d{18,}");
+
   private static final ResourceService FILE_SERVER = new ResourceService();
 
   static {
@@ -73,7 +78,7 @@ record FileReply(FileLease lease, long size, String key, String contentType, boo
     String range = Ascii.toLowerCase(String.join(",", headers.getValuesList(HttpHeader.RANGE)));
     boolean isSingleByteRange = range.startsWith("bytes=") && !range.contains(",");
     return isSameContent && isSingleByteRange && HttpMethod.GET.is(request.getMethod())
-        ? headers.put(HttpHeader.RANGE, range)
+        ? headers.put(HttpHeader.RANGE, LARGE_NUMBER.matcher(range).replaceAll("9".repeat(18)))
         : headers.remove(HttpHeader.RANGE);
   }
 

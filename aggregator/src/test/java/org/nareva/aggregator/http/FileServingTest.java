@@ -149,6 +149,17 @@ class FileServingTest {
   }
 
   @Test
+  void rangeAcceptsNumbersBeyond64Bits() throws Exception {
+    String number = "9".repeat(23);
+    assertThat(sendRequest("GET", "3", "Range", "bytes=0-" + number).body()).isEqualTo(content);
+    assertThat(sendRequest("GET", "3", "Range", "bytes=-" + number).body()).isEqualTo(content);
+    assertThat(sendRequest("GET", "3", "Range", "bytes=0-" + "0".repeat(23) + "9").body())
+        .hasSize(10);
+    assertThat(sendRequest("GET", "3", "Range", "bytes=" + number + "-").statusCode())
+        .isEqualTo(416);
+  }
+
+  @Test
   void unknownRangeUnitIsIgnored() throws Exception {
     assertThat(sendRequest("GET", "3", "Range", "items=0-9").body()).isEqualTo(content);
     assertThat(sendRequest("GET", "3", "Range", "BYTES=0-9").body()).hasSize(10);

@@ -91,6 +91,25 @@ class CertificateRenewalTest {
   }
 
   @Test
+  void stoppedSiteDownloadsAModelAfterItsRegionsRenewal() throws Exception {
+    String id = "north-site-2";
+    pauseTraining();
+    WATCHERS.remove(id).close();
+    federation.stopNode(id);
+    try {
+      List<String> replicaIds = listIds(member -> member.role() == Role.REGION);
+      consortium.publishRoster("--replace", renewKeys(replicaIds, computeExpiry(100)));
+      awaitStatus(CertificateRenewalTest::isEveryServerCurrent);
+
+      runSuccessfully("model", "get", consortium.getNode(id), "-o", path.resolve("site-model"));
+    } finally {
+      startNode(id);
+      runSuccessfully("resume", operator, "--timeout=120");
+      awaitTraining();
+    }
+  }
+
+  @Test
   void expiredKeyHoldersRegionAndSiteAreNamedAndReturnWithThePublishedRoster() throws Exception {
     List<String> ids = new ArrayList<>(listIds(member -> member.role() == Role.REGION));
     ids.addAll(List.of("keyholder-0", "keyholder-1", "keyholder-2", "north-site-1"));

@@ -138,7 +138,7 @@ class LaggingBackupTest {
           return !federation.getAggregator(id).getStatus().getReady();
         });
 
-    runSuccessfully("backup", node, followerBackups, "--catch-up-timeout=0");
+    runSuccessfully("backup", node, followerBackups);
   }
 
   private CommandResult runBackup(String id, Path backupDirectory) {
