@@ -6,6 +6,6 @@ Found by a model tester. With the header `readmitted,mrn,dx,age`, `model predict
 
 **Fix.** A row without a caption is a total only if the `patient_id` and `--id` columns, and the first column other than the label, are also blank. Features do not count as identifiers. The decision still uses one row and the header.
 
-**Cost and limits.** A totals row with a sum in one of those columns is read as a record. Without an identifier, `NA,NA,NA` and `day,,` are still skipped and reported as annotations.
+**Cost and limits.** A totals row with a sum in one of those columns is read as a record.
 
 **Test.** `CsvTableLayoutTest`: `readsPatientsWhoseIdentifierIsNotFirst`.

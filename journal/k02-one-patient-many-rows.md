@@ -62,3 +62,16 @@ A model tester showed that each split one patient into many.
 Each line has the same bytes as a correct row, and only other patients' rows could distinguish them. Both are invalid again, as in 0.4.0.
 The cost: `unquotedTabFileKeepsARowWithAQuote` and `rowsThatEndWithASeparatorAreRead` are expected to fail again.
 Tests: the shared cases "quoted note that ends with a height" and "row names and a missing label".
+
+## Trailing separators have no fix under the patient unit
+
+Release 0.3.0 read `1,A,1,` under `mrn,code,label`. Now a site pays on no records. Each way out breaks the guarantee:
+
+| Option | Why it fails |
+| --- | --- |
+| Read the row, by a rule on the header and its own bytes | R writes the same bytes for row name 1, patient `A`, code 1 and no label. That patient's `n` rows `1,A,1,`, `2,A,1,` and so on are each a correct row of the first kind, so they become `n` patients. For any header, a 0/1 column before an empty one gives such rows. |
+| Group the rows that share an id in either reading | In a correct file the second field is a code that many patients share, and one patient's rows could join two groups |
+| Decline if no row is valid, or if most have the separator | Remove a good file's patients one at a time, and then add those of this file. The header never changes, so at some step one patient decides whether the site takes part. |
+| Decline on a noised count | That is a further release, with its own cost and proof |
+
+A header with the same trailing separator removes the ambiguity. The site's log, its alert and `doctor` name that remedy before the first round.

@@ -96,6 +96,13 @@ def test_logs_a_skipped_row_without_its_cells(
     assert capsys.readouterr().err.endswith("line 5: it has 3 fields and the header has 2\n")
 
 
+def test_logs_a_second_header_only_if_it_differs(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    read_text(tmp_path, "mrn,a,b,\n1,x,y,\nMRN,a,b\n2,x,y\nmrn,b,a\n3,y,x\n")
+    assert "skipped 1 rows: line 5: the header is repeated" in capsys.readouterr().err
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the file is also valid in its header's dialect"
 )

@@ -216,6 +216,12 @@ def read_patient_rows(
     for line, result in table.read_rows():
         if isinstance(result, str):
             errors.append(f"line {line}: {result}")
+        elif _is_header(result, names, id_index):
+            if _list_names(result) != _list_names(table.header.cells):
+                errors.append(
+                    f"line {line}: the header is repeated with other names or in another order,"
+                    " but the rows below it are read by the first header"
+                )
         elif _is_summary(result, id_index):
             errors.append(f"line {line}: a row of totals")
         elif not (patient_id := normalize_id(result[id_index])):
@@ -229,6 +235,20 @@ def _read_text(path: Path) -> str:
     data = path.read_bytes()
     encodings = (name for name in _ENCODINGS if data.startswith("\ufeff".encode(name)))
     return data.decode(next(encodings, "utf-8"), errors="replace").removeprefix("\ufeff")
+
+
+def _list_names(cells: list[str]) -> list[str]:
+    """Return the normalized cells, without the empty ones at the end."""
+    names = [normalize_column_name(cell.replace('"', "")) for cell in cells]
+    while names and not names[-1]:
+        names.pop()
+    return names
+
+
+def _is_header(cells: list[str], names: list[str], id_index: int) -> bool:
+    """Return whether the id is a column's name, and some cell is the name of the id's column."""
+    id_names = _list_names([cells[id_index]])
+    return bool(id_names) and id_names[0] in names and names[id_index] in _list_names(cells)
 
 
 def _is_summary(cells: list[str], id_index: int) -> bool:

@@ -41,7 +41,7 @@ final class PredictCommand extends ScoringCommand {
     }
     CsvRecords records = CsvRecords.createUnlabelled(csvFile, schema, weights.length);
     // The last row can reject the file, and so show that earlier scores would be wrong.
-    records.forEach(_ -> {});
+    records.readRows(idColumns, _ -> {}, (_, _) -> {});
     var output = new CsvOutput(out);
     var explainer = new ScoreExplainer(model);
     try {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.nareva.model.SkippedRow.Kind;
 
 /**
@@ -38,6 +39,7 @@ final class AnnotationDetector {
           SUMMARY_WORDS + "\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?", Pattern.CASE_INSENSITIVE);
 
   private static final String TOTALS = "a row of totals";
+  private static final String NO_VALUE = "a row without a value";
   private static final String POSSIBLE_TOTALS =
       "the row starts like a row of totals; if it is a record, put an identifier in the first"
           + " column";
@@ -51,6 +53,7 @@ final class AnnotationDetector {
               + "|(?:[mµμunp]?(?:g|mol|eq|iu|u)|ml|x?10\\^\\d+|k)/(?:[dmµμu]?l|min))[)\\]]?",
           Pattern.CASE_INSENSITIVE);
 
+  private final CsvHeader header;
   private final int firstNamedField;
   private final Set<Integer> textFields;
   private final Set<Integer> numericFields;
@@ -64,13 +67,14 @@ final class AnnotationDetector {
    * patient_id} and {@code --id}.
    */
   AnnotationDetector(
-      List<String> header,
+      CsvHeader header,
       Set<Integer> textFields,
       Set<Integer> numericFields,
       int labelField,
       Set<Integer> declaredIdFields) {
+    this.header = header;
     this.labelField = labelField;
-    firstNamedField = (int) header.stream().takeWhile(String::isBlank).count();
+    firstNamedField = (int) header.row().fields().stream().takeWhile(String::isBlank).count();
     this.textFields = textFields;
     this.numericFields = numericFields;
     hasIdentifierColumn =
@@ -80,6 +84,10 @@ final class AnnotationDetector {
     identifierFields.removeAll(textFields);
     identifierFields.removeAll(numericFields);
     identifierFields.remove(labelField);
+  }
+
+  Set<Integer> getIdentifierFields() {
+    return identifierFields;
   }
 
   /** Returns nothing for a record. A row that may be either is invalid, so that it is listed. */
@@ -92,6 +100,35 @@ final class AnnotationDetector {
                     detail.equals(POSSIBLE_TOTALS) ? Kind.INVALID : Kind.ANNOTATION,
                     null,
                     detail));
+  }
+
+  /** As {@link #checkRow}, for prediction, where no label shows that a row is a record. */
+  Optional<SkippedRow> checkUnlabelledRow(long line, List<String> fields) {
+    Optional<SkippedRow> annotation = checkRow(line, fields);
+    if (annotation.isEmpty()
+        || annotation.get().kind() != Kind.ANNOTATION
+        || header.isIncomplete(fields.size())) {
+      return annotation;
+    }
+    String detail = annotation.get().detail();
+    boolean mayBeRecord;
+    if (detail.equals(NO_VALUE)) {
+      if (identifierFields.isEmpty() && fields.stream().allMatch(AnnotationDetector::isMissing)) {
+        return Optional.empty();
+      }
+      // A longer run of dashes underlines the header.
+      mayBeRecord =
+          fields.stream().allMatch(field -> isMissing(field) || field.strip().length() == 1);
+    } else {
+      mayBeRecord =
+          !hasUnitAsNumber(fields)
+              && (hasIdentifierValue(fields)
+                  || (identifierFields.isEmpty() && !detail.equals(TOTALS)));
+    }
+    return mayBeRecord
+        ? Optional.of(
+            new SkippedRow(line, Kind.INVALID, null, "the row may be a record, or " + detail))
+        : annotation;
   }
 
   /** Returns what a row is, unless it is a record. */
@@ -119,7 +156,7 @@ final class AnnotationDetector {
       }
     }
     if (firstValueIndex < 0 && fields.size() > 1 && !hasRowNumber) {
-      return Optional.of("a row without a value");
+      return Optional.of(NO_VALUE);
     }
     if (wordCount == 0) {
       // Without a caption: the row lacks its identifier and every category.
@@ -161,6 +198,18 @@ final class AnnotationDetector {
             .allMatch(index -> index >= fields.size() || isPlaceholder(fields.get(index)));
   }
 
+  private boolean hasIdentifierValue(List<String> fields) {
+    return identifierFields.stream()
+        .filter(index -> index < fields.size())
+        .map(index -> fields.get(index).strip())
+        .anyMatch(
+            field ->
+                !isPlaceholder(field)
+                    && !field.contains(" ")
+                    && Stream.of(SUMMARY_CAPTION, ALL_CATEGORIES, UNIT)
+                        .noneMatch(pattern -> pattern.matcher(field).matches()));
+  }
+
   /** Classifies a row whose only word is at {@code captionIndex}, and which has no category. */
   private Optional<String> findSummary(List<String> fields, int captionIndex) {
     String caption = fields.get(captionIndex).strip();
@@ -189,7 +238,10 @@ final class AnnotationDetector {
       return false;
     }
     boolean replacesIdentifier =
-        captionIndex < firstNamedField || (hasIdentifierColumn && captionIndex == firstNamedField);
+        captionIndex < firstNamedField
+            || (hasIdentifierColumn
+                && captionIndex == firstNamedField
+                && !hasIdentifierValue(fields));
     boolean mayBeSurname = caption.equalsIgnoreCase("sum");
     return (replacesIdentifier && !mayBeSurname)
         || fields.stream()
@@ -202,22 +254,28 @@ final class AnnotationDetector {
   }
 
   private boolean isUnitsRow(List<String> fields, int wordCount) {
-    int unitCount = 0;
-    for (int index = 0; index < fields.size(); index++) {
-      if (UNIT.matcher(fields.get(index).strip()).matches()) {
-        if (numericFields.contains(index)) {
-          return true;
-        }
-        unitCount++;
-      }
-    }
-    return 2 * unitCount > wordCount;
+    return hasUnitAsNumber(fields)
+        || 2 * fields.stream().filter(AnnotationDetector::isUnit).count() > wordCount;
   }
 
-  /** Includes missing values, and the error of a spreadsheet's mean over a column of text. */
-  private static boolean isPlaceholder(String field) {
+  private boolean hasUnitAsNumber(List<String> fields) {
+    return numericFields.stream()
+        .anyMatch(index -> index < fields.size() && isUnit(fields.get(index)));
+  }
+
+  private static boolean isUnit(String field) {
+    return UNIT.matcher(field.strip()).matches();
+  }
+
+  /** Includes the error of a spreadsheet's mean over a column of text. */
+  private static boolean isMissing(String field) {
     String text = CellEncodingV2.foldCase(field.strip());
-    if (CellEncodingV2.isMissing(text) || text.equals("#div/0!")) {
+    return CellEncodingV2.isMissing(text) || text.equals("#div/0!");
+  }
+
+  /** Includes missing values. */
+  static boolean isPlaceholder(String field) {
+    if (isMissing(field)) {
       return true;
     }
     for (int index = 0; index < field.length(); index++) {
@@ -229,7 +287,7 @@ final class AnnotationDetector {
   }
 
   /** Accepts any notation, currency sign or percent sign. */
-  private static boolean isNumber(String field) {
+  static boolean isNumber(String field) {
     boolean hasDigit = false;
     for (int index = 0; index < field.length(); index++) {
       char character = field.charAt(index);

@@ -102,6 +102,9 @@ public final class CsvSummary {
     if (row.kind() != SkippedRow.Kind.ANNOTATION && invalidRowCount++ == 0) {
       firstInvalidRow = row;
     }
+    if (row.kind() == SkippedRow.Kind.CONFLICTING_HEADER && firstError == null) {
+      firstError = row.toString();
+    }
     if (row.kind() == SkippedRow.Kind.INVALID_LABEL && firstInvalidLabel == null) {
       firstInvalidLabel = row;
     }

@@ -41,10 +41,10 @@ final class CsvTable {
   private final Mode mode;
   private final Path file;
   private final CsvHeader header;
-  private final List<String> headerNames;
   private final List<String> columns;
   private final int[] fieldIndices;
   private final AnnotationDetector annotations;
+  private final RepeatedHeaders repeatedHeaders;
   private final TrailingSeparators trailingSeparators;
   private TrailingSeparators.@Nullable FileEvidence fileEvidence;
 
@@ -57,7 +57,6 @@ final class CsvTable {
     this.columns = columns;
     fieldIndices = new int[columns.size()];
     List<String> names = header.normalizeNames();
-    headerNames = names;
     for (int i = 0; i < fieldIndices.length; i++) {
       String name = CellText.normalizeColumnName(columns.get(i));
       fieldIndices[i] = names.indexOf(name);
@@ -76,18 +75,22 @@ final class CsvTable {
         .map(name -> names.indexOf(CellText.normalizeColumnName(name)))
         .filter(index -> index >= 0)
         .ifPresent(declaredIdFields::add);
+    int labelField = names.indexOf(CellText.normalizeColumnName(schema.label()));
     annotations =
         new AnnotationDetector(
-            header.row().fields(),
-            textFields,
-            findFields(schema.numeric()),
-            names.indexOf(CellText.normalizeColumnName(schema.label())),
-            declaredIdFields);
+            header, textFields, findFields(schema.numeric()), labelField, declaredIdFields);
+    var labelParser = new LabelParser(schema);
+    Set<Integer> typedFields = new HashSet<>(declaredIdFields);
+    typedFields.retainAll(annotations.getIdentifierFields());
+    typedFields.addAll(findFields(schema.numeric()));
+    repeatedHeaders =
+        new RepeatedHeaders(
+            header, labelParser, labelField, typedFields, annotations.getIdentifierFields());
     trailingSeparators =
         new TrailingSeparators(
             header,
-            new LabelParser(schema),
-            mode == Mode.UNLABELLED ? -1 : fieldIndices[columns.indexOf(schema.label())],
+            labelParser,
+            hasLabel() ? labelField : -1,
             findFields(schema.numeric()),
             findFields(columns));
   }
@@ -122,47 +125,47 @@ final class CsvTable {
   private void readRows(RowConsumer rows, Consumer<SkippedRow> skippedRows) throws IOException {
     try (var scanner = new CsvScanner(file, header.separator())) {
       var reader = new CsvRowReader(scanner, header, mode == Mode.BY_PATIENT, skippedRows);
+      boolean followsHeader = true;
       while (scanner.hasNextLine()) {
         Row row = reader.readRow().orElse(null);
-        if (row == null || row.isBlank() || row.fields().equals(header.row().fields())) {
+        if (row == null || row.isBlank()) {
           continue;
         }
-        Optional<List<String>> names = parseRepeatedHeader(row);
-        if (names.isEmpty()) {
-          rows.acceptRow(row);
-        } else if (movesColumns(names.get())) {
-          String detail =
-              "the header is repeated with its columns in another order; use one order in the whole file";
-          if (mode != Mode.BY_PATIENT) {
-            throw new InvalidRecordsException(file, row.line(), detail);
+        List<String> names = repeatedHeaders.parseHeader(row.fields()).orElse(null);
+        if (names == null) {
+          if (repeatedHeaders
+              .parseAppendedHeader(row.fields())
+              .filter(this::changesColumns)
+              .isPresent()) {
+            rejectHeader(row, skippedRows);
+          } else {
+            rows.acceptRow(row);
           }
-          // The sensitivity bound forbids one row to reject or reinterpret other rows.
-          skippedRows.accept(new SkippedRow(row.line(), Kind.INVALID, null, detail));
+        } else if (changesColumns(names)
+            // Some exports describe their columns in a second row.
+            && (!followsHeader || repeatedHeaders.hasMovedName(names))) {
+          rejectHeader(row, skippedRows);
+        } else if (!repeatedHeaders.hasSameNames(names)) {
+          skippedRows.accept(new SkippedRow(row.line(), Kind.ANNOTATION, null, "a row of names"));
         }
+        followsHeader = names != null;
       }
     }
   }
 
-  /** Returns the normalized fields of {@code row} if they are the header's names, in any order. */
-  private Optional<List<String>> parseRepeatedHeader(Row row) {
-    List<String> names = new ArrayList<>();
-    for (String field : row.fields()) {
-      // After a byte order mark, the scanner keeps a field's quotes.
-      String name =
-          CellText.normalizeColumnName(
-              field.startsWith("\uFEFF") ? field.replace("\"", "") : field);
-      if (!headerNames.contains(name)) {
-        return Optional.empty();
-      }
-      names.add(name);
-    }
-    return names.containsAll(headerNames) ? Optional.of(names) : Optional.empty();
+  private boolean changesColumns(List<String> names) {
+    return Arrays.stream(fieldIndices).anyMatch(index -> !repeatedHeaders.keepsName(names, index));
   }
 
-  private boolean movesColumns(List<String> names) {
-    return Arrays.stream(fieldIndices)
-        .anyMatch(
-            index -> index >= names.size() || !names.get(index).equals(headerNames.get(index)));
+  private void rejectHeader(Row row, Consumer<SkippedRow> skippedRows)
+      throws InvalidRecordsException {
+    String detail =
+        "the header is repeated with other names or in another order; use one header in the whole file";
+    if (mode != Mode.BY_PATIENT) {
+      throw new InvalidRecordsException(file, row.line(), detail);
+    }
+    // The sensitivity bound forbids one row to reject or reinterpret other rows.
+    skippedRows.accept(new SkippedRow(row.line(), Kind.CONFLICTING_HEADER, null, detail));
   }
 
   private void visitRow(Row row, RowVisitor visitor, Consumer<SkippedRow> skippedRows)
@@ -198,7 +201,7 @@ final class CsvTable {
         row -> {
           if (!row.isTooLong()
               && !header.isIncomplete(row.fieldCount())
-              && annotations.checkRow(row.line(), row.fields()).isEmpty()) {
+              && checkAnnotation(row).isEmpty()) {
             evidence.addRow(row);
           }
         },
@@ -214,7 +217,7 @@ final class CsvTable {
               .formatted(describeRow(row), CsvScanner.MAX_ROW_LENGTH);
       return Optional.of(new SkippedRow(line, Kind.INVALID, null, detail));
     }
-    Optional<SkippedRow> annotation = annotations.checkRow(line, row.fields());
+    Optional<SkippedRow> annotation = checkAnnotation(row);
     if (annotation.isPresent()) {
       return annotation;
     }
@@ -241,6 +244,12 @@ final class CsvTable {
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<SkippedRow> checkAnnotation(Row row) {
+    return hasLabel()
+        ? annotations.checkRow(row.line(), row.fields())
+        : annotations.checkUnlabelledRow(row.line(), row.fields());
   }
 
   private Set<Integer> findFields(List<String> names) {

@@ -13,6 +13,8 @@ public record SkippedRow(long line, Kind kind, @Nullable String column, String d
     ANNOTATION,
     /** Too few fields or an unbalanced quote, as at the end of a truncated file. */
     INCOMPLETE,
+    /** A second header, below which the patient unit still applies the first. */
+    CONFLICTING_HEADER,
     INVALID_LABEL,
     INVALID
   }

@@ -2,6 +2,7 @@ package org.nareva.model;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,8 @@ import org.nareva.model.CsvScanner.Row;
  * is valid only without the shift.
  */
 final class TrailingSeparators {
+  private static final int MAX_FIRST_CELL_COUNT = 10_000;
+
   private final CsvHeader header;
   private final LabelParser labelParser;
   private final int labelField;
@@ -41,6 +44,11 @@ final class TrailingSeparators {
     private long rowCount;
     private long alignedRowCount;
 
+    // An empty field after the label may be the missing label of a row with a row name.
+    private final Set<Long> firstCellHashes = new HashSet<>();
+    private boolean hasRepeatedFirstCell;
+    private long rowNameExclusionCount;
+
     /** Takes a row that is neither incomplete nor an annotation. */
     void addRow(Row row) {
       List<String> fields = row.fields();
@@ -49,33 +57,33 @@ final class TrailingSeparators {
         return;
       }
       rowCount++;
-      alignedRowCount += hasAlignedLabel(fields) || hasAlignedNumber(fields) ? 1 : 0;
+      alignedRowCount +=
+          hasAlignedLabel(fields) || hasAlignedNumber(fields, minEvidenceField) ? 1 : 0;
+      boolean hasNextCell = labelField >= 0 && !fields.get(labelField + 1).isBlank();
+      rowNameExclusionCount += hasNextCell || hasAlignedNumber(fields, /* minField= */ 0) ? 1 : 0;
+      if (firstCellHashes.size() < MAX_FIRST_CELL_COUNT) {
+        // Row names are unique.
+        hasRepeatedFirstCell |= !firstCellHashes.add(FeatureHash.combine(0, fields.getFirst()));
+      }
     }
 
     boolean isAligned() {
-      return !hasUnterminatedRow && 2 * alignedRowCount > rowCount;
+      return !hasUnterminatedRow
+          && 2 * alignedRowCount > rowCount
+          && (hasRepeatedFirstCell || 2 * rowNameExclusionCount > rowCount);
     }
   }
 
   private boolean hasAlignedLabel(List<String> fields) {
     return labelField >= minEvidenceField
-        && isLabel(fields.get(labelField))
-        && !isLabel(fields.get(labelField + 1));
+        && labelParser.isLabel(fields.get(labelField))
+        && !labelParser.isLabel(fields.get(labelField + 1));
   }
 
-  private boolean hasAlignedNumber(List<String> fields) {
+  private boolean hasAlignedNumber(List<String> fields, int minField) {
     return numericFields.stream()
-        .filter(field -> field >= minEvidenceField)
+        .filter(field -> field >= minField)
         .anyMatch(field -> isNumber(fields.get(field)) && !isNumber(fields.get(field + 1)));
-  }
-
-  private boolean isLabel(String cell) {
-    try {
-      labelParser.parseLabel(cell);
-      return true;
-    } catch (InvalidCellException _) {
-      return false;
-    }
   }
 
   /** A missing value counts as a number. */

@@ -2,6 +2,8 @@ package org.nareva.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +13,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class CsvTableLayoutTest {
   private static final RecordSchema SCHEMA =
@@ -57,6 +64,120 @@ class CsvTableLayoutTest {
     List<String> ids = new ArrayList<>();
     new CsvRecords(file, SCHEMA, 1024).readPatientRows((_, id) -> ids.add(id));
     assertThat(ids).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,sex,dx/1,M,I10/id,diagnosis,sex/2,I10,M",
+        "id,sex,dx/1,M,I10/id,gender,dx/2,M,I10",
+        "id,sex,dx,ward/1,M,I10,a/id,dx,sex/2,I10,M",
+        "id,sex,dx/1,M,I10/,id,sex,dx/0,2,M,I10",
+        "mrn,sex,dx/1,M,I10/MRN,icd10,gender/2,I10,M",
+        "id,sex,dx,/1,M,I10,/id,dx,sex/2,I10,M",
+        "id,sex,dx/1,M,I10/2,M,I10id,dx,sex/3,I10,M",
+        "id,sex,dx/id,dx,sex/id,dx,sex/2,I10,M",
+        "\"a, b\",sex,dx/1,M,I10/\uFEFF\"a, b\",dx,sex/2,I10,M"
+      })
+  void rejectsSecondHeaderThatChangesAUsedColumn(String text, @TempDir Path directory) {
+    assertThatThrownBy(() -> readLines(directory, text.replace('/', '\n')))
+        .isInstanceOf(InvalidRecordsException.class)
+        .hasMessageContaining("the header is repeated");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id,sex,dx,note/1,M,I10,a/id,sex,dx,remark/2,M,I10,b    | 2 4
+          id,sex,dx,/1,M,I10,/id,sex,dx/2,M,I10                  | 2 4
+          id,sex,dx/1,M,I10id,sex,dx/2,M,I10                     | 2? 3
+          "a, b",sex,dx/1,M,I10/\uFEFF"a, b",sex,dx/2,M,I10      | 2 4
+          mrn,sex,dx/MRN,Sex at birth,Diagnosis/1,M,I10          | 3
+          smoker,sex,dx/no,M,I10/smoker,M,I10                    | 2 3
+          id,sex,dx,gout,copd/a,M,gout,gout,copd/P7,M,,gout,copd | 2 3
+          sex,dx/M,I10/NA,NA/NULL,/,                             | 2 3 4
+          sex,dx,ward/M,I10,a/day,,/-,-,-/ICU: east,,/---,---,-- | 2 3? 4? 5?
+          sex,dx/M,I10/Source: EHR                               | 2
+          id,sex,dx/1,M,I10/NA,NA,NA/Total,,/text,text,code      | 2 3?
+          extent,mrn,sex,dx/Total,2,M,I10/Total,3,,/Total,,M,    | 2 3?
+          mrn,sex,dx,a,b/1,M,I10,,/A1,,,Day,Unit                 | 2 3?
+          """)
+  void scoresOrListsEachPossibleRecord(String text, String expectedLines, @TempDir Path directory)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("records.csv"), text.replace('/', '\n'));
+    List<String> lines = new ArrayList<>();
+
+    CsvRecords.createUnlabelled(file, SCHEMA, 1024)
+        .readRecords(
+            record -> lines.add(Long.toString(record.getPosition())),
+            row -> {
+              if (row.kind() != SkippedRow.Kind.ANNOTATION) {
+                lines.add(row.line() + "?");
+              }
+            });
+
+    assertThat(String.join(" ", lines)).isEqualTo(expectedLines);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row has the same bytes as a record with rare categories",
+      withExceptions = MultipleFailuresError.class)
+  void rejectsSecondHeaderWithOnlyOtherNames(@TempDir Path directory) {
+    String text = "id,sex,dx\n1,M,I10\npatient,diagnosis,gender\n2,I10,M\n";
+
+    assertSoftly(
+        softly ->
+            softly
+                .assertThat(catchThrowable(() -> readLines(directory, text)))
+                .isInstanceOf(InvalidRecordsException.class));
+  }
+
+  @Test
+  void patientUnitReportsASecondHeaderAfterAnyNumberOfWarnings(@TempDir Path directory)
+      throws IOException {
+    String rows = "1,0,M,I10\n".repeat(200) + "1,,M,I10\n".repeat(11) + "2,1,M,I10\n";
+    Path file =
+        Files.writeString(
+            directory.resolve("records.csv"), "mrn,y,sex,dx\n" + rows + "mrn,y,icd,gender\n");
+
+    CsvSummary summary = new CsvRecords(file, SCHEMA, 1024).readPatientRows((_, _) -> {});
+
+    assertThat(summary.getRecordCount()).isEqualTo(201);
+    assertThat(summary.listWarnings().getFirst()).contains("line 214: the header is repeated");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the sensitivity bound forbids one row to change how others are read",
+      withExceptions = MultipleFailuresError.class)
+  void patientUnitReadsNoRowByTheWrongHeader(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("records.csv"), "mrn,y,sex,dx\n1,0,M,I10\ndx,y,sex,mrn\nJ44,1,M,2\n");
+    List<String> ids = new ArrayList<>();
+
+    new CsvRecords(file, SCHEMA, 1024).readPatientRows((_, id) -> ids.add(id));
+
+    assertThat(ids).contains("1");
+    assertSoftly(softly -> softly.assertThat(ids).doesNotContain("j44"));
+  }
+
+  /** The first file has row names and no labels, and its dx column holds 0 or 1. */
+  @Test
+  void readsTrailingSeparatorsOnlyIfRowNamesAreExcluded(@TempDir Path directory)
+      throws IOException {
+    Path file = directory.resolve("records.csv");
+    var records = new CsvRecords(file, SCHEMA, 1024);
+
+    Files.writeString(file, "mrn,sex,dx,y\n1,70,M,1,\n2,71,F,0,\n");
+    assertThatThrownBy(() -> records.forEach(_ -> {})).hasMessageContaining("row names");
+
+    Files.writeString(file, "mrn,sex,dx,y\n70,M,I10,1,\n71,F,J44,0,\n70,M,J44,0,\n");
+    assertThat(records.readRecords(_ -> {}, _ -> {}).getRecordCount()).isEqualTo(3);
   }
 
   private static List<Long> readLines(Path directory, String text, String... idColumns)

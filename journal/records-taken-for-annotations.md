@@ -1,0 +1,13 @@
+# `predict` omitted records that resembled annotations
+
+**Found by** model testers. Without an id column, `NA,NA,NA` and `day,,` got no output row. With one, neither did `Total,2,M,50,9` under `extent,mrn,sex,age,los`, nor `A1,,,,Day,Unit`. The exit status was 0.
+
+**Cause.** `AnnotationDetector` was written for training, where a label marks a record. It also took any unused first column for the identifier, although the declared id had a value.
+
+**Fix.** A caption replaces the identifier only if no id has a value, as in the Python package. For prediction, a row of missing values is a record if the file has no identifier.
+Any other complete row that may be a record is listed without a probability. Scoring those was rejected: a row of units would get a patient's risk.
+
+**Cost.** Without an id column, a note or a row of units in the text columns gives an output row without a probability. A subtotal that has categories, and a count in the id column, is read as a record.
+A row of empty cells is still omitted, since spreadsheets append such rows.
+
+**Tests.** `CsvTableLayoutTest.scoresOrListsEachPossibleRecord`, and the shared case "caption beside an id".

@@ -1,0 +1,14 @@
+# A file with row names and no labels was read shifted
+
+**Found by** a model tester, as a lead. Under `mrn,sex,flag,label`, R writes `1,70,M,1,` for a row name and a missing label. If no row had a label, `evaluate`, `finetune` and training under the hospital unit took the flag for it.
+
+**Cause.** `TrailingSeparators` counted a valid label before an empty field as evidence against a shift, but that field can be the missing label.
+
+**Fix.** Such a file is read only if row names are excluded: most rows have a number that is valid only without the shift, or a first cell repeats among the first 10,000.
+Refusing only the row names 1 to `n` was rejected, since a subset such as today's patients has others.
+
+**Cost.** A file with trailing separators, a unique first column, the label last and no number before a text column is rejected, as in 0.4.0. The message names the remedy.
+
+**Limit.** Two such unlabelled files that are concatenated repeat their row names, and have the bytes of a correct file with repeated ids.
+
+**Test.** `CsvTableLayoutTest.readsTrailingSeparatorsOnlyIfRowNamesAreExcluded`.
