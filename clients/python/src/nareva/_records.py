@@ -25,6 +25,13 @@ _SUMMARY_CAPTION = re.compile(
     r"|std|stdev)(?: ?[:().].*)?",
     re.IGNORECASE,
 )
+# A normalized id such as "1001 total" or a note, as in the Java class PatientGrouper.
+_CAPTION_ID = re.compile(
+    r".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
+    r"|.*[0-9] (?:sum|summe|mean|min|max)"
+    r"|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall|all) .*"
+    r"|[^: ]* [^:]*: .*"
+)
 
 
 @dataclass(frozen=True)
@@ -226,6 +233,8 @@ def read_patient_rows(
             errors.append(f"line {line}: a row of totals")
         elif not (patient_id := normalize_id(result[id_index])):
             errors.append(f"line {line}: the patient id is missing, or rounded as in 1.23E+11")
+        elif _CAPTION_ID.fullmatch(patient_id):
+            errors.append(f"line {line}: the patient id is a caption of totals, or a note")
         elif patient_id != header_id:
             yield patient_id, dict(zip(table.header.cells, result, strict=False))
 

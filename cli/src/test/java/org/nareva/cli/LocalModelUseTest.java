@@ -84,6 +84,17 @@ class LocalModelUseTest {
   }
 
   @Test
+  void printsNoScoreIfASecondHeaderMovesOnlyTheId() throws IOException {
+    Files.writeString(
+        csv, "id,ward,stay,codes,bed\n1,North,4,I10,7\nbed,ward,stay,codes,id\n8,North,4,I10,2\n");
+
+    var result = runCommand("model", "predict", model, csv, "--id=id");
+
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(result.out()).isEmpty();
+  }
+
+  @Test
   void onnxRuntimeGivesTheSameScores() throws Exception {
     Path file = directory.resolve("model.onnx");
     assertThat(runCommand("model", "export", model, csv, "-o", file).status()).isZero();

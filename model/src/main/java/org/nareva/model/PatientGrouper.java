@@ -32,6 +32,14 @@ final class PatientGrouper {
   private static final Pattern INVALID_ID =
       Pattern.compile("[^\\p{L}\\p{N}]*+|na|none|\\d(?:[.,]\\d++)?e\\+\\d++");
 
+  /** A subtotal such as "1001 total" or a note, which would be a second patient with their data. */
+  private static final Pattern CAPTION_ID =
+      Pattern.compile(
+          ".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
+              + "|.*[0-9] (?:sum|summe|mean|min|max)"
+              + "|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall|all) .*"
+              + "|[^: ]*+ [^:]*+: .*");
+
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
   private final MessageDigest digest;
@@ -80,6 +88,9 @@ final class PatientGrouper {
     if (INVALID_ID.matcher(id).matches()) {
       throw new InvalidCellException(
           "the patient id is missing, or a spreadsheet has rounded it as in 1.23E+11");
+    }
+    if (CAPTION_ID.matcher(id).matches()) {
+      throw new InvalidCellException("the patient id is a caption of totals, or a note");
     }
     return id;
   }
