@@ -19,9 +19,6 @@ A disk changes only while its replica is stopped, so the fence compares the hist
 
 **Cost.** Format 4: 16 bytes an entry, 24 bytes a term in a snapshot, and one more entry an election. A refused replica is down until its operator empties it.
 
-**What remains.**
-
-- The model's election includes the leader's first append. In the code, a disk can be checked between the two. A foreign one passes then only if it ends in the first entry of that same term number, and shows no other difference.
-- Formats 1 to 3 do not record commits after the snapshot, and their snapshots have no history. Such a disk is accepted if it only continues a term that the group has ended, or if it ends before every term that the group still knows. Raft then replaces those entries before it serves, and it keeps only the files that the group's state names.
+**What remained** is in [a later entry](k01-unverifiable-disk.md): disks of formats 1 to 3, and a check during an election.
 
 **Tests.** `ForeignDiskTest`, `HistoryCheckTest`.

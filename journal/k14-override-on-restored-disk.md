@@ -8,6 +8,12 @@
 
 **Cost.** A current directory that was copied to another disk cannot override the fence until it has caught up.
 
-**What remains.** A block-level snapshot equals the disk as it was, bit for bit, so nothing on it can show its age. The same holds for a file copy made before 0.4.0. `OldDiskTest.overrideLosesEntryWhoseOnlyCopyIsDown` shows the loss.
+A copy made before 0.4.0 has no such record. So a replica also writes the marker when it raises an older format, and the first start after such an upgrade cannot override the fence.
 
-**Tests.** `OverrideFenceTest` with `COPIED_DIRECTORY`, `BackupFaultsTest.restoredReplicaIsStale`.
+**No fix for a block-level snapshot.** It equals the disk as it was, bit for bit. Take one execution in which the replicas stop at the snapshot, and one in which this replica and the absent one commit another entry before the rollback.
+The running replicas see the same disks and messages in both. The option exists to continue in the first, so it continues in the second, where no running replica has the entry. Only the removal of the option avoids that, and an empty replacement of the absent replica would lose the same entry.
+`OldDiskTest.overrideOnAVolumeSnapshotKeepsCommittedEntries` stays an expected failure.
+
+The absent replica used to be overwritten if it returned with just that entry. Its [stored commit index](k01-unverifiable-disk.md) now gets it refused, so its log and files survive.
+
+**Tests.** `OverrideFenceTest` with `COPIED_DIRECTORY` and `FORMAT_3_DIRECTORY`, `OldDiskTest.diskWithEntryThatOverrideLostIsRefused`, `BackupFaultsTest.restoredReplicaIsStale`.

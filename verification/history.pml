@@ -30,8 +30,14 @@
 byte entryTerm[(N + 1) * MAX_LENGTH], entryNonce[(N + 1) * MAX_LENGTH];
 byte length[N + 1], term[N + 1];
 
+/* CommitIndexFile, as a count of entries. */
+byte storedCommitCount[N + 1];
+
 /* Memory. */
 bool hasMark[N], isLeader[N];
+
+/* The number of an election that the replica has won, until it appends its first entry. */
+byte wonElection[N];
 byte markTerm[N], markEntry[N];
 
 byte electionCount;
@@ -44,7 +50,7 @@ bool isRebuilt;
 bool isDamaged[N];
 
 hidden byte i, j, x, y, count, lowTermCount, behindCount, established, hasTerm, isNewer, isRefused;
-hidden byte committed[N], conflict[N * N], isForeign[N], written[N];
+hidden byte committed[N], conflict[N * N], isForeign[N], written[N], establishedTerm[N];
 
 inline copyDisk(source, target) {
   for (i : 0 .. MAX_LENGTH - 1) {
@@ -52,6 +58,7 @@ inline copyDisk(source, target) {
     NONCE(target, i) = NONCE(source, i)
   }
   length[target] = length[source];
+  storedCommitCount[target] = storedCommitCount[source];
   term[target] = term[source]
 }
 
@@ -63,6 +70,7 @@ inline swapDisks(first, second) {
     SWAP(NONCE(first, i), NONCE(second, i))
   }
   SWAP(length[first], length[second]);
+  SWAP(storedCommitCount[first], storedCommitCount[second]);
   SWAP(term[first], term[second])
 }
 
@@ -71,11 +79,12 @@ inline truncateLog(r, keptCount) {
     TERM(r, j) = 0;
     NONCE(r, j) = 0
   }
+  storedCommitCount[r] = (storedCommitCount[r] > keptCount -> 0 : storedCommitCount[r]);
   length[r] = keptCount
 }
 
 inline restartReplica(r) {
-  hasMark[r] = false; isLeader[r] = false; markTerm[r] = 0; markEntry[r] = 0
+  hasMark[r] = false; isLeader[r] = false; wonElection[r] = 0; markTerm[r] = 0; markEntry[r] = 0
 }
 
 inline recordDamage(r) {
@@ -88,10 +97,11 @@ inline recordDamage(r) {
 /* A leader proposes only after the previous entry is committed, and its proposal says so. */
 inline findCommitted() {
   for (x : 0 .. N - 1) {
-    committed[x] = 0; written[x] = 0;
+    committed[x] = storedCommitCount[x]; written[x] = 0; establishedTerm[x] = 0;
     for (i : 0 .. MAX_LENGTH - 1) {
       if
-      :: i < length[x] && IS_PROPOSAL(x, i) -> committed[x] = i; written[x] = NONCE(x, i)
+      :: i < length[x] && IS_PROPOSAL(x, i) ->
+        committed[x] = MAX(committed[x], i); written[x] = NONCE(x, i); establishedTerm[x] = TERM(x, i)
       :: else
       fi
     }
@@ -101,7 +111,7 @@ inline findCommitted() {
 /* LogHistory.conflictsWith, in one direction. */
 inline findConflict() {
   count = 0; hasTerm = false;
-  established = (committed[y] == 0 -> 0 : TERM(y, committed[y]));
+  established = establishedTerm[y];
   for (i : 0 .. MAX_LENGTH - 1) {
     hasTerm = hasTerm || TERM(x, i) == established;
     count = count || (i + 1 == committed[x] && i < committed[y] && TERM(x, i) != TERM(y, i));
@@ -189,6 +199,13 @@ inline appendEntry(r, nonce) {
 /* Raft takes entries with one term and index for the same entry, and replaces any other. */
 inline replicateLog(leader, follower) {
   findCommitted();
+  /* An append compares only its previous entry, so equal entries must follow equal prefixes. */
+  count = 0;
+  for (i : 0 .. MAX_LENGTH - 1) {
+    isLogMatching = i >= length[leader] || TERM(follower, i) != TERM(leader, i) || count == 0;
+    assert(isLogMatching);
+    count = count || TERM(follower, i) != TERM(leader, i)
+  }
   for (i : 0 .. MAX_LENGTH - 1) {
     if
     :: i < length[leader] && TERM(follower, i) == TERM(leader, i) ->
@@ -205,7 +222,10 @@ inline replicateLog(leader, follower) {
     fi
   }
   term[follower] = term[leader];
-  isLeader[follower] = false;
+  isLeader[follower] = false; wonElection[follower] = 0;
+#ifdef STORED_COMMITS
+  storedCommitCount[leader] = length[leader];
+#endif
   isDamaged[follower] = isDamaged[follower] && LAST(follower) < markEntry[follower]
 }
 
@@ -218,12 +238,28 @@ inline replicateLog(leader, follower) {
 #define CAN_APPEND(r, peer) \
   (isLeader[r] && hasMark[peer] && term[r] >= MAX(term[peer], markTerm[peer]))
 
+inline beginTerm(r) {
+  isLeader[r] = true;
+  appendEntry(r, wonElection[r]);
+  wonElection[r] = 0
+}
+
 inline electLeader(r, peer, newTerm) {
   electionCount++;
   term[r] = newTerm; term[peer] = newTerm;
-  isLeader[r] = true; isLeader[peer] = false;
-  appendEntry(r, electionCount)
+  isLeader[r] = false; isLeader[peer] = false;
+  wonElection[r] = electionCount; wonElection[peer] = 0;
+#ifndef STEPWISE_ELECTION
+  beginTerm(r)
+#endif
 }
+
+/* RaftReceiver.createReport: a probe has no answer from a replica between those two steps. */
+#ifdef WITHOUT_ELECTION_WAIT
+#define ARE_PEERS_ANSWERING true
+#else
+#define ARE_PEERS_ANSWERING (wonElection[0] + wonElection[1] + wonElection[2] == 0)
+#endif
 
 #define PEER_STEPS(r, peer) \
   :: d_step { CAN_ELECT(r, peer, 1) -> electLeader(r, peer, 1) } \
@@ -240,7 +276,8 @@ active [N] proctype Replica() {
   do
   PEER_STEPS(_pid, (_pid + 1) % N)
   PEER_STEPS(_pid, (_pid + 2) % N)
-  :: d_step { !hasMark[_pid] -> probePeers(_pid) }
+  :: d_step { wonElection[_pid] > 0 -> beginTerm(_pid) }
+  :: d_step { !hasMark[_pid] && ARE_PEERS_ANSWERING -> probePeers(_pid) }
   :: d_step { hasMark[_pid] -> restartReplica(_pid) }
   :: d_step { term[_pid] > 0 -> truncateLog(_pid, 0); term[_pid] = 0; recordDamage(_pid) }
   :: d_step { _pid == 0 && term[SAVED] == 0 -> copyDisk(0, SAVED) }

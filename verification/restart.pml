@@ -10,7 +10,7 @@ byte acknowledged;
 
 /* The replica's process. */
 byte startId = 1, presentedToken, storedToken;
-bool isRunning = true, hasMark = true;
+bool isRunning = true, hasMark = true, isVouched;
 bool hasReached[PEERS];
 
 /* The peers' memory, and a delayed request to store a token. */
@@ -45,7 +45,11 @@ active [PEERS] proctype Peer() {
       hasReached[_pid] = true;
       isVouchedDiskCurrent = !vouches[_pid] || content == acknowledged;
       assert(isVouchedDiskCurrent);
-      hasMark = vouches[_pid] || (hasReached[0] && hasReached[1])
+      isVouched = isVouched || vouches[_pid]
+    }
+  :: d_step {
+      isRunning && !hasMark ->
+      hasMark = isVouched || (hasReached[0] && hasReached[1])
     }
   /* The second way, with this peer as the leader. */
   :: d_step {
@@ -56,8 +60,8 @@ active [PEERS] proctype Peer() {
 #endif
       hasMark = true
     }
-  /* Only a replica that has caught up leaves a token. */
-  :: d_step { isRunning && hasMark && content == acknowledged -> sentStartId[_pid] = startId }
+  /* A replica leaves a token only if it has caught up, or a peer has vouched for its disk. */
+  :: d_step { isRunning && (isVouched || (hasMark && content == acknowledged)) -> sentStartId[_pid] = startId }
   :: d_step {
       sentStartId[_pid] != 0 && (lastStartId[_pid] == 0 || lastStartId[_pid] == sentStartId[_pid]) ->
       lastStartId[_pid] = sentStartId[_pid];
@@ -79,7 +83,7 @@ active proctype Replica() {
   :: d_step {
       !isRunning && startId < MAX_STARTS ->
       startId++; isRunning = true; hasMark = false; hasReached[0] = false; hasReached[1] = false;
-      presentedToken = token; token = 0; storedToken = 0
+      isVouched = false; presentedToken = token; token = 0; storedToken = 0
     }
   od
 }

@@ -23,7 +23,12 @@ final class DataDirectory {
   static void checkFormat(GroupConfig config) throws IOException {
     Path file = config.dataDirectory().resolve("format");
     String expected = formatMarker(FORMAT_VERSION, config);
-    if (Files.notExists(file) || isOlderMarker(Files.readString(file).strip(), config)) {
+    boolean isOlder = Files.exists(file) && isOlderMarker(Files.readString(file).strip(), config);
+    if (isOlder) {
+      new StaleMarker(config.dataDirectory())
+          .writeCause("had an older format, in which a copy cannot be recognized");
+    }
+    if (isOlder || Files.notExists(file)) {
       DurableFiles.write(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
     }
     String actual = Files.readString(file).strip();

@@ -33,6 +33,27 @@ class CleanRestartTest {
   }
 
   @Test
+  void survivorRestartsAgainBeforeItHasCaughtUp() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node holder = cluster.awaitLeader();
+      Node restarted = cluster.getOthers(holder).getFirst();
+      cluster.getOthers(holder).getLast().stop();
+      // The holder answers calls, but cannot send the entry that a catch-up needs.
+      holder.links.get(restarted.id).setCut(true);
+      var _ = holder.propose("unconfirmed");
+      for (int count = 0; count < 3; count++) {
+        restarted.stop();
+        restarted.start();
+        assertThat(restarted.group.isReady()).isFalse();
+      }
+      holder.links.get(restarted.id).setCut(false);
+
+      restarted.awaitCatchUp();
+      cluster.commit("later");
+    }
+  }
+
+  @Test
   void tokenOfEarlierStopDoesNotAdmitVolumeSnapshot() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node leader = cluster.awaitLeader();

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.replication.TestCluster.Node;
 import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.consensus.RaftSettings;
@@ -73,6 +75,56 @@ class FailureTest {
       node.stop();
       zeroLogTail(node);
       assertThatThrownBy(node::start).hasMessageContaining("no other replica");
+    }
+  }
+
+  @Test
+  void groupOfOneRefusesLogThatIsZeroedFromAnEntryBoundary() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.commit("saved");
+      node.stop();
+      Path segment = TestLogs.zeroEntriesAfterFirst(node.getDirectory());
+      byte[] content = Files.readAllBytes(segment);
+
+      assertThatThrownBy(node::start).hasMessageContaining("committed entry 1 ");
+      assertThat(segment).hasBinaryContent(content);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log_inprogress_.*", "log_0-.*", "log_.*"})
+  void groupOfOneRefusesLogWithDeletedSegment(String namePattern) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.awaitLeader();
+      node.stop();
+      node.start(); // A new term closes the first segment.
+      cluster.commit("saved").stop();
+      for (Path segment : TestLogs.findFiles(node.getDirectory(), namePattern)) {
+        Files.delete(segment);
+      }
+
+      assertThatThrownBy(node::start).hasMessageContaining("no other replica");
+    }
+  }
+
+  /** Each size is a state of the new segment before its first fsync; -1 is no file. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 4096})
+  void groupOfOneStartsAfterPowerLossDuringSegmentRoll(int zeroCount) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.commit("saved");
+      long lastIndex = node.group.getAppliedIndex();
+      node.stop();
+      Path segment = TestLogs.findOpenSegment(node.getDirectory());
+      Files.move(segment, segment.resolveSibling("log_0-" + lastIndex));
+      if (zeroCount >= 0) {
+        Files.write(
+            segment.resolveSibling("log_inprogress_" + (lastIndex + 1)), new byte[zeroCount]);
+      }
+
+      node.start();
+
+      assertThat(cluster.commit("later").state.getCommands()).endsWith("saved", "later");
     }
   }
 

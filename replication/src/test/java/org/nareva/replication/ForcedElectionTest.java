@@ -8,6 +8,7 @@ import static org.nareva.replication.TestCluster.waitUntil;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.TestCluster.Node;
+import org.nareva.replication.consensus.EntryFormat;
 import org.nareva.replication.peers.PeerNetwork;
 import org.opentest4j.MultipleFailuresError;
 
@@ -35,6 +37,7 @@ class ForcedElectionTest {
   private static final String BEFORE_APPEND = "RaftServerImpl.appendEntries";
   private static final String DURING_APPEND = "RaftServerImpl.appendEntries.logComplete";
   private static final String BEFORE_ELECTION = "RaftServerImpl.startLeaderElection";
+  private static final String BEFORE_VOTE = "RaftServerImpl.requestVote";
 
   private static final String LOG_WORKER_START = "SegmentedRaftLogWorker.runWorker";
 
@@ -42,7 +45,7 @@ class ForcedElectionTest {
 
   @AfterEach
   void removeHooks() {
-    List.of(BEFORE_APPEND, DURING_APPEND, BEFORE_ELECTION, LOG_WORKER_START)
+    List.of(BEFORE_APPEND, DURING_APPEND, BEFORE_ELECTION, BEFORE_VOTE, LOG_WORKER_START)
         .forEach(CodeInjectionForTesting::remove);
   }
 
@@ -116,6 +119,35 @@ class ForcedElectionTest {
 
       candidate.setIsolated(false);
       assertThat(cluster.commit("healed").state.getCommands()).endsWith("healed");
+    }
+  }
+
+  @Test
+  void foreignDiskIsNotAdmittedDuringElectionOfItsLastTerm() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node voter = cluster.awaitLeader();
+      Node candidate = cluster.getOthers(voter).getFirst();
+      Node returned = cluster.getOthers(voter).getLast();
+      long term = voter.group.getTerm() + 1;
+      returned.stop();
+      // In its own history, the disk has one more entry, and then the first one of that term.
+      TestLogs.appendEntries(returned.getDirectory(), EntryFormat.encode(new byte[1], -1), 1);
+      TestLogs.appendFirstEntryOfTerm(returned.getDirectory(), term);
+      returned.setIsolated(true);
+      returned.start();
+      TestLink voteLink = candidate.links.get(voter.id);
+      installHook(BEFORE_VOTE, (_, _) -> voteLink.setCut(true)); // Delays only the reply.
+
+      voter.group.transferLeadership(candidate.id);
+      waitUntil(() -> voter.group.getTerm() >= term);
+      CodeInjectionForTesting.remove(BEFORE_VOTE);
+      returned.setIsolated(false);
+      assertRemainsTrue(() -> !returned.group.isReady(), Duration.ofSeconds(1));
+      voteLink.setCut(false);
+
+      waitUntil(() -> returned.group.findRefusal().isPresent() || returned.group.isReady());
+      // If the vote has timed out, the group has no entry of that term, and so no conflict.
+      assertThat(returned.group.isReady() && returned.group.getTerm() == term).isFalse();
     }
   }
 

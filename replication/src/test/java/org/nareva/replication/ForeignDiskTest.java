@@ -71,6 +71,30 @@ class ForeignDiskTest {
   }
 
   @Test
+  void diskWithOneCommitAfterBackupIsRefused() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node returned = cluster.awaitLeader();
+      Node restored = cluster.getOthers(returned).getFirst();
+      restored.backUpDisk();
+      byte[] content = TestCluster.createContent(1, 1000);
+      BlobId id = cluster.commitPayload(content);
+      returned.awaitCommand(TestState.formatCommand("use", id));
+      waitUntil(() -> returned.getPayloads().contains(id));
+      cluster.nodes.forEach(Node::stop);
+      Path oldDisk = Files.move(returned.getDirectory(), directory.resolve("old"));
+      wipeDisks(cluster);
+      restored.rollBackDisk();
+      startHistory(cluster, "restored");
+
+      returned.wipeDisk();
+      Files.move(oldDisk, returned.getDirectory());
+      startRefusedNode(returned);
+
+      assertThat(cluster.commit("later").getPayloads().getVerified(id)).hasBinaryContent(content);
+    }
+  }
+
+  @Test
   void groupWaitsWhileTwoHistoriesLackMajority() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node returned = cluster.nodes.getFirst();

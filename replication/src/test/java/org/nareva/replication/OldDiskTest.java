@@ -25,8 +25,10 @@ class OldDiskTest {
     third.stop();
     cluster.commit("saved");
     witness.awaitCommand("saved");
+    Node holder = cluster.getOthers(witness, third).getFirst();
+    holder.awaitCommand("saved");
     cluster.nodes.forEach(Node::stop);
-    return cluster.getOthers(witness, third).getFirst();
+    return holder;
   }
 
   @Test
@@ -105,20 +107,39 @@ class OldDiskTest {
     assertThat(overrideFenceOnVolumeSnapshot()).doesNotContain("saved");
   }
 
+  @Test
+  void diskWithEntryThatOverrideLostIsRefused() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node holder = overrideFenceOnVolumeSnapshot(cluster);
+      cluster.commit("later");
+
+      holder.start();
+
+      waitUntil(() -> holder.group.findRefusal().isPresent() || holder.group.isReady());
+      assertThat(holder.group.findRefusal().orElseThrow()).contains(holder.id, "another history");
+    }
+  }
+
   /** Returns the commands that the group has afterwards. */
   private List<String> overrideFenceOnVolumeSnapshot() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      Node witness = cluster.nodes.getFirst();
-      Node third = cluster.nodes.getLast();
-      witness.backUpDisk();
-      commitWithoutThirdReplica(cluster, witness, third);
-      witness.rollBackDisk();
-      // A volume snapshot preserves the inodes, so it is not recognized as a copy.
-      Files.delete(witness.getDirectory().resolve(DataDirectory.INODE_FILE_NAME));
-      witness.start(true);
-      third.start(true);
+      overrideFenceOnVolumeSnapshot(cluster);
       return cluster.commit("later").state.getCommands();
     }
+  }
+
+  /** Returns the stopped replica, which has the only copy of "saved". */
+  private static Node overrideFenceOnVolumeSnapshot(TestCluster cluster) throws Exception {
+    Node witness = cluster.nodes.getFirst();
+    Node third = cluster.nodes.getLast();
+    witness.backUpDisk();
+    Node holder = commitWithoutThirdReplica(cluster, witness, third);
+    witness.rollBackDisk();
+    // A volume snapshot preserves the inodes, so it is not recognized as a copy.
+    Files.delete(witness.getDirectory().resolve(DataDirectory.INODE_FILE_NAME));
+    witness.start(true);
+    third.start(true);
+    return holder;
   }
 
   @Test

@@ -21,6 +21,8 @@ class OverrideFenceTest {
     COPIED_DIRECTORY,
     DELETED_LOG,
     TORN_ENTRY,
+    ZEROED_ENTRIES,
+    FORMAT_3_DIRECTORY,
     EMPTY_METADATA
   }
 
@@ -32,6 +34,8 @@ class OverrideFenceTest {
     "COPIED_DIRECTORY, is a copy",
     "DELETED_LOG, empty log",
     "TORN_ENTRY, torn",
+    "ZEROED_ENTRIES, lost committed log entries",
+    "FORMAT_3_DIRECTORY, older format",
     "EMPTY_METADATA, term and vote"
   })
   void overrideIsRefusedUntilReplicaHasCaughtUp(Damage damage, String expectedCause)
@@ -83,6 +87,12 @@ class OverrideFenceTest {
         try (FileChannel channel = FileChannel.open(segment, WRITE)) {
           channel.truncate(channel.size() - 3);
         }
+      }
+      case ZEROED_ENTRIES -> TestLogs.zeroEntriesAfterFirst(node.getDirectory());
+      case FORMAT_3_DIRECTORY -> {
+        Path format = node.getDirectory().resolve("format");
+        Files.writeString(format, Files.readString(format).replace(" 4 ", " 3 "));
+        Files.delete(node.getDirectory().resolve(DataDirectory.INODE_FILE_NAME));
       }
       case EMPTY_METADATA -> Files.write(segment.resolveSibling("raft-meta"), new byte[0]);
     }

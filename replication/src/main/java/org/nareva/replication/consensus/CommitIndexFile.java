@@ -8,17 +8,25 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import org.nareva.storage.DurableFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A durable bound on the entries that a group of one replica has applied. Damage after that index
- * is a torn append, which nobody has seen. One thread writes it.
+ * An index that is committed, and fsynced in this replica's log. One thread writes it.
+ *
+ * <p>Without peers, it is a durable bound on the applied entries: damage after it is a torn append,
+ * which nobody has seen. With peers, the fence covers any rollback, so a write may be lost.
  */
 final class CommitIndexFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CommitIndexFile.class);
+
+  final boolean hasPeers;
   private final Path file;
   private long writtenIndex = -1;
 
-  CommitIndexFile(Path dataDirectory) {
+  CommitIndexFile(Path dataDirectory, boolean hasPeers) {
     file = dataDirectory.resolve("commit-index");
+    this.hasPeers = hasPeers;
   }
 
   /** Returns nothing if the file is missing or damaged. */
@@ -34,16 +42,28 @@ final class CommitIndexFile {
     if (index == writtenIndex) {
       return;
     }
-    if (Files.notExists(file)) {
+    if (!hasPeers && Files.notExists(file)) {
       DurableFiles.write(file, encodeIndex(index));
     } else {
-      // One sector, overwritten synchronously.
+      // One sector, overwritten in place.
       try (var output = new RandomAccessFile(file.toFile(), "rw")) {
         output.write(encodeIndex(index));
-        output.getFD().sync();
+        if (!hasPeers) {
+          output.getFD().sync();
+        }
+      } catch (IOException e) {
+        if (!hasPeers) {
+          throw e;
+        }
+        LOGGER.debug("cannot write index {} to {}", index, file, e);
       }
     }
     writtenIndex = index;
+  }
+
+  void deleteFile() throws IOException {
+    Files.delete(file);
+    DurableFiles.syncDirectory(file.resolveSibling("."));
   }
 
   private static byte[] encodeIndex(long index) {

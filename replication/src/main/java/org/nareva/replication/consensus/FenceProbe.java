@@ -12,7 +12,8 @@ import java.util.Optional;
  *
  * <p>It ends when two consecutive passes were answered by the same process of every peer. All of
  * those processes then ran together between the passes, so an entry or vote cannot have moved from
- * a peer that was not asked yet to one that was, while the first lost its disk.
+ * a peer that was not asked yet to one that was, while the first lost its disk. No term may rise
+ * between them either, so the answers never show a vote without its candidacy.
  */
 final class FenceProbe {
   /**
@@ -43,6 +44,7 @@ final class FenceProbe {
   private Map<String, Long> previousStartIds = Map.of();
   private Map<String, Long> startIds = new HashMap<>();
   private final Map<String, HistoryCheck.Report> reports = new HashMap<>();
+  private boolean hasTermRisen;
 
   /** {@code requiredAnswerCount} is the number of peers, unless an operator overrides the fence. */
   FenceProbe(List<String> peerIds, int requiredAnswerCount) {
@@ -62,6 +64,7 @@ final class FenceProbe {
     HistoryCheck.Report report = answer.report();
     // An earlier process of the peer may have had a disk from another history.
     if (earlier != null && Objects.equals(previousStartIds.get(peerId), answer.startId())) {
+      hasTermRisen |= report.position().term() > earlier.position().term();
       report = report.withPosition(report.position().merge(earlier.position()));
     }
     reports.put(peerId, report);
@@ -74,9 +77,10 @@ final class FenceProbe {
   /** Ends a complete pass. Returns its reports by peer id, or nothing if another pass is needed. */
   Optional<Map<String, HistoryCheck.Report>> finishPass() {
     reports.keySet().retainAll(startIds.keySet());
-    if (startIds.equals(previousStartIds)) {
+    if (startIds.equals(previousStartIds) && !hasTermRisen) {
       return Optional.of(Map.copyOf(reports));
     }
+    hasTermRisen = false;
     previousStartIds = startIds;
     startIds = new HashMap<>();
     return Optional.empty();

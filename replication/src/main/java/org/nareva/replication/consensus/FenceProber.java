@@ -42,6 +42,7 @@ final class FenceProber {
   private final Caller self;
   private final byte[] groupPrefix;
   private final RestartTokens peerTokens = new RestartTokens();
+  private final CompletableFuture<Boolean> diskConfirmation = new CompletableFuture<>();
   private volatile Fence fence = Fence.CLOSED;
   private volatile @Nullable String refusal;
   private FenceProbe probe;
@@ -89,6 +90,33 @@ final class FenceProber {
       throw new IOException("another process of that replica has started");
     }
     return new byte[0];
+  }
+
+  /**
+   * Returns whether a peer confirms, or has confirmed, the token that this process started with.
+   */
+  boolean confirmCurrentDisk() {
+    if (self.token() == RestartTokens.NO_TOKEN || diskConfirmation.isDone()) {
+      return diskConfirmation.isDone();
+    }
+    CompletableFuture<?>[] calls =
+        peers.stream().map(this::startPositionCall).toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.anyOf(diskConfirmation, CompletableFuture.allOf(calls))
+        .exceptionally(_ -> false)
+        .join();
+    return diskConfirmation.isDone();
+  }
+
+  private CompletableFuture<FenceProbe.ChildAnswer> startPositionCall(PeerClient peer) {
+    return peer.startCall(PeerMethod.GET_LOG_POSITION, createRequest(self), CALL_TIMEOUT)
+        .thenApply(
+            reply -> {
+              var answer = FenceProbe.ChildAnswer.decode(reply);
+              if (answer.isCallerCurrent()) {
+                diskConfirmation.complete(true);
+              }
+              return answer;
+            });
   }
 
   /** Offers each peer its own token, and returns the first that is stored. */
@@ -165,17 +193,16 @@ final class FenceProber {
 
   /** Returns whether the pass is complete. */
   private boolean askUnansweredPeers() {
-    Map<String, CompletableFuture<byte[]>> calls = new LinkedHashMap<>();
+    Map<String, CompletableFuture<FenceProbe.ChildAnswer>> calls = new LinkedHashMap<>();
     for (PeerClient peer : peers) {
       if (probe.getUnansweredPeers().contains(peer.getId())) {
-        byte[] request = createRequest(self);
-        calls.put(peer.getId(), peer.startCall(PeerMethod.GET_LOG_POSITION, request, CALL_TIMEOUT));
+        calls.put(peer.getId(), startPositionCall(peer));
       }
     }
     calls.forEach(
         (peerId, call) -> {
           try {
-            var answer = FenceProbe.ChildAnswer.decode(Futures.await(call, CALL_TIMEOUT));
+            FenceProbe.ChildAnswer answer = Futures.await(call, CALL_TIMEOUT);
             probe.recordAnswer(peerId, answer);
             if (answer.isCallerCurrent() && answer.report().mark() != null) {
               tokenHolderReports.put(peerId, answer.report());

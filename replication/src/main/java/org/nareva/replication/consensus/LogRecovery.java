@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
@@ -42,50 +43,84 @@ final class LogRecovery {
     DurableFiles.deleteRecursively(storage.getTmpDir().toPath());
   }
 
+  /** A segment's intact prefix. {@code lastIndex} is -1 if it has no entry. */
+  private record Segment(Path path, int entryCount, long lastIndex, long validSize) {
+    boolean isOpen() {
+      return path.getFileName().toString().startsWith(OPEN_SEGMENT_PREFIX);
+    }
+  }
+
   /**
    * Deletes an open segment that an installed snapshot supersedes, and cuts off a torn write.
+   * Returns the last index of the remaining log that is known to be committed, or -1.
    *
-   * @param requiredIndex the last entry that must not be cut off, or empty if that is unknown. With
-   *     peers it is -1, since the fence covers any rollback.
+   * @throws IOException if a group of one replica lacks a committed entry; no file is changed
    */
-  static void repairOpenSegment(
-      RaftStorage storage, long snapshotIndex, OptionalLong requiredIndex, StaleMarker staleMarker)
+  static long repairLog(
+      RaftStorage storage, long snapshotIndex, CommitIndexFile indexFile, StaleMarker staleMarker)
       throws IOException {
-    for (LogSegmentPath segment : LogSegmentPath.getLogSegmentPaths(storage)) {
-      String name = segment.getPath().getFileName().toString();
-      if (!name.startsWith(OPEN_SEGMENT_PREFIX)) {
-        continue;
+    OptionalLong storedIndex = indexFile.readIndex();
+    boolean allowsCut = indexFile.hasPeers || storedIndex.isPresent();
+    List<Segment> segments = new ArrayList<>();
+    long lastIndex = snapshotIndex;
+    for (LogSegmentPath path : LogSegmentPath.getLogSegmentPaths(storage)) {
+      Segment segment = readSegment(path, allowsCut);
+      segments.add(segment);
+      if (segment.lastIndex - segment.entryCount <= lastIndex) {
+        lastIndex = Math.max(lastIndex, segment.lastIndex);
       }
-      AtomicLong validSize = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
-      AtomicLong lastIndex =
-          new AtomicLong(Long.parseLong(name.substring(OPEN_SEGMENT_PREFIX.length())) - 1);
-      int entryCount =
-          LogSegment.readSegmentFile(
-              segment.getPath().toFile(),
-              segment.getStartEnd(),
-              SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
-              requiredIndex.isPresent()
-                  ? Log.CorruptionPolicy.WARN_AND_RETURN
-                  : Log.CorruptionPolicy.EXCEPTION,
-              null,
-              entry -> {
-                validSize.addAndGet(computeStoredSize(entry));
-                lastIndex.set(entry.getIndex());
-              });
-      if (hasDataAfter(segment.getPath(), validSize.get())) {
-        if (lastIndex.get() < requiredIndex.orElse(-1)) {
-          throw new IOException(
-              "committed entry %d in %s is damaged, and the group has no other replica"
-                  .formatted(lastIndex.get() + 1, segment.getPath()));
-        }
-        staleMarker.writeCause("had a torn or damaged log entry");
+    }
+    // Entries that were zeroed from a boundary, or deleted with their segment, leave no other sign.
+    long committedIndex = storedIndex.orElse(RaftLog.INVALID_LOG_INDEX);
+    if (lastIndex < committedIndex && !indexFile.hasPeers) {
+      throw new IOException(
+          ("committed entry %d in %s is damaged or missing, and the group has no other replica."
+                  + " Move the data directory aside, and restore a backup")
+              .formatted(lastIndex + 1, storage.getStorageDir().getCurrentDir()));
+    }
+    for (Segment segment : segments) {
+      if (segment.isOpen()) {
+        cutSegment(segment, snapshotIndex, staleMarker);
       }
-      if (entryCount == 0 || lastIndex.get() < snapshotIndex) {
-        Files.delete(segment.getPath());
-      } else {
-        try (FileChannel channel = FileChannel.open(segment.getPath(), WRITE)) {
-          channel.truncate(validSize.get());
-        }
+    }
+    if (lastIndex < 0) {
+      staleMarker.writeCause("started with an empty log");
+    }
+    if (lastIndex < committedIndex) {
+      staleMarker.writeCause("lost committed log entries");
+      indexFile.deleteFile();
+    }
+    return Math.min(committedIndex, lastIndex);
+  }
+
+  private static Segment readSegment(LogSegmentPath segment, boolean allowsDamage)
+      throws IOException {
+    AtomicLong validSize = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
+    AtomicLong lastIndex = new AtomicLong(RaftLog.INVALID_LOG_INDEX);
+    int entryCount =
+        LogSegment.readSegmentFile(
+            segment.getPath().toFile(),
+            segment.getStartEnd(),
+            SizeInBytes.valueOf(RaftSettings.MAX_ENTRY_SIZE),
+            allowsDamage ? Log.CorruptionPolicy.WARN_AND_RETURN : Log.CorruptionPolicy.EXCEPTION,
+            null,
+            entry -> {
+              validSize.addAndGet(computeStoredSize(entry));
+              lastIndex.set(entry.getIndex());
+            });
+    return new Segment(segment.getPath(), entryCount, lastIndex.get(), validSize.get());
+  }
+
+  private static void cutSegment(Segment segment, long snapshotIndex, StaleMarker staleMarker)
+      throws IOException {
+    if (hasDataAfter(segment.path, segment.validSize)) {
+      staleMarker.writeCause("had a torn or damaged log entry");
+    }
+    if (segment.entryCount == 0 || segment.lastIndex < snapshotIndex) {
+      Files.delete(segment.path);
+    } else {
+      try (FileChannel channel = FileChannel.open(segment.path, WRITE)) {
+        channel.truncate(segment.validSize);
       }
     }
   }

@@ -27,7 +27,9 @@ public final class LogReplay {
 
   /** Returns an index that the replica has recorded as committed, or -1. It may be running. */
   public static long readCommitIndex(Path dataDirectory) throws IOException {
-    return new CommitIndexFile(dataDirectory).readIndex().orElse(RaftLog.INVALID_LOG_INDEX);
+    return new CommitIndexFile(dataDirectory, /* hasPeers= */ true)
+        .readIndex()
+        .orElse(RaftLog.INVALID_LOG_INDEX);
   }
 
   /** Gives {@code state} the newest snapshot and every later entry, committed or not. */

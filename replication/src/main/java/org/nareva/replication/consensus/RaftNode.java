@@ -103,7 +103,7 @@ public final class RaftNode implements AutoCloseable {
         new StateAdapter(
             application,
             staleMarker,
-            network.getPeers().isEmpty() ? new CommitIndexFile(config.dataDirectory()) : null,
+            new CommitIndexFile(config.dataDirectory(), !network.getPeers().isEmpty()),
             fatalErrorHandler,
             changeSignals::release);
     RaftGroup group = RaftSettings.createGroup(config);
@@ -369,7 +369,7 @@ public final class RaftNode implements AutoCloseable {
 
   /** Precedes a clean {@link #close}, and lets the next start do without a peer that is down. */
   public void prepareRestart() {
-    if (hasCaughtUp) {
+    if (hasCaughtUp || prober.confirmCurrentDisk()) {
       restartToken = prober.leaveToken();
     }
   }

@@ -79,11 +79,22 @@ final class RaftReceiver {
     }
   }
 
-  /** {@code clientId} is that of this replica's proposals. */
+  /**
+   * {@code clientId} is that of this replica's proposals.
+   *
+   * @throws IOException from a candidacy until its first entry, since a foreign disk's entries of
+   *     that term could not be compared yet
+   */
   HistoryCheck.Report createReport(ClientId clientId) throws IOException {
     synchronized (snapshotMonitor) {
+      LogPosition initial = getLogPosition();
+      boolean isElecting =
+          initial.lastEntry().getTerm() < initial.term() && !division.getInfo().isFollower();
       LogHistory history = state.readHistory(division.getRaftLog());
       LogPosition position = getLogPosition();
+      if (fence.get().mark() != null && (isElecting || position.term() != initial.term())) {
+        throw new IOException("the election of term " + position.term() + " has not ended");
+      }
       if (division.getInfo().isLeader() && getTerm() == position.term()) {
         history.addLeader(position.term(), clientId);
       }

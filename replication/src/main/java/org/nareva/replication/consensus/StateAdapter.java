@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -26,7 +25,6 @@ import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
@@ -59,10 +57,7 @@ public final class StateAdapter extends BaseStateMachine {
 
   private final ReplicatedState state;
   private final StaleMarker staleMarker;
-
-  /** Null if this replica has peers. */
-  private final @Nullable CommitIndexFile commitIndexFile;
-
+  private final CommitIndexFile commitIndexFile;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Runnable changeListener;
   private final SimpleStateMachineStorage snapshots = new SnapshotStorage();
@@ -80,12 +75,13 @@ public final class StateAdapter extends BaseStateMachine {
   private volatile @Nullable RaftStorageDirectory directory;
   private volatile RaftServer.@Nullable Division division;
   private volatile boolean applyFailed;
+  private volatile long committedIndexAtStart = RaftLog.INVALID_LOG_INDEX;
   private Set<String> syncedLogFiles = Set.of();
 
   StateAdapter(
       ReplicatedState state,
       StaleMarker staleMarker,
-      @Nullable CommitIndexFile commitIndexFile,
+      CommitIndexFile commitIndexFile,
       Consumer<Throwable> fatalErrorHandler,
       Runnable changeListener) {
     this.state = state;
@@ -112,6 +108,7 @@ public final class StateAdapter extends BaseStateMachine {
   LogHistory readHistory(RaftLog log) throws IOException {
     LogHistory copy = copyAppliedHistory();
     copy.addEntries(log, copy.getCommittedEntry().getIndex() + 1, log.getNextIndex() - 1);
+    copy.markCommitted(committedIndexAtStart);
     return copy;
   }
 
@@ -169,17 +166,8 @@ public final class StateAdapter extends BaseStateMachine {
     DurableFiles.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
     snapshots.init(storage);
     reinitialize();
-    LogRecovery.repairOpenSegment(
-        storage,
-        getAppliedIndex(),
-        commitIndexFile == null
-            ? OptionalLong.of(RaftLog.INVALID_LOG_INDEX)
-            : commitIndexFile.readIndex(),
-        staleMarker);
-    if (snapshots.getLatestSnapshot() == null
-        && LogSegmentPath.getLogSegmentPaths(storage).isEmpty()) {
-      staleMarker.writeCause("started with an empty log");
-    }
+    committedIndexAtStart =
+        LogRecovery.repairLog(storage, getAppliedIndex(), commitIndexFile, staleMarker);
     // Ratis takes whatever a killed process left in the page cache as durable.
     DurableFiles.syncRecursively(getDirectory().getRoot().toPath().resolve(".."));
   }
@@ -288,10 +276,8 @@ public final class StateAdapter extends BaseStateMachine {
     }
     byte[] result;
     try {
-      if (commitIndexFile != null) {
-        RaftLog log = Objects.requireNonNull(division).getRaftLog();
-        commitIndexFile.writeIndex(log.getLastCommittedIndex());
-      }
+      RaftLog log = Objects.requireNonNull(division).getRaftLog();
+      commitIndexFile.writeIndex(log.getLastCommittedIndex());
       synchronized (stateLock) {
         result = EntryFormat.readCommand(entry).map(state::apply).orElseGet(() -> new byte[0]);
         addAppliedEntry(entry);

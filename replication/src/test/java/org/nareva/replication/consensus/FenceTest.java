@@ -66,6 +66,16 @@ class FenceTest {
     assertThat(runPass(probe, 4, 3)).isPresent();
   }
 
+  @Test
+  void probeRepeatsAfterElectionBetweenTwoAnswers() {
+    FenceProbe probe = new FenceProbe(List.of("candidate", "voter"), 2);
+    for (long voterTerm = 1; voterTerm <= 2; voterTerm++) {
+      probe.recordAnswer("candidate", createAnswer(1, createPosition(1, 1, 9)));
+      probe.recordAnswer("voter", createAnswer(2, createPosition(voterTerm, 1, 9)));
+      assertThat(probe.finishPass()).isEmpty();
+    }
+  }
+
   private static Optional<LogPosition> runPass(FenceProbe probe, long firstId, long secondId) {
     probe.recordAnswer("a", createAnswer(firstId, LogPosition.EMPTY));
     probe.recordAnswer("b", createAnswer(secondId, LogPosition.EMPTY));

@@ -1,7 +1,6 @@
 package org.nareva.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,9 +13,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.consensus.HistoryCheck.Report;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * A log is a list of {@code TERM:LEADER:FIRST_INDEX:LAST_INDEX}. An upper-case leader wrote format
@@ -57,7 +54,10 @@ class HistoryCheckTest {
     "1:a:0:21, 1:a:0:20 2:b:21:30", // An uncommitted entry.
     "1:a:0:9 3:c:10:10, 1:a:0:9 2:b:10:10 4:d:11:20", // Figure 8 of the Raft paper.
     "1:A:0:5, 1:A:2048:2100 2:b:2101:2110",
-    "1:A:0:5, 7:B:2048:2100 8:c:2101:2110"
+    "1:A:0:9, 1:A:0:9 2:c:10:20",
+    "1:A:0:9 2:B:10:10, 1:A:0:9 3:c:10:20",
+    "1:A:0:5, 1:A:0:20",
+    "1:A:2048:2048 2:B:2049:2049, 1:A:2048:2048 2:B:2049:2049"
   })
   void disksOfOneHistoryAreAccepted(String earlierLog, String laterLog) {
     for (boolean isRunning : List.of(false, true)) {
@@ -70,7 +70,7 @@ class HistoryCheckTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1:b:0:20, 1:a:0:900", "7:A:2048:2100, 1:B:0:20"})
+  @CsvSource({"1:b:0:20, 1:a:0:900", "7:A:2048:2100, 1:B:0:20", "1:A:0:9 2:B:10:20, 1:A:0:50"})
   void startingMajorityWaitsUnlessOtherDiskIsKnownToBeOlder(String singleLog, String majorityLog) {
     HistoryCheck check =
         createCheck(createReport(singleLog, false), createReport(majorityLog, false));
@@ -103,14 +103,42 @@ class HistoryCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "format 3 does not record which entries were committed",
-      withExceptions = MultipleFailuresError.class)
   void format3DiskFromBeforeARestoreIsRefused() {
     HistoryCheck check =
         createCheck(createReport("1:A:0:50", false), createReport("1:A:0:9 2:c:10:20", true));
 
-    assertSoftly(softly -> softly.assertThat(check.findRefusal("single")).isPresent());
+    assertThat(check.findRefusal("single")).isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1:A:0:50, 1:A:0:9 2:c:10:10",
+    "1:A:0:10, 1:A:0:9 2:B:10:20", // A restore before the upgrade.
+    "1:A:2048:2100, 1:A:2048:2050 2:c:2051:2060",
+    "1:A:0:5, 7:B:2048:2100 8:c:2101:2110", // The same reports as after a rebuild.
+    "1:A:0:900, 1:B:2048:2048 2:c:2049:2060" // The group has no identity of term 1.
+  })
+  void unverifiableDiskIsRefusedAndStillRaisesMarks(String singleLog, String currentLog) {
+    for (boolean isRunning : List.of(false, true)) {
+      Report single = createReport(singleLog, false);
+      single = single.withPosition(new LogPosition(99, single.position().lastEntry()));
+      HistoryCheck check = createCheck(single, createReport(currentLog, isRunning));
+
+      assertThat(check.findRefusal("single").orElseThrow()).contains("single", "another history");
+      assertThat(check.findRefusal("first")).isEmpty();
+      assertThat(check.computeMark("first").term()).isEqualTo(99);
+    }
+  }
+
+  @Test
+  void foreignDiskDoesNotMakeFormat3DiskUnverifiable() {
+    Map<String, Report> reports =
+        Map.of(
+            "lagging", createReport("1:A:0:50", false),
+            "foreign", createReport("1:A:0:9 3:B:10:20", false),
+            "running", createReport("1:A:0:50 2:c:51:60", true));
+
+    assertThat(new HistoryCheck(reports, 2).findRefusal("lagging")).isEmpty();
   }
 
   private static HistoryCheck createCheck(Report single, Report majority) {
