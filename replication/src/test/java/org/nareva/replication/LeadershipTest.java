@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.replication.TestCluster.Node;
 
 class LeadershipTest {
@@ -42,6 +44,25 @@ class LeadershipTest {
       leader.group.transferLeadership(target.id);
       waitUntil(() -> leader.group.getTerm() > term);
       cluster.commit("later");
+    }
+  }
+
+  /** The old leader must not stand too, which would split the vote. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void thirdReplicaWinsNextTermAfterTransferToIsolatedPeer(int targetIndex) throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node leader = cluster.awaitLeader();
+      long term = leader.group.getTerm();
+      Node target = cluster.getOthers(leader).get(targetIndex);
+      Node third = cluster.getOthers(leader, target).getFirst();
+      target.setIsolated(true);
+
+      leader.group.transferLeadership(target.id);
+
+      waitUntil(() -> leader.group.getTerm() > term);
+      assertThat(cluster.awaitLeader()).isSameAs(third);
+      assertThat(third.group.getTerm()).isEqualTo(term + 1);
     }
   }
 

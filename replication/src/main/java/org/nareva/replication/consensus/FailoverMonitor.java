@@ -155,7 +155,7 @@ final class FailoverMonitor {
 
   private void collectReplies(Poll current) {
     Optional<String> leaderId = node.findLeaderId();
-    if (leaderId.isEmpty()) {
+    if (leaderId.isEmpty() || node.hasEndedTerm()) {
       current.isLeaderLost = true;
     }
     for (PeerClient peer : peers) {

@@ -15,7 +15,10 @@ final class QuorumTracker {
   private final Set<FollowerAppender> appenders = ConcurrentHashMap.newKeySet();
   private volatile TermEnd termEnd = new TermEnd(-1, 0);
 
-  /** {@code renewalListener} runs when a follower answers after its confirmation has expired. */
+  /**
+   * {@code renewalListener} runs when a confirmation is renewed after its expiry, or a term gets an
+   * end.
+   */
   QuorumTracker(int majority, Runnable renewalListener) {
     requiredFollowerCount = majority - 1;
     this.renewalListener = renewalListener;
@@ -43,6 +46,7 @@ final class QuorumTracker {
   void endTermAfter(long term, Duration delay) {
     if (termEnd.term != term) {
       termEnd = new TermEnd(term, System.nanoTime() + delay.toNanos());
+      renewalListener.run();
     }
   }
 
@@ -58,7 +62,9 @@ final class QuorumTracker {
   /** Returns the time until the quorum of {@code term} expires; not positive if it has. */
   long getRemainingNanos(long term) {
     long now = System.nanoTime();
-    return getMajorityValue(term, appender -> appender.getExpiryNanos() - now);
+    long remainingNanos = getMajorityValue(term, appender -> appender.getExpiryNanos() - now);
+    TermEnd end = termEnd;
+    return end.term == term ? Math.min(remainingNanos, end.nanos - now) : remainingNanos;
   }
 
   /**
