@@ -7,6 +7,7 @@ import io.grpc.netty.shaded.io.netty.buffer.ByteBuf;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufUtil;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
@@ -48,6 +49,7 @@ final class PeerConnection implements FrameChannel.Endpoint {
   private final LongAdder sentByteCount;
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private volatile long lastReplyNanos = System.nanoTime();
+  private volatile @Nullable InetAddress dialedAddress;
   private volatile long lastDialNanos = lastReplyNanos - REDIAL_INTERVAL_NANOS;
 
   // Guarded by this object's monitor.
@@ -122,6 +124,11 @@ final class PeerConnection implements FrameChannel.Endpoint {
     }
   }
 
+  /** Returns whether the last dial was to {@code address}. */
+  boolean hasDialed(InetAddress address) {
+    return address.equals(dialedAddress);
+  }
+
   @Override
   public SocketChannel openSocket() throws IOException {
     try {
@@ -135,6 +142,7 @@ final class PeerConnection implements FrameChannel.Endpoint {
     if (resolved.isUnresolved()) {
       throw new IOException("cannot resolve " + target.getHostString());
     }
+    dialedAddress = resolved.getAddress();
     SocketChannel socket = SocketChannel.open();
     try {
       socket.socket().connect(resolved, CONNECT_TIMEOUT_MILLIS);

@@ -8,6 +8,7 @@ import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ public final class PeerNetwork implements AutoCloseable {
   private final GroupConfig config;
   private final ScheduledExecutorService timer;
   private final Map<String, PeerClient> peers = new LinkedHashMap<>();
+  private final List<PeerConnection> controlConnections = new ArrayList<>();
   private final LongAdder sentByteCount = new LongAdder();
   private volatile @Nullable PeerServer server;
   private Runnable disconnectListener = () -> {};
@@ -57,6 +59,7 @@ public final class PeerNetwork implements AutoCloseable {
           Stream.generate(() -> new PeerConnection(id, config, tls, threads, timer, sentByteCount))
               .limit(PeerClient.BULK_CONNECTION_COUNT)
               .toList();
+      controlConnections.add(control);
       peers.put(id, new PeerClient(id, control, bulk));
     }
   }
@@ -91,6 +94,7 @@ public final class PeerNetwork implements AutoCloseable {
             config,
             tls,
             handlers,
+            address -> controlConnections.stream().anyMatch(each -> each.hasDialed(address)),
             disconnectListener,
             createThreadFactory("server"),
             createThreadFactory("handler"));

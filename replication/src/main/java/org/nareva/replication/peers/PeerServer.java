@@ -30,6 +30,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class PeerServer {
   private final GroupConfig config;
   private final long firstCallId;
   private final SslContext tls;
+  private final Predicate<InetAddress> isPeerAddress;
   private final Runnable disconnectListener;
   private final ThreadFactory networkThreads;
   private final Map<Byte, Handler> handlersByCode = new HashMap<>();
@@ -67,6 +69,7 @@ final class PeerServer {
       GroupConfig config,
       SslContext tls,
       Map<PeerMethod, Handler> handlers,
+      Predicate<InetAddress> isPeerAddress,
       Runnable disconnectListener,
       ThreadFactory networkThreads,
       ThreadFactory handlerThreads)
@@ -74,6 +77,7 @@ final class PeerServer {
     this.config = config;
     firstCallId = Frame.computeFirstCallId(config, config.selfId());
     this.tls = tls;
+    this.isPeerAddress = isPeerAddress;
     this.disconnectListener = disconnectListener;
     this.networkThreads = networkThreads;
     handlers.forEach((method, handler) -> handlersByCode.put(method.code, handler));
@@ -116,7 +120,8 @@ final class PeerServer {
 
   /**
    * Each connection has a thread, so those without a verified certificate are limited. The address
-   * with the most loses its oldest, so a flood from one host displaces no other host's.
+   * with the most loses its oldest, so a flood from one host displaces no other host's. A peer's
+   * own connections are not counted, so a flood from many hosts displaces none of those.
    */
   private void limitPendingHandshakes() {
     List<FrameChannel> pending = channels.stream().filter(FrameChannel::isHandshaking).toList();
@@ -128,10 +133,18 @@ final class PeerServer {
                       channel -> Optional.ofNullable(sourceAddresses.get(channel)),
                       LinkedHashMap::new,
                       Collectors.toList()));
-      Collections.max(channelsBySource.values(), Comparator.comparingInt(List::size))
+      Collections.max(
+              channelsBySource.entrySet(),
+              Comparator.comparingInt(
+                  source -> source.getValue().size() - getExemptCount(source.getKey())))
+          .getValue()
           .getFirst()
           .close();
     }
+  }
+
+  private int getExemptCount(Optional<InetAddress> source) {
+    return source.filter(isPeerAddress).isPresent() ? 1 + PeerClient.BULK_CONNECTION_COUNT : 0;
   }
 
   private final class AcceptedConnection implements FrameChannel.Endpoint {

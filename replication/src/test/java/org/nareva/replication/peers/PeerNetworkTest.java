@@ -212,29 +212,44 @@ class PeerNetworkTest {
   }
 
   @Test
+  void connectionsFromManyAddressesDoNotDisplaceHandshakeFromDialAddress() throws IOException {
+    // As the fence does at each start. In this test, every dial address is the server's own.
+    assertThatThrownBy(() -> server.getPeer("client").call(ECHO, MESSAGE, TIMEOUT))
+        .hasMessageContaining("leads to server");
+
+    assertThat(readDuringFlood(serverAddress.getAddress()))
+        .isInstanceOf(SocketTimeoutException.class);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "before its handshake, a peer is known only by its address",
+      value = "before its handshake, a peer behind a NAT is like any other host",
       withExceptions = MultipleFailuresError.class)
   void connectionsFromManyAddressesDoNotDisplaceAHandshake() throws IOException {
+    Throwable readFailure = readDuringFlood(InetAddress.ofLiteral("127.0.0.1"));
+
+    assertSoftly(
+        softly ->
+            softly
+                .assertThat(readFailure)
+                .as("a read of the open connection")
+                .isInstanceOf(SocketTimeoutException.class));
+  }
+
+  /** Returns the failure of a read of the first connection from {@code peerAddress}, or null. */
+  private Throwable readDuringFlood(InetAddress peerAddress) throws IOException {
     List<Socket> sockets = new ArrayList<>();
     try {
       while (sockets.size() <= 2 * PeerServer.MAX_PENDING_HANDSHAKES) {
-        // The first two connections are from a peer's address.
-        InetAddress source = InetAddress.ofLiteral("127.0.0." + Math.max(1, sockets.size()));
+        InetAddress source =
+            sockets.size() < 2 ? peerAddress : InetAddress.ofLiteral("127.0.0." + sockets.size());
         sockets.add(new Socket(serverAddress.getAddress(), serverAddress.getPort(), source, 0));
       }
       // The server accepts in order, so it has handled every earlier connection after this call.
       assertThat(peer.call(ECHO, MESSAGE, TIMEOUT)).isEqualTo(MESSAGE);
 
       sockets.getFirst().setSoTimeout(1000);
-      Throwable readFailure = catchThrowable(() -> sockets.getFirst().getInputStream().read());
-
-      assertSoftly(
-          softly ->
-              softly
-                  .assertThat(readFailure)
-                  .as("a read of the open connection")
-                  .isInstanceOf(SocketTimeoutException.class));
+      return catchThrowable(() -> sockets.getFirst().getInputStream().read());
     } finally {
       for (Socket socket : sockets) {
         socket.close();
