@@ -52,7 +52,7 @@ final class LogRecovery {
 
   /**
    * Deletes an open segment that an installed snapshot supersedes, and cuts off a torn write.
-   * Returns the last index of the remaining log that is known to be committed, or -1.
+   * Returns an index of the remaining log that is known to be committed, or -1.
    *
    * @throws IOException if a group of one replica lacks a committed entry; no file is changed
    */
@@ -88,9 +88,11 @@ final class LogRecovery {
     }
     if (lastIndex < committedIndex) {
       staleMarker.writeCause("lost committed log entries");
+      // The log may be older than the file, and end in entries that were later replaced.
       indexFile.deleteFile();
+      return RaftLog.INVALID_LOG_INDEX;
     }
-    return Math.min(committedIndex, lastIndex);
+    return committedIndex;
   }
 
   private static Segment readSegment(LogSegmentPath segment, boolean allowsDamage)
