@@ -40,7 +40,6 @@ Each version takes one more immediate call to each region.
 - Plain disk copies at a national majority and at a region, with no answering region, site or key holder that saw anything later, have the same bytes as an
   ordinary restart.
 - An empty group, with only empty regions answering and no key holder in a round, is taken for a first start. The simulation assumes a key holder that remembers.
-- After an accepted loss, a returning region's conflict is only logged; `status` does not show it.
 
 ## Tests
 

@@ -1,7 +1,14 @@
-# After a national restore, `status` lists a saved round as refused
+# After a national restore, `status` listed a saved round as refused
 
-**Open.** A model tester backed up a national replica during a round, trained on, and restored the group. The round's version was served, but `status` reported the round as refused. A backup between rounds does not show it.
+**Found by** a model tester. It backed up a national replica during a round, trained on, and restored the group. The round's version was served, but `status` reported the round as refused,
+as a critical problem if it was the last. A backup between rounds does not show it.
 
-`RecoveryTransitions.skipRounds` refuses the backup's round in progress, even if a recovered record has that round. No fix was tried. One needs a new field in `FinishRecovery`, since earlier entries must replay to the same state.
+**Cause.** `RecoveryTransitions.skipRounds` refuses the backup's round in progress, even if a recovered record has that round.
 
-`RestoredRoundTest.recoveredRoundIsNotListedAsRefused` expects the failure.
+**Fix.** `RoundHistory` corrects the results that `status` and the dashboard show from the recovered records, which also covers states that 0.4.0 stored.
+A new field in `FinishRecovery` was rejected: a replica of 0.4.0 would ignore it, and reach another state from the same log.
+The backup does not know which regions the version lists, so the corrected result has `is_recovered`, and each region's own result is shown unchanged.
+
+**Cost.** A status parses the recovered records back to the oldest refused round that it shows.
+
+**Tests.** `RecoveryOutcomeTest.statusListsTheRoundOfAMidRoundBackupAsSaved`. `RestoredRoundTest.recoveredRoundIsNotListedAsRefused` read the replicated state, and now reads the shown results.

@@ -8,6 +8,7 @@ import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.rpc.MethodBinder;
 import org.nareva.aggregator.state.OpeningPolicy;
+import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.state.TrainerFailures;
@@ -86,6 +87,9 @@ public final class StatusHandlers {
     if (replica.tier == Tier.NATIONAL) {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
       OpeningPolicy.findDelayCause(state).ifPresent(status::setDelayCause);
+      replica.getRoster().getRegionIds().stream()
+          .filter(id -> status.getLeader() && replica.confirmation.hasConflict(id))
+          .forEach(status::addConflictingRegions);
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
       status.setReady(status.getReady() && replica.confirmation.getConfirmedTerm() > 0);
       if (status.getLeader() && replica.confirmation.needsRecovery()) {
@@ -119,7 +123,7 @@ public final class StatusHandlers {
                 ? reports.stream().mapToInt(report -> report.getCheckIn().getSiteCount()).sum()
                 : Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
-        .addAllRecentRounds(state.getRecentRoundsList())
+        .addAllRecentRounds(RoundHistory.listRecentRounds(state))
         .setLatestVersion(Math.max(0, state.getRecovery().getWitnessed().getCount() - 1))
         .setPaused(!state.getPauseCause().isEmpty())
         .setPauseCause(state.getPauseCause())

@@ -130,7 +130,7 @@ record DashboardJson(
 
   private void addSeries(ObjectNode json) {
     ArrayNode history = json.putArray("history");
-    List<EndedRound> rounds = state.getHistory().getRoundsList();
+    List<EndedRound> rounds = RoundHistory.listEndedRounds(state);
     for (EndedRound round : rounds) {
       history
           .addObject()

@@ -57,6 +57,8 @@ public final class NationalRecovery {
   private static final Duration SITE_ROUND_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FILE_RETRY_DELAY = Duration.ofSeconds(1);
   private static final String WAIVER_ADVICE = "; start them, or see 'nareva waive --help'";
+  private static final String CLAIM_DETAIL =
+      "waiting until half of the regions store its generation";
 
   @FunctionalInterface
   private interface FileCheck {
@@ -89,6 +91,7 @@ public final class NationalRecovery {
     GroupState before = replica.readLinearizable();
     RecoveryQuorum quorum = collectAnswers(before);
     Collection<Answer> answers = quorum.answers();
+    replica.confirmation.setDetail(CLAIM_DETAIL);
     awaitRosterCommit();
     long generation = RecoveryPlanner.computeGeneration(before, answers, Instant.now());
     witnesses.claimGeneration(generation, STRAGGLER_TIMEOUT);
@@ -101,6 +104,7 @@ public final class NationalRecovery {
     }
     replica.confirmation.setDetail("checking the files of every version");
     repeatFileCheck(files::checkVersions);
+    List<ByteString> recovered = replica.getState().getVersionsList();
     // A region that causes a recovery of a running group must prove that with a signed record.
     boolean mayBeRestored = source.isPresent() || replica.confirmation.getConfirmedTerm() < term;
     FinishRecovery finish =
@@ -122,7 +126,10 @@ public final class NationalRecovery {
     repeatFileCheck(files::checkRound);
     replica.dataLossMarker.deleteMarker();
     replica.confirmation.confirmTerm(term);
-    if (source.isPresent() || finish.getUsedRound() > 0) {
+    // After a restart, a region may be the source of an unwitnessed record that the group has too.
+    if (before.getRecovery().getInProgress()
+        || !before.getVersionsList().equals(recovered)
+        || finish.getUsedRound() > 0) {
       LOGGER.warn(
           "the national group was behind the regions: it had {} versions and now has {}, of which"
               + " {} have lost their files; the next round is {}",
@@ -197,6 +204,10 @@ public final class NationalRecovery {
         quorum.isComplete(confirmation.getWaivedIds(), confirmation.getAcceptedLossIds());
     Optional<String> risk = quorum.findWaiverRisk();
     confirmation.setWaiverRisk(risk.orElse(""));
+    if (quorum.listUnansweredIds().isEmpty()) {
+      confirmation.setDetail(CLAIM_DETAIL);
+      return isComplete;
+    }
     confirmation.setDetail(
         "no answer from "
             + quorum.listUnansweredIds()

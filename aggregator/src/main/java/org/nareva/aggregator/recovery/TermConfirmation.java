@@ -25,6 +25,10 @@ public final class TermConfirmation {
   private final LongSupplier currentTerm;
   private final AppliedState applied;
   private final Map<String, WitnessStatus> witnessStatuses = new ConcurrentHashMap<>();
+
+  /** The term in which each region refused the chain, unless it has stored it since. */
+  private final Map<String, Long> conflictTerms = new ConcurrentHashMap<>();
+
   private volatile long confirmedTerm;
   private volatile long recoveryTerm;
   private boolean hasMajorityLostData;
@@ -134,6 +138,19 @@ public final class TermConfirmation {
 
   void recordWitnessStatus(String regionId, WitnessStatus status) {
     witnessStatuses.put(regionId, status);
+    conflictTerms.remove(regionId);
+  }
+
+  /** Records that {@code regionId} refused the chain, unless a recovery may adopt its records. */
+  void recordConflict(String regionId) {
+    if (isConfirmed()) {
+      conflictTerms.put(regionId, confirmedTerm);
+    }
+  }
+
+  /** Returns whether {@code regionId} refuses the chain of the current term. */
+  public boolean hasConflict(String regionId) {
+    return conflictTerms.getOrDefault(regionId, -1L) == currentTerm.getAsLong();
   }
 
   /** Returns each region's status after the last update that it stored for this process. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.nareva.aggregator.group.LocalReplica;
@@ -200,16 +201,17 @@ public final class Witnesses {
         replica.confirmation.recordWitnessStatus(regionId, reply.getStatus());
         replica.applied.stateChanged.raise();
       } else {
-        number =
-            WitnessPolicy.findRetryNumber(state, number, reply.getStatus())
-                .orElseThrow(
-                    () ->
-                        new IOException(
-                            "region %s stores %d served versions of generation %d that conflict with this group's"
-                                .formatted(
-                                    regionId,
-                                    reply.getStatus().getWitnessedCount(),
-                                    reply.getStatus().getGeneration())));
+        OptionalLong retryNumber = WitnessPolicy.findRetryNumber(state, number, reply.getStatus());
+        if (retryNumber.isEmpty()) {
+          replica.confirmation.recordConflict(regionId);
+          throw new IOException(
+              "region %s stores %d served versions of generation %d that conflict with this group's"
+                  .formatted(
+                      regionId,
+                      reply.getStatus().getWitnessedCount(),
+                      reply.getStatus().getGeneration()));
+        }
+        number = retryNumber.getAsLong();
       }
     }
   }

@@ -31,6 +31,7 @@ import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.NationalPolicy;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.WitnessPolicy;
@@ -83,6 +84,12 @@ public final class NationalRole implements TierRole {
   private final Witnesses witnesses;
   private final ContinuityProbe continuity;
   private final RoundKeyMonitor keys;
+
+  /** Only the leader loop uses these two. */
+  private boolean wasRecovering;
+
+  private RecoveryGrace recoveryGrace =
+      new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
 
   public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
@@ -190,6 +197,7 @@ public final class NationalRole implements TierRole {
   public Set<Action> decide(
       AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
     if (!replica.confirmation.isConfirmed()) {
+      wasRecovering |= replica.confirmation.needsRecovery();
       return replica.confirmation.needsRecovery()
           ? Set.of(new Action.Recover(replica.group.getTerm()))
           : Set.of();
@@ -198,6 +206,10 @@ public final class NationalRole implements TierRole {
     AppliedState.TimedState confirmed = replica.applied.getCurrent();
     Set<Action> actions = witnesses.decideActions(confirmed.state());
     if (WitnessPolicy.mayExtendChain(confirmed.state())) {
+      if (wasRecovering) {
+        wasRecovering = false;
+        recoveryGrace = new RecoveryGrace(clock.getNowNanos());
+      }
       actions.addAll(decideRound(confirmed, activeSinceNanos, liveness, clock));
     }
     return actions;
@@ -232,8 +244,8 @@ public final class NationalRole implements TierRole {
             keyReport,
             keys.reachesWitnesses(),
             liveness,
-            timed.openedAtNanos(),
-            inPhaseSinceNanos,
+            recoveryGrace.adjustOpening(round, replica.getSchedule(), timed.openedAtNanos()),
+            recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
             clock));
   }
 

@@ -1,5 +1,9 @@
 package org.nareva.aggregator.state;
 
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
@@ -10,6 +14,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteHistory;
+import org.nareva.protocol.v1.Version;
 
 /**
  * Maintains the dashboard's part of the replicated state, so that every replica shows the same
@@ -54,6 +59,68 @@ public final class RoundHistory {
         .mapToLong(EndedRound::getEndedAtMillis)
         .findFirst()
         .orElse(0);
+  }
+
+  /**
+   * Returns the recent results for display. A recovery refuses its backup's round in progress, even
+   * if it recovered the version of that round.
+   */
+  public static List<RoundResult> listRecentRounds(GroupState state) {
+    Map<Long, Version> versions =
+        indexRecoveredVersions(
+            state,
+            state.getRecentRoundsList().stream()
+                .filter(RoundResult::hasRefusal)
+                .mapToLong(RoundResult::getRound));
+    return state.getRecentRoundsList().stream()
+        .map(
+            result -> {
+              Version version = versions.get(result.getRound());
+              return version == null || !result.hasRefusal()
+                  ? result
+                  : result.toBuilder()
+                      .clearRefusal()
+                      .setVersion(version.getNumber())
+                      .setSiteCount(version.getSiteCount())
+                      .setIsRecovered(true)
+                      .build();
+            })
+        .toList();
+  }
+
+  /** Returns the history's rounds, with the correction of {@link #listRecentRounds}. */
+  public static List<EndedRound> listEndedRounds(GroupState state) {
+    List<EndedRound> rounds = state.getHistory().getRoundsList();
+    Map<Long, Version> versions =
+        indexRecoveredVersions(
+            state,
+            rounds.stream()
+                .filter(round -> round.getVersion() == 0)
+                .mapToLong(EndedRound::getRound));
+    return rounds.stream()
+        .map(
+            round -> {
+              Version version = versions.get(round.getRound());
+              return version == null
+                  ? round
+                  : round.toBuilder()
+                      .setVersion(version.getNumber())
+                      .setSiteCount(version.getSiteCount())
+                      .build();
+            })
+        .toList();
+  }
+
+  /** Maps each round from the lowest of {@code refusedRounds} on to its recovered version. */
+  private static Map<Long, Version> indexRecoveredVersions(
+      GroupState state, LongStream refusedRounds) {
+    long firstRound = refusedRounds.min().orElse(Long.MAX_VALUE);
+    int count = Math.clamp(state.getRecovery().getRecoveredCount(), 0, state.getVersionsCount());
+    return state.getVersionsList().subList(0, count).reversed().stream()
+        .map(Rounds::parseVersion)
+        .filter(version -> version.getRound() > 0)
+        .takeWhile(version -> version.getRound() >= firstRound)
+        .collect(Collectors.toMap(Version::getRound, version -> version, (newer, _) -> newer));
   }
 
   /** Returns the highest spend that {@code siteId} has signed, in units of 1e-12 rho. */

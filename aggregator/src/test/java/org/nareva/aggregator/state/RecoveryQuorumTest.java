@@ -14,9 +14,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.state.RecoveryPlanner.Answer;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.RecoveryCommand;
+import org.nareva.aggregator.v1.RestoreRecords;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.ChainPage;
+import org.nareva.protocol.v1.Version;
 import org.opentest4j.MultipleFailuresError;
 
 /** Regions 0 and 1 answer a group that has versions 0 to 2. Region 2 is silent. */
@@ -55,6 +58,22 @@ class RecoveryQuorumTest {
   void unwitnessedRecordThatTheGroupHasIsNoEvidence() {
     firstPage.addAllRecords(state.getVersionsList());
 
+    assertThat(createQuorum().findLossEvidence()).isEmpty();
+  }
+
+  @Test
+  void restoredSignaturesAreNoEvidence() {
+    Version unwitnessed = Version.newBuilder().setFormatVersion(2).setNumber(3).build();
+    state.addVersions(unwitnessed.toByteString());
+    var restore = RestoreRecords.newBuilder().addRecords(unwitnessed.toByteString());
+    restore.getHeadBuilder().getVersionBuilder().setRecord(unwitnessed.toByteString());
+
+    GroupState restored =
+        RecoveryTransitions.apply(
+            state.build(), RecoveryCommand.newBuilder().setRestoreRecords(restore).build());
+    state.clear().mergeFrom(restored);
+
+    assertThat(restored.getRecovery().getRecoveredCount()).isEqualTo(4);
     assertThat(createQuorum().findLossEvidence()).isEmpty();
   }
 

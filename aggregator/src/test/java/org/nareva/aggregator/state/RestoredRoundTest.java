@@ -38,9 +38,6 @@ class RestoredRoundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a recovery refuses the backup's round, even if a recovered record has that round",
-      withExceptions = MultipleFailuresError.class)
   void recoveredRoundIsNotListedAsRefused() {
     var national = new TestGroup(Tier.NATIONAL);
     national.openWithSpec(1, 2, 12);
@@ -60,8 +57,9 @@ class RestoredRoundTest {
 
     assertThat(Rounds.getLatestVersion(national.state)).isEqualTo(saved);
     assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_ENDED);
-    List<RoundResult> results = national.state.getRecentRoundsList();
-    assertSoftly(softly -> softly.assertThat(results).noneMatch(RoundResult::hasRefusal));
+    List<RoundResult> results = RoundHistory.listRecentRounds(national.state);
+    assertThat(results).noneMatch(RoundResult::hasRefusal);
+    assertThat(results).extracting(RoundResult::getVersion).containsExactly(1L);
   }
 
   @Test

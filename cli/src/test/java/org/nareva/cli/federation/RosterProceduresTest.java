@@ -84,6 +84,23 @@ class RosterProceduresTest {
   }
 
   @Test
+  void nodeWithADiscardedDraftInstallsAgainAfterAdoptingAPublishedRoster() throws IOException {
+    runSuccessfully("enrol", "install", node, consortium.signRoster());
+    consortium.rosterFile = consortium.signRoster("--revoke", SITE_ID);
+    consortium.rosterFile = consortium.signRoster();
+    assertRefused(
+        runCommand("enrol", "install", node, consortium.rosterFile),
+        "If this node's roster is the discarded draft, start the node");
+
+    ByteString published = ByteString.copyFrom(Files.readAllBytes(consortium.rosterFile));
+    NodeConfig.load(node).adoptRoster(published, DurableFiles::write);
+
+    runSuccessfully("enrol", "install", node, consortium.rosterFile);
+    runSuccessfully("enrol", "install", node, consortium.signRoster());
+    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(4);
+  }
+
+  @Test
   void revocationsDoNotAccumulateToAMajority() {
     consortium.rosterFile = consortium.signRoster("--revoke", "national-1");
 

@@ -239,7 +239,9 @@ public record FederationStatus(
   private static RoundResult applyNationalResult(
       RoundResult regional, String regionId, ReplicaStatus national) {
     for (RoundResult result : national.getRecentRoundsList()) {
-      if (result.getRound() == regional.getRound() && regional.getSiteCount() > 0) {
+      if (result.getRound() == regional.getRound()
+          && regional.getSiteCount() > 0
+          && !result.getIsRecovered()) {
         if (!result.hasRefusal() && !result.containsRefusedChildren(regionId)) {
           return regional.toBuilder().clearRefusal().setVersion(result.getVersion()).build();
         }

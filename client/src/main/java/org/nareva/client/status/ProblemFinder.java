@@ -202,6 +202,14 @@ final class ProblemFinder {
 
   private void checkTraining(List<String> downRegionIds, Instant now) {
     addCause(CRITICAL, "Not serving", national.getRecoveryProgress(), "");
+    addProblem(
+        CRITICAL,
+        national.getConflictingRegionsList().stream(),
+        "The national versions conflict with those of",
+        "region",
+        "Each stores a served version or a roster that a recovery lost, and stores no new version."
+            + " Install the newest roster on the national replicas. If that does not help, keep a"
+            + " copy of the region's data, and empty it.");
     addCause(
         WARNING, "Training is paused", national.getPauseCause(), "'nareva resume' continues it.");
     addCause(INFO, "Training has finished", national.getFinishCause(), "");

@@ -52,12 +52,17 @@ public final class RosterRules {
 
   /** Applies the rules of signing, as far as a node can that may have missed versions. */
   static void requireInstallable(Roster current, Roster next) {
+    requireCompatible(current, next);
+    // Unlike the national group, a node cannot tell which of the two files was published.
+    ConfigException.require(
+        !next.hasOtherAncestorThan(current),
+        "roster %d was signed from another roster %d than this node's, whose changes it would undo; sign it from the last published roster. If this node's roster is the discarded draft, start the node, which adopts the next published roster, and then install again",
+        next.getVersion(),
+        current.getVersion());
     if (next.getVersion() == current.getVersion() + 1) {
       requireSuccessor(current, next);
     } else {
-      requireCompatible(current, next);
       requirePublishable(next);
-      requireDescendant(current, next);
     }
   }
 
