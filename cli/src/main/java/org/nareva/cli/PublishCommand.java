@@ -49,6 +49,8 @@ abstract class PublishCommand implements Callable<Integer> {
       description = "Accept tensor names or shapes that differ from the latest version's.")
   boolean allowNewLayout;
 
+  private long printedNumber = -1;
+
   int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
       throws IOException, InterruptedException {
     byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];
@@ -59,11 +61,14 @@ abstract class PublishCommand implements Callable<Integer> {
       // Fails within --timeout if the federation is down, instead of after a round's duration.
       Version latest =
           Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
-      spec.commandLine()
-          .getErr()
-          .printf(
-              "The latest version is %d. Waiting for any round in progress to end.%n",
-              latest.getNumber());
+      if (latest.getNumber() != printedNumber) {
+        printedNumber = latest.getNumber();
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "The latest version is %d. Waiting for any round in progress to end.%n",
+                printedNumber);
+      }
       version = sendRequest(client, request.build(), file, computeTimeout(config));
     }
     spec.commandLine()
@@ -80,7 +85,7 @@ abstract class PublishCommand implements Callable<Integer> {
   }
 
   /** A round collects for a deadline and a grace, and may publish for a deadline and two more. */
-  private Duration computeTimeout(NodeConfig config) {
+  Duration computeTimeout(NodeConfig config) {
     Schedule schedule = config.getRoster().getSettings().schedule();
     return schedule
         .deadline()
@@ -138,7 +143,8 @@ abstract class PublishCommand implements Callable<Integer> {
    */
   @Command(name = "approve", description = "Mark a version as the one approved for clinical use.")
   static final class Approve extends PublishCommand {
-    private static final int MAX_ATTEMPT_COUNT = 5;
+    /** Well below the 5 s for which each attempt keeps the leader from opening a round. */
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
 
     @Parameters(
         index = "1",
@@ -152,7 +158,9 @@ abstract class PublishCommand implements Callable<Integer> {
         throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
       }
       NodeConfig config = options.loadOperatorConfig();
-      for (int attempt = 1; ; attempt++) {
+      // One wait for the round in progress, and one until its version is served.
+      long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
+      while (true) {
         try (GroupClient client = ClientOptions.openClient(config)) {
           Version latest =
               Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
@@ -165,11 +173,12 @@ abstract class PublishCommand implements Callable<Integer> {
           spec.commandLine().getOut().println("Version " + versionNumber + " is approved.");
           return ExitCode.OK;
         } catch (RefusedException e) {
-          // A round has saved a version meanwhile. The leader opens no other while this retries.
-          if (e.getReason() != Reason.ROUND_CLOSED || attempt == MAX_ATTEMPT_COUNT) {
+          // A round has saved a version that is not served yet. No other opens while this retries.
+          if (e.getReason() != Reason.ROUND_CLOSED || System.nanoTime() - endNanos >= 0) {
             throw e;
           }
         }
+        Thread.sleep(RETRY_DELAY);
       }
     }
   }
