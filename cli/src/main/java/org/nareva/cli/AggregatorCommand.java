@@ -31,7 +31,7 @@ final class AggregatorCommand extends NodeCommand {
   private AggregatorNode node;
 
   @Override
-  OptionalLong findRoundInProgress() {
+  OptionalLong findRoundInProgress(NodeConfig config) {
     RoundView view = node.getStatus().getView();
     return view.getRound() > 0 && view.getPhase() != Phase.PHASE_ENDED
         ? OptionalLong.of(view.getRound())

@@ -48,8 +48,8 @@ abstract class NodeCommand implements Callable<Integer> {
 
   abstract void startNodes(Monitor monitor) throws Exception;
 
-  /** Returns the round that an installed roster must wait for. */
-  OptionalLong findRoundInProgress() {
+  /** Returns the round that an installed roster must wait for at the node of {@code config}. */
+  OptionalLong findRoundInProgress(NodeConfig config) {
     return OptionalLong.empty();
   }
 
@@ -79,7 +79,7 @@ abstract class NodeCommand implements Callable<Integer> {
     ScheduledExecutorService timer =
         registerResource(Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()));
     for (NodeConfig config : configs) {
-      registerResource(RosterWatcher.start(config, this::findRoundInProgress));
+      registerResource(RosterWatcher.start(config, () -> findRoundInProgress(config)));
       var warnings = new CertificateWarnings(config);
       Logger log = EventLogs.getLogger(config.getSelf().id());
       Runnable logWarnings =

@@ -3,7 +3,11 @@ package org.nareva.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import org.nareva.client.RegionClient;
 import org.nareva.monitoring.EventLogs;
 import org.nareva.monitoring.Monitor;
@@ -31,6 +35,13 @@ final class SiteCommand extends NodeCommand {
       description = "The site's directory or node.toml. Several sites share the process.")
   List<Path> paths;
 
+  private final Map<NodeConfig, SiteNode> nodes = new HashMap<>();
+
+  @Override
+  OptionalLong findRoundInProgress(NodeConfig config) {
+    return Objects.requireNonNull(nodes.get(config)).findPayableRound();
+  }
+
   @Override
   void startNodes(Monitor monitor) throws IOException {
     List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
@@ -54,8 +65,9 @@ final class SiteCommand extends NodeCommand {
       TrainingPlan plan = plans.get(index);
       RegionClient upstream = registerResource(new RegionClient(config));
       var listener = EventLogs.createSiteListener(id).andThen(monitor.createSiteListener(config));
-      monitor.addSite(
-          config, registerResource(SiteNode.start(config, process, plan, upstream, listener)));
+      SiteNode node = registerResource(SiteNode.start(config, process, plan, upstream, listener));
+      nodes.put(config, node);
+      monitor.addSite(config, node);
       EventLogs.getLogger(id)
           .info(
               "started in region {}, with a training duration of {} ms",

@@ -13,6 +13,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RosterRequest;
 import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
@@ -54,7 +55,7 @@ final class RosterFetcher {
   /**
    * Adopts the replica's roster if it is higher. A failure leaves the current one. During a round,
    * an aggregator asks only national replicas: a new regional machine starts with a roster that is
-   * not active yet.
+   * not active yet. A national replica says so itself.
    */
   void fetchRoster(Replica replica, Duration timeout) {
     fetchRoster(replica, timeout, _ -> {});
@@ -72,13 +73,13 @@ final class RosterFetcher {
     }
     String selfId = config.getSelf().id();
     try {
-      ByteString content =
+      RosterFile file =
           ClientCalls.futureUnaryCall(
                   replica.createCall(AggregatorGrpc.getGetRosterMethod(), timeout),
                   RosterRequest.newBuilder().setKnownVersion(getVersion()).build())
-              .get()
-              .getContent();
-      if (content.isEmpty()) {
+              .get();
+      ByteString content = file.getContent();
+      if (content.isEmpty() || (file.getIsDeferrable() && config.isRosterDeferred())) {
         return;
       }
       senderCheck.accept(config.verifyRoster(content));

@@ -30,6 +30,9 @@ public final class RosterWatcher implements AutoCloseable {
    */
   private static final Duration INTERVAL = Duration.ofSeconds(3);
 
+  /** While a roster waits for a round's end, since the next round can follow at once. */
+  private static final Duration WAITING_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(30);
 
   /** A state of the installed roster file, and the round in progress when it was first seen. */
@@ -63,8 +66,8 @@ public final class RosterWatcher implements AutoCloseable {
   /**
    * Starts watching.
    *
-   * @param roundInProgress the round that a change of this node's roster would refuse for other
-   *     nodes too; an installed roster waits for its end
+   * @param roundInProgress the round that a change of this node's roster would refuse, or in which
+   *     it would waste a release; an installed roster waits for its end
    */
   public static RosterWatcher start(NodeConfig config, Supplier<OptionalLong> roundInProgress) {
     var watcher = new RosterWatcher(config, roundInProgress);
@@ -73,12 +76,19 @@ public final class RosterWatcher implements AutoCloseable {
     return watcher;
   }
 
-  private void reloadFiles() throws IOException {
+  private void reloadFiles() throws IOException, InterruptedException {
     Path file = config.getInstalledRosterFile();
     FileStamp stamp = FileStamp.read(file);
-    if (!stamp.equals(adoptedStamp)
-        && (!isWaitingForRound(stamp) || config.isRosterUrgent(config.readRoster(file)))) {
+    if (!stamp.equals(adoptedStamp)) {
       Roster roster = config.readRoster(file);
+      while (isWaitingForRound(stamp)
+          && roster.getVersion() > config.getRoster().getVersion()
+          && !config.isRosterUrgent(roster)) {
+        Thread.sleep(WAITING_INTERVAL);
+        if (!FileStamp.read(file).equals(stamp)) {
+          return;
+        }
+      }
       if (config.adoptRoster(roster.toBytes(), DurableFiles::write)) {
         LOGGER.info(
             "{} now uses roster {} from {}", config.getSelf().id(), roster.getVersion(), file);

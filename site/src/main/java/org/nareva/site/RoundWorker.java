@@ -8,6 +8,7 @@ import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.FileStamp;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
@@ -29,6 +30,7 @@ final class RoundWorker implements Runnable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoundWorker.class);
 
   private final SiteContext site;
+  private final Member self;
   private final Settings settings;
   private final SiteStateMachine stateMachine;
   private final long round;
@@ -45,6 +47,7 @@ final class RoundWorker implements Runnable {
     this.firstRound = firstRound;
     this.site = site;
     NodeConfig config = site.config();
+    this.self = config.getSelf();
     this.settings = config.getRoster().getSettings();
     this.stateMachine = site.createStateMachine();
     this.startNanos = site.subscription().getOpenedAtNanos();
@@ -198,6 +201,10 @@ final class RoundWorker implements Runnable {
     }
     if (!site.policyMonitor().isPolicyPermitted()) {
       throw new RefusedException(SiteStateMachine.POLICY_OUTDATED_REFUSAL);
+    }
+    if (!site.config().getSelf().equals(self)) {
+      throw new RefusedException(
+          Reason.INVALID_SPEC, "a new roster changed the site's keys or region during the round");
     }
     if (!site.isLedgerReconciled()) {
       throw new RefusedException(

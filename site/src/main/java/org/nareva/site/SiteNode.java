@@ -6,7 +6,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.nareva.client.RoundSubscription;
 import org.nareva.client.Upstream;
 import org.nareva.model.ModelFile;
@@ -50,6 +52,7 @@ public final class SiteNode implements AutoCloseable {
 
   private final Thread supervisorThread;
   private final Optional<Thread> monitorThread;
+  private volatile @Nullable Thread workerThread;
 
   private SiteNode(SiteContext site, DirectoryLock lock) {
     this.site = site;
@@ -187,6 +190,24 @@ public final class SiteNode implements AutoCloseable {
     return site.subscription().isConnected(CONNECTED_TIMEOUT);
   }
 
+  /**
+   * Returns the round for which this site may pay or has paid, until it has a receipt. A site that
+   * is cut off, or whose round is overdue, has none: it may need a new roster to continue.
+   */
+  public OptionalLong findPayableRound() {
+    Thread worker = workerThread;
+    RoundView view = site.subscription().getView();
+    Schedule schedule = site.config().getRoster().getSettings().schedule();
+    long ageNanos = System.nanoTime() - site.subscription().getOpenedAtNanos();
+    return worker != null
+            && worker.isAlive()
+            && !view.getSpec().isEmpty()
+            && isConnected()
+            && ageNanos < schedule.deadline().plus(schedule.grace()).toNanos()
+        ? OptionalLong.of(view.getRound())
+        : OptionalLong.empty();
+  }
+
   /** Stops the site. A recorded release stays in the outbox for the next start. */
   @Override
   public void close() {
@@ -241,6 +262,7 @@ public final class SiteNode implements AutoCloseable {
   private void runRound(long round, long firstRound) throws InterruptedException {
     var worker = new RoundWorker(site, round, firstRound);
     Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
+    workerThread = thread;
     try {
       site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
       if (worker.isDelivering()) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -62,6 +63,10 @@ final class SiteFixture implements AutoCloseable {
                 /* sharesCores= */ true),
             region,
             this::recordEvent);
+  }
+
+  OptionalLong findPayableRound() {
+    return node.findPayableRound();
   }
 
   void stopSite() {

@@ -50,11 +50,13 @@ public final class RosterUpdates implements AutoCloseable {
 
   private final LocalReplica replica;
   private final GroupClient peers;
+  private final long initialVersion;
   private final AtomicBoolean exchangeRequested = new AtomicBoolean();
   private final List<Thread> threads = new ArrayList<>();
 
   public RosterUpdates(LocalReplica replica, TierRole role) {
     this.replica = replica;
+    initialVersion = replica.getRoster().getVersion();
     peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
     replica.config.addRosterListener(this::requestExchange);
     replica.config.setRosterDeferral(this::isRosterDeferred);
@@ -79,6 +81,18 @@ public final class RosterUpdates implements AutoCloseable {
   public void handleKnownVersion(long callerVersion) {
     if (callerVersion > replica.getRoster().getVersion()) {
       requestExchange();
+    }
+  }
+
+  /** A restart puts an installed roster into use at once, but others need not follow in a round. */
+  public boolean isDeferrable(Roster roster) {
+    try {
+      return replica.tier == Tier.NATIONAL
+          && roster.getVersion() == initialVersion
+          && roster.getVersion() > Rosters.getActive(replica.getState()).getVersion()
+          && !replica.config.isRosterUrgent(roster);
+    } catch (IOException _) {
+      return false; // The roster may be urgent.
     }
   }
 

@@ -85,7 +85,10 @@ public final class OperatorHandlers {
     }
     Roster roster = replica.getRoster();
     return roster.getVersion() > request.getKnownVersion()
-        ? RosterFile.newBuilder().setContent(roster.toBytes()).build()
+        ? RosterFile.newBuilder()
+            .setContent(roster.toBytes())
+            .setIsDeferrable(rosters.isDeferrable(roster))
+            .build()
         : RosterFile.getDefaultInstance();
   }
 

@@ -1,6 +1,7 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -13,6 +14,9 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.client.GroupClient;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
@@ -27,36 +31,28 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.AggregatorGrpc;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.transport.Channels;
+import org.opentest4j.MultipleFailuresError;
 
 class RosterAnnouncementTest {
-  @Test
-  void replicaThatStartsWithThePendingRosterCostsNoRound(@TempDir Path path) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"region-0, region-0-replica-", "national, national-"})
+  void replicaThatStartsWithThePendingRosterCostsNoRound(
+      String groupId, String idPrefix, @TempDir Path path) throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
-      FederationDirectory directory = federation.directory;
-      federation.isMethodBlocked = "Upload"::equals;
-      federation.startNodes();
-      federation.resumeTraining();
-      waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
-
-      var draft =
-          new RosterDraft(RootKey.load(directory.getRootKeyFile()), directory.getRosterFile());
-      Files.delete(directory.getRosterFile());
-      draft.signRoster(directory.getRosterFile());
-      ByteString roster = ByteString.copyFrom(Files.readAllBytes(directory.getRosterFile()));
-      federation.control(ControlRequest.newBuilder().setPublishRoster(roster));
+      publishRosterInPaidRound(federation);
       String followerId =
-          federation.getAggregator("region-0-replica-0").getStatus().getLeader()
-              ? "region-0-replica-1"
-              : "region-0-replica-0";
+          idPrefix + (federation.getAggregator(idPrefix + 0).getStatus().getLeader() ? 1 : 0);
       federation.stopNode(followerId);
       federation.startNode(followerId);
       for (Member member : federation.roster.getMembers()) {
         if (member.role().isAggregator() && !member.id().equals(followerId)) {
           NodeConfig config = federation.getStartedConfig(member.id());
-          try (var region = new GroupClient(config, "region-0", List.of())) {
-            region.refreshRoster(TIMEOUT);
+          waitUntil(config::isRosterDeferred);
+          try (var group = new GroupClient(config, groupId, List.of())) {
+            group.refreshRoster(TIMEOUT);
           }
           assertThat(config.getRoster().getVersion()).as(member.id()).isOne();
         }
@@ -67,6 +63,39 @@ class RosterAnnouncementTest {
       waitUntil(
           () -> federation.getStartedConfig("region-0-replica-2").getRoster().getVersion() == 2);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica starts with its installed roster, and as the leader refuses the round",
+      withExceptions = MultipleFailuresError.class)
+  void nationalLeaderThatStartsWithThePendingRosterCostsNoRound(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      publishRosterInPaidRound(federation);
+      federation.stopNode("national-0");
+      federation.startNode("national-0");
+      federation.isMethodBlocked = _ -> false;
+
+      RoundResult result = federation.awaitResult(1);
+      assertSoftly(softly -> softly.assertThat(result.getRefusal().getDetail()).isEmpty());
+    }
+  }
+
+  /** Also installs the roster, since all nodes share one file. Leaves uploads blocked. */
+  private static void publishRosterInPaidRound(InProcessFederation federation) throws Exception {
+    FederationDirectory directory = federation.directory;
+    federation.isMethodBlocked = "Upload"::equals;
+    federation.startNodes();
+    federation.resumeTraining();
+    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+
+    var draft =
+        new RosterDraft(RootKey.load(directory.getRootKeyFile()), directory.getRosterFile());
+    Files.delete(directory.getRosterFile());
+    draft.signRoster(directory.getRosterFile());
+    ByteString roster = ByteString.copyFrom(Files.readAllBytes(directory.getRosterFile()));
+    federation.control(ControlRequest.newBuilder().setPublishRoster(roster));
   }
 
   /** Otherwise a child misses a roster that its leader adopts between two of its streams. */
