@@ -71,6 +71,7 @@ public final class NationalRecovery {
   private final Witnesses witnesses;
   private final KeyHolders keyHolders;
   private final FileRepair files;
+  private final InvalidVersions invalidVersions;
   private final Map<BlobRef, Roster> rostersByFile = new ConcurrentHashMap<>();
   private final List<Long> reportedRounds = new ArrayList<>();
 
@@ -79,7 +80,9 @@ public final class NationalRecovery {
       RegionClients regions,
       Witnesses witnesses,
       KeyHolders keyHolders,
-      FileRepair files) {
+      FileRepair files,
+      InvalidVersions invalidVersions) {
+    this.invalidVersions = invalidVersions;
     this.files = files;
     this.replica = replica;
     this.regions = regions;
@@ -102,9 +105,10 @@ public final class NationalRecovery {
     for (Answer answer : answers) {
       restoreSignatures(answer.page().getHead());
     }
+    List<ByteString> recovered = replica.getState().getVersionsList();
+    invalidVersions.discardRejected();
     replica.confirmation.setDetail("checking the files of every version");
     repeatFileCheck(files::checkVersions);
-    List<ByteString> recovered = replica.getState().getVersionsList();
     // A region that causes a recovery of a running group must prove that with a signed record.
     boolean mayBeRestored = source.isPresent() || replica.confirmation.getConfirmedTerm() < term;
     FinishRecovery finish =

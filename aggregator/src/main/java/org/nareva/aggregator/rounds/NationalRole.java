@@ -12,6 +12,7 @@ import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.http.VersionSource;
 import org.nareva.aggregator.recovery.ContinuityProbe;
+import org.nareva.aggregator.recovery.InvalidVersions;
 import org.nareva.aggregator.recovery.NationalRecovery;
 import org.nareva.aggregator.recovery.RegionClients;
 import org.nareva.aggregator.recovery.RegionSurvey;
@@ -82,6 +83,7 @@ public final class NationalRole implements TierRole {
   private final SignatureCollector signatures;
   private final RegionClients regions;
   private final Witnesses witnesses;
+  private final InvalidVersions invalidVersions;
   private final ContinuityProbe continuity;
   private final RoundKeyMonitor keys;
 
@@ -103,6 +105,7 @@ public final class NationalRole implements TierRole {
     regions = new RegionClients(replica.config);
     fileRepair = new FileRepair(replica, deriver, regions);
     witnesses = new Witnesses(replica, regions, signatures);
+    invalidVersions = new InvalidVersions(replica, signatures, deriver);
     publisher = new ModelPublisher(replica, witnesses, deriver);
     continuity = new ContinuityProbe(replica, replica.confirmation);
     shareRelay = new ShareRelay(replica, keyHolders);
@@ -204,6 +207,7 @@ public final class NationalRole implements TierRole {
     }
     // A recovery may have finished since the caller read its state.
     AppliedState.TimedState confirmed = replica.applied.getCurrent();
+    invalidVersions.requestRecoveryIfRejected(confirmed.state());
     Set<Action> actions = witnesses.decideActions(confirmed.state());
     if (WitnessPolicy.mayExtendChain(confirmed.state())) {
       if (wasRecovering) {
@@ -254,7 +258,7 @@ public final class NationalRole implements TierRole {
     switch ((Action.National) action) {
       case Action.Initialize _ -> versionWriter.saveInitial();
       case Action.Recover recovery ->
-          new NationalRecovery(replica, regions, witnesses, keyHolders, fileRepair)
+          new NationalRecovery(replica, regions, witnesses, keyHolders, fileRepair, invalidVersions)
               .recoverGroup(recovery.term());
       case Action.UpdateWitness update -> witnesses.updateWitness(update.regionId());
       case Action.CollectKeys collection -> keys.collectKeys(collection.round());

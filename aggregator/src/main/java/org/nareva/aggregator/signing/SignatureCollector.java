@@ -25,6 +25,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.transport.Refusals;
 
 /**
  * Collects a national majority's signatures on committed records, and caches them. Thread-safe.
@@ -89,6 +90,13 @@ public final class SignatureCollector implements AutoCloseable {
     }
   }
 
+  /** Returns whether a majority has refused {@code record} with INTEGRITY_FAILURE. */
+  public boolean isRejectedByMajority(ByteString record) {
+    SignatureSet set = setsByRecord.get(record);
+    return set != null
+        && set.rejectingReplicaIds.size() >= VersionSignatures.getQuorumSize(replica.getRoster());
+  }
+
   @Override
   public void close() {
     threads.shutdownNow();
@@ -111,8 +119,15 @@ public final class SignatureCollector implements AutoCloseable {
       try {
         set.addSignature(requestSignature(set.record, replicaId), replica.getRoster());
         set.failuresByReplica.remove(replicaId);
+        set.rejectingReplicaIds.remove(replicaId);
       } catch (IOException | RuntimeException e) {
         set.failuresByReplica.put(replicaId, String.valueOf(e.getMessage()));
+        if (Refusals.find(e)
+                .filter(refusal -> refusal.getReason() == Reason.INTEGRITY_FAILURE)
+                .isPresent()
+            && set.rejectingReplicaIds.add(replicaId)) {
+          replica.applied.stateChanged.raise();
+        }
         Thread.sleep(RETRY_DELAY);
       }
     } catch (InterruptedException _) {
@@ -183,6 +198,7 @@ public final class SignatureCollector implements AutoCloseable {
     final ByteString record;
     final Signal changed = new Signal();
     final Set<String> pendingReplicaIds = ConcurrentHashMap.newKeySet();
+    final Set<String> rejectingReplicaIds = ConcurrentHashMap.newKeySet();
     final Map<String, String> failuresByReplica = new ConcurrentHashMap<>();
     private final Map<String, ReplicaSignature> signaturesByReplica = new TreeMap<>();
     private long rosterVersion;

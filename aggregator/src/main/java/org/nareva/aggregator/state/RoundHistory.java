@@ -9,8 +9,11 @@ import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.History;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteHistory;
@@ -22,6 +25,9 @@ import org.nareva.protocol.v1.Version;
  */
 public final class RoundHistory {
   static final int MAX_ROUND_COUNT = 504;
+
+  private static final Refusal DISCARDED =
+      RefusedException.createRefusal(Reason.ROUND_CLOSED, "a recovery discarded its version");
 
   private RoundHistory() {}
 
@@ -63,7 +69,7 @@ public final class RoundHistory {
 
   /**
    * Returns the recent results for display. A recovery refuses its backup's round in progress, even
-   * if it recovered the version of that round.
+   * if it recovered the version of that round, and keeps the result of a version that it discards.
    */
   public static List<RoundResult> listRecentRounds(GroupState state) {
     Map<Long, Version> versions =
@@ -76,6 +82,13 @@ public final class RoundHistory {
         .map(
             result -> {
               Version version = versions.get(result.getRound());
+              if (isDiscarded(state, result.getVersion(), result.getRound())) {
+                return result.toBuilder()
+                    .clearVersion()
+                    .clearSiteCount()
+                    .setRefusal(DISCARDED)
+                    .build();
+              }
               return version == null || !result.hasRefusal()
                   ? result
                   : result.toBuilder()
@@ -101,6 +114,9 @@ public final class RoundHistory {
         .map(
             round -> {
               Version version = versions.get(round.getRound());
+              if (isDiscarded(state, round.getVersion(), round.getRound())) {
+                return round.toBuilder().clearVersion().clearSiteCount().build();
+              }
               return version == null
                   ? round
                   : round.toBuilder()
@@ -109,6 +125,12 @@ public final class RoundHistory {
                       .build();
             })
         .toList();
+  }
+
+  private static boolean isDiscarded(GroupState state, long number, long round) {
+    return number > 0
+        && (number >= state.getVersionsCount()
+            || Rounds.parseVersion(state.getVersions((int) number)).getRound() != round);
   }
 
   /** Maps each round from the lowest of {@code refusedRounds} on to its recovered version. */

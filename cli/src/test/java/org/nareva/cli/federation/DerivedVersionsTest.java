@@ -2,7 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import com.google.protobuf.ByteString;
@@ -22,7 +22,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
@@ -45,7 +44,6 @@ import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Channels;
-import org.opentest4j.MultipleFailuresError;
 
 /** Three national replicas derive a round's version, under a scripted leader and after crashes. */
 @SuppressWarnings("NullAway.Init")
@@ -105,9 +103,6 @@ class DerivedVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a restore removes a committed record that no replica signs",
-      withExceptions = MultipleFailuresError.class)
   void honestSuccessorDiscardsAnInvalidRecord() throws Exception {
     var leaderId = new CompletableFuture<String>();
     federation.aggregatorListener = createUnmaskingBlocker(leaderId);
@@ -120,9 +115,14 @@ class DerivedVersionsTest {
 
     List<String> honestIds =
         NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId.join())).toList();
-    List<ByteString> records = findLeader(honestIds).getState().getVersionsList();
+    waitUntil(
+        () -> findLeader(honestIds).getState().getVersionsList(),
+        records -> !records.contains(forged.toByteString()));
 
-    assertSoftly(softly -> softly.assertThat(records).doesNotContain(forged.toByteString()));
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+    assertThat(federation.awaitCommittedResult(1).getRefusal().getDetail()).contains("discarded");
+    runSuccessfully("model", "republish", federation.directory.path(), "0");
+    assertThat(federation.getLatestVersion().getNumber()).isEqualTo(1);
   }
 
   @Test
