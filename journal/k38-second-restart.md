@@ -6,9 +6,11 @@
 
 **Fix.** A replica also leaves one if a peer has confirmed the token that it started with: its disk then has everything that it ever acknowledged. If no peer has answered yet, the stop asks first. `verification/restart.pml` has this step.
 
-**Cost.** Such a stop can take 2 s longer.
+That passed in one process and failed as separate ones: a signal during the start ended the JVM before the replica was registered for closing. The shutdown hook now waits for the start.
 
-**Test.** `CleanRestartTest.survivorRestartsAgainBeforeItHasCaughtUp`.
+**Cost.** Such a stop can take 2 s longer. One during the start first waits for it, for at most 20 s.
+
+**Tests.** `CleanRestartTest.survivorRestartsAgainBeforeItHasCaughtUp`, `StopDuringStartTest`.
 
 ## Not fixed: both survivors stop
 

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.monitoring.EventLogs;
@@ -18,6 +20,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "aggregator", description = "Run a regional or national replica.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class AggregatorCommand extends NodeCommand {
+  /** How long a signal waits for the start. */
+  private static final int START_TIMEOUT_SECONDS = 20;
+
   @Parameters(paramLabel = "NODE", description = "The replica's directory or node.toml.")
   Path path;
 
@@ -48,7 +53,15 @@ final class AggregatorCommand extends NodeCommand {
                 .andThen(monitor.createAggregatorListener(config)),
             List.of(),
             overrideFence);
-    node = registerResource(AggregatorNode.start(config, options));
+    // The start uses up the restart token, so a signal during it must still close the replica.
+    var started = new CompletableFuture<AutoCloseable>();
+    registerResource(() -> started.get(START_TIMEOUT_SECONDS, TimeUnit.SECONDS).close());
+    try {
+      node = AggregatorNode.start(config, options);
+      started.complete(node);
+    } finally {
+      started.complete(() -> {});
+    }
     exitOnFailure(node.getTermination());
     monitor.addAggregator(config, node);
     EventLogs.getLogger(id)
