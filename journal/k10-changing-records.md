@@ -57,3 +57,25 @@ A model tester found two ways in which they let a site train on a half-written f
 
 The cost: a trainer's own temporary file and a modification by path cause free declines again, so `modificationWithoutADescriptorHasNoWriter` is expected to fail.
 A file that another machine creates and deletes within one training run still goes unnoticed.
+
+## Another machine's file, links and open locks
+
+Model testers found three more cases.
+
+| Trigger | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Another machine creates and deletes a file within one training run, and the site pays. Release 0.4.0 declined. | inotify sees only local changes, and the stamp omitted the directory's ctime | The stamp includes the last ctime that no local event of a lock or an SQLite file explains | `directoryStampCoversAChangeWithoutAnEvent` |
+| An export stalls behind a link, and the site trains on 20 of 200 rows | Writers were sought only below the directory's real path | Linked files are watched, and every link's target is searched | `findsAWriterBehindALink` |
+| A process holds an empty lock or `-shm` open, and the site declines until it exits | Only the stamp exempted those files | `OpenWriters` exempts them too | `openLockOrSharedMemoryIsNoWriter` |
+
+The kernel changes a directory's ctime before it queues the event, and a wrong verdict in between would cost a round. Both happen under the directory's lock, so the walk reads the ctime, lists the directory,
+and only then reads the events. `concurrentLocksNeverChangeTheDirectoryStamp` checks that.
+
+The cost: one more `stat` for each directory and two for each file in a walk, and an inotify watch for each linked file. As in 0.4.0, a lock that another machine creates causes a trial, and so does any lock if inotify is unavailable.
+
+What has no fix: a directory has one ctime, so a local lock hides another machine's file within the same poll (`directoryStampCoversAChangeWithoutAnEventBesideALock`). Counting the lock would bring back the endless declines of an SQLite reader.
+
+## A trainer's cache has no fix
+
+`rewrittenCacheInTheRecordsDirectoryIsIgnored` makes the same system calls as an export that overwrites one file of the directory. inotify names no process, and fanotify hides other processes' ids from an unprivileged user.
+Ignoring the writes during a run would train on a concurrent export. Even with the writer known, the cache would keep withdrawn patients. The declines are free, `doctor` and the log name the cause, and the sandbox prevents the write.

@@ -20,6 +20,7 @@ final class Inotify {
   static final int CLOSE_WRITE = 0x8;
   static final int MOVED_FROM = 0x40;
   static final int MOVED_TO = 0x80;
+  static final int CREATE = 0x100;
   static final int DELETE = 0x200;
   static final int QUEUE_OVERFLOW = 0x4000;
 

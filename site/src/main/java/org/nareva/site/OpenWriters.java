@@ -6,12 +6,18 @@ import java.io.IOException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.config.FileStamp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +30,14 @@ final class OpenWriters {
   static final OpenWriters INSTANCE = new OpenWriters();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenWriters.class);
-  private static final int EVENT_MASK =
-      Inotify.MODIFY | Inotify.CLOSE_WRITE | Inotify.MOVED_FROM | Inotify.MOVED_TO | Inotify.DELETE;
+  private static final int REMOVAL_MASK = Inotify.DELETE | Inotify.MOVED_FROM;
+  private static final int ENTRY_MASK = REMOVAL_MASK | Inotify.CREATE | Inotify.MOVED_TO;
+  private static final int EVENT_MASK = ENTRY_MASK | Inotify.MODIFY | Inotify.CLOSE_WRITE;
 
   private final Map<Path, Integer> watchIds = new HashMap<>();
   private final SetMultimap<Integer, String> unclosedNames = HashMultimap.create();
   private final Map<Integer, Long> removalCounts = new HashMap<>();
+  private final Map<Integer, Long> readerEventCounts = new HashMap<>();
   private @Nullable Inotify inotify;
   private boolean hasLoggedFailure;
   private long overflowCount;
@@ -53,41 +61,70 @@ final class OpenWriters {
     }
   }
 
-  /** Returns whether a writer holds {@code path}, or any file below it, open. */
-  boolean hasWriter(Path path) {
-    try {
-      Path realPath = path.toRealPath();
-      return hasUnclosedWrite(realPath)
-          || containsEntry(
-              Path.of("/proc"),
-              process ->
-                  containsEntry(
-                      process.resolve("fd"), descriptor -> writesTo(descriptor, realPath)));
-    } catch (IOException _) {
-      return false; // Whoever reads the path gets the cause.
+  /** Returns whether a writer holds one of {@code paths}, or records below it, open. */
+  boolean hasWriter(Path... paths) {
+    Set<Path> realPaths = new HashSet<>();
+    for (Path path : paths) {
+      try {
+        realPaths.add(path.toRealPath());
+      } catch (IOException _) {
+        // Whoever reads the path gets the cause.
+      }
     }
+    return hasUnclosedWrite(realPaths)
+        || containsEntry(
+            Path.of("/proc"),
+            process ->
+                containsEntry(
+                    process.resolve("fd"), descriptor -> writesTo(descriptor, realPaths)));
   }
 
   /** Returns a count that increases if {@code directory} loses an entry that could hold records. */
   synchronized long getRemovalCount(Path directory) {
+    return getEventCount(removalCounts, directory) + overflowCount;
+  }
+
+  /** Returns how often a lock or an SQLite file was created in {@code directory}, or removed. */
+  synchronized long getReaderEventCount(Path directory) {
+    return getEventCount(readerEventCounts, directory);
+  }
+
+  private long getEventCount(Map<Integer, Long> counts, Path directory) {
     applyEvents();
     try {
-      int watchId = watchIds.getOrDefault(directory.toRealPath(), -1);
-      return overflowCount + removalCounts.getOrDefault(watchId, 0L);
+      return counts.getOrDefault(watchIds.getOrDefault(directory.toRealPath(), -1), 0L);
     } catch (IOException _) {
       return -1; // The directory has been removed.
     }
   }
 
-  private synchronized boolean hasUnclosedWrite(Path realPath) {
+  private synchronized boolean hasUnclosedWrite(Set<Path> realPaths) {
     applyEvents();
-    return unclosedNames.containsEntry(
-            watchIds.get(realPath.getParent()), String.valueOf(realPath.getFileName()))
+    return realPaths.stream()
+            .anyMatch(
+                path ->
+                    unclosedNames.containsEntry(
+                        watchIds.get(path.getParent()), String.valueOf(path.getFileName())))
         || watchIds.entrySet().stream()
             .anyMatch(
                 watch ->
-                    watch.getKey().startsWith(realPath)
-                        && unclosedNames.containsKey(watch.getValue()));
+                    unclosedNames.get(watch.getValue()).stream()
+                            .anyMatch(name -> !isReaderFile(watch.getKey(), name))
+                        && isWithin(watch.getKey(), realPaths));
+  }
+
+  private static boolean isWithin(Path path, Set<Path> ancestors) {
+    return Stream.iterate(path, Objects::nonNull, Path::getParent).anyMatch(ancestors::contains);
+  }
+
+  /** An empty {@code name} stands for {@code path} itself. */
+  private static boolean isReaderFile(Path path, String name) {
+    try {
+      Path file = path.resolve(name);
+      return RecordsPath.isReaderFile(file.toString(), FileStamp.read(file).size());
+    } catch (InvalidPathException _) {
+      return false; // The locale cannot encode the name.
+    }
   }
 
   private void applyEvents() {
@@ -97,8 +134,11 @@ final class OpenWriters {
     for (Inotify.Event event : inotify.readEvents()) {
       if (event.mask() == Inotify.QUEUE_OVERFLOW) {
         overflowCount++;
-      } else if ((event.mask() & (Inotify.DELETE | Inotify.MOVED_FROM)) != 0
-          && !RecordsPath.isReaderFile(event.name(), /* size= */ 0)) {
+      } else if (RecordsPath.isReaderFile(event.name(), /* size= */ 0)) {
+        if ((event.mask() & ENTRY_MASK) != 0) {
+          readerEventCounts.merge(event.watchId(), 1L, Long::sum);
+        }
+      } else if ((event.mask() & REMOVAL_MASK) != 0) {
         removalCounts.merge(event.watchId(), 1L, Long::sum);
       }
       switch (event.mask()) {
@@ -110,9 +150,11 @@ final class OpenWriters {
   }
 
   /** The link's own permissions are the descriptor's access mode. */
-  private static boolean writesTo(Path descriptor, Path realPath) {
+  private static boolean writesTo(Path descriptor, Set<Path> realPaths) {
     try {
-      return Files.readSymbolicLink(descriptor).startsWith(realPath)
+      Path file = Files.readSymbolicLink(descriptor);
+      return isWithin(file, realPaths)
+          && !isReaderFile(file, "")
           && Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
               .contains(PosixFilePermission.OWNER_WRITE);
     } catch (IOException _) {

@@ -114,7 +114,9 @@ final class RecordsMonitor implements Runnable {
     if (isSpecialFile(file)) {
       return;
     }
-    if (OpenWriters.INSTANCE.hasWriter(file)) {
+    var records = new RecordsPath(file);
+    records.readStamp();
+    if (records.hasWriter()) {
       throw new IOException(
           file + " is open for writing, so the site declines rounds until it is closed");
     }
@@ -176,7 +178,7 @@ final class RecordsMonitor implements Runnable {
   }
 
   private boolean hasWriter() {
-    boolean hasWriter = OpenWriters.INSTANCE.hasWriter(file);
+    boolean hasWriter = records.hasWriter();
     if (hasWriter && !hadWriter) {
       LOGGER.warn(
           "{} declines rounds at no cost until the writer of {} closes it; if the export is complete, run 'touch' on its files",

@@ -12,7 +12,13 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.FileStamp;
 
@@ -25,6 +31,18 @@ final class RecordsPath {
   /** The result of the last walk, or null if the path was no directory. */
   private volatile @Nullable FileStamp directoryStamp;
 
+  private volatile List<Path> symbolicLinks = List.of();
+  private Map<Path, DirectoryState> directoryStates = Map.of();
+
+  /**
+   * One walk's view of a directory's own attributes, which locks and SQLite's files change too.
+   *
+   * @param readerEventCount was read before {@code stamp}
+   * @param unexplainedStamp is the last one that no such file explains
+   */
+  private record DirectoryState(
+      long readerEventCount, FileStamp stamp, FileStamp unexplainedStamp) {}
+
   RecordsPath(Path path) {
     this.path = path;
   }
@@ -33,6 +51,7 @@ final class RecordsPath {
   synchronized FileStamp readStamp() {
     if (!Files.isDirectory(path)) {
       directoryStamp = null;
+      symbolicLinks = List.of();
       // The directory shows a new file's first writes, and the file those through a link or mount.
       OpenWriters.INSTANCE.watchPath(path.toAbsolutePath().resolveSibling(""));
       OpenWriters.INSTANCE.watchPath(path);
@@ -46,6 +65,8 @@ final class RecordsPath {
     }
     var stamp = new FileStamp(visitor.hash, visitor.entryCount, Instant.EPOCH);
     directoryStamp = stamp;
+    directoryStates = visitor.states;
+    symbolicLinks = visitor.links;
     return stamp;
   }
 
@@ -55,34 +76,83 @@ final class RecordsPath {
     return stamp == null ? FileStamp.read(path) : stamp;
   }
 
+  /** Follows the symbolic links that the last {@link #readStamp} found. */
+  boolean hasWriter() {
+    return OpenWriters.INSTANCE.hasWriter(
+        Stream.concat(Stream.of(path), symbolicLinks.stream()).toArray(Path[]::new));
+  }
+
   /** Returns whether {@code name} is a lock, or an SQLite file that holds no records. */
   static boolean isReaderFile(String name, long size) {
     return name.endsWith("-shm")
         || (size == 0 && EMPTY_FILE_SUFFIXES.stream().anyMatch(name::endsWith));
   }
 
-  private static final class StampVisitor extends SimpleFileVisitor<Path> {
+  private final class StampVisitor extends SimpleFileVisitor<Path> {
+    final Map<Path, DirectoryState> states = new HashMap<>();
+    final List<Path> links = new ArrayList<>();
     long hash;
     long entryCount;
 
     @Override
     public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
       OpenWriters.INSTANCE.watchPath(directory);
+      if (Files.isSymbolicLink(directory)) {
+        links.add(directory);
+      }
+      long readerEventCount = OpenWriters.INSTANCE.getReaderEventCount(directory);
+      FileStamp stamp = FileStamp.read(directory);
+      states.put(directory, new DirectoryState(readerEventCount, stamp, stamp));
       return FileVisitResult.CONTINUE;
     }
 
     @Override
     public FileVisitResult postVisitDirectory(Path directory, @Nullable IOException failure) {
-      // The trainer may have read a file that is gone. SQLite's files change the directory's ctime.
+      // The trainer may have read a file that is gone. For another machine's, only the ctime shows
+      // it.
       long removalCount = OpenWriters.INSTANCE.getRemovalCount(directory);
-      return addEntry(directory, failure == null ? "directory " + removalCount : "unreadable");
+      return addEntry(
+          directory,
+          failure == null ? removalCount + " " + updateUnexplainedStamp(directory) : "unreadable");
+    }
+
+    /** Listing the directory has waited for its lock, so each change in its stamp has an event. */
+    private FileStamp updateUnexplainedStamp(Path directory) {
+      DirectoryState state = Objects.requireNonNull(states.get(directory));
+      DirectoryState previous = directoryStates.get(directory);
+      if (previous != null
+          && (previous.stamp().equals(state.stamp())
+              || previous.readerEventCount()
+                  != OpenWriters.INSTANCE.getReaderEventCount(directory))) {
+        state =
+            new DirectoryState(
+                state.readerEventCount(), state.stamp(), previous.unexplainedStamp());
+        states.put(directory, state);
+      }
+      return state.unexplainedStamp();
     }
 
     @Override
     public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-      return isReaderFile(file.toString(), attributes.size())
-          ? FileVisitResult.CONTINUE
-          : addEntry(file, FileStamp.read(file).toString());
+      if (isReaderFile(file.toString(), attributes.size())) {
+        return FileVisitResult.CONTINUE;
+      }
+      // The directory's watch misses the writes under another name.
+      if (Files.isSymbolicLink(file)) {
+        links.add(file);
+        OpenWriters.INSTANCE.watchPath(file);
+      } else if (hasHardLink(file)) {
+        OpenWriters.INSTANCE.watchPath(file);
+      }
+      return addEntry(file, FileStamp.read(file).toString());
+    }
+
+    private static boolean hasHardLink(Path file) {
+      try {
+        return (Integer) Files.getAttribute(file, "unix:nlink") > 1;
+      } catch (IOException _) {
+        return false; // Its stamp shows that it is unreadable.
+      }
     }
 
     @Override

@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -236,6 +239,98 @@ class RecordsMonitorTest {
     assertThat(path.readStamp()).isNotEqualTo(initialStamp);
   }
 
+  /** Another machine's changes give no inotify event, and leave only the directory's times. */
+  @Test
+  void directoryStampCoversAChangeWithoutAnEvent(@TempDir Path records) throws IOException {
+    var path = new RecordsPath(records);
+    FileStamp initialStamp = path.readStamp();
+
+    advanceChangeTime(records);
+
+    FileStamp stamp = path.readStamp();
+    assertThat(stamp).isNotEqualTo(initialStamp);
+    Files.delete(Files.createFile(records.resolve("records.lock")));
+    assertThat(List.of(path.readStamp(), path.readStamp())).containsOnly(stamp);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the local lock explains the directory's new time",
+      withExceptions = MultipleFailuresError.class)
+  void directoryStampCoversAChangeWithoutAnEventBesideALock(@TempDir Path records)
+      throws IOException {
+    var path = new RecordsPath(records);
+    FileStamp initialStamp = path.readStamp();
+
+    advanceChangeTime(records);
+    Files.delete(Files.createFile(records.resolve("records.lock")));
+
+    assertSoftly(softly -> softly.assertThat(path.readStamp()).isNotEqualTo(initialStamp));
+  }
+
+  @Test
+  void concurrentLocksNeverChangeTheDirectoryStamp(@TempDir Path records) throws Exception {
+    var path = new RecordsPath(records);
+    FileStamp expected = path.readStamp();
+    var locking =
+        new FutureTask<>(
+            () -> {
+              for (int count = 0; count < 1000; count++) {
+                Files.delete(Files.createFile(records.resolve("records.lock")));
+                LockSupport.parkNanos(200_000);
+              }
+              return true;
+            });
+    Thread.ofPlatform().start(locking);
+
+    while (!locking.isDone()) {
+      assertThat(path.readStamp()).isEqualTo(expected);
+    }
+
+    assertThat(locking.get()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"file, true", "file, false", "directory, true", "directory, false", "hard, false"})
+  void findsAWriterBehindALink(
+      String linkKind, boolean precedesWatch, @TempDir Path records, @TempDir Path exports)
+      throws IOException {
+    Path target = Files.createFile(exports.resolve("part.csv"));
+    Path link = records.resolve("link");
+    if (linkKind.equals("hard")) {
+      Files.createLink(link, target);
+    } else {
+      Files.createSymbolicLink(link, linkKind.equals("file") ? target : exports);
+    }
+    var path = new RecordsPath(records);
+    if (!precedesWatch) {
+      path.readStamp();
+    }
+
+    try (var export = Files.newOutputStream(target)) {
+      export.write('1');
+      path.readStamp();
+      assertThat(path.hasWriter()).isTrue();
+    }
+
+    assertThat(path.hasWriter()).isFalse();
+  }
+
+  @Test
+  void openLockOrSharedMemoryIsNoWriter(@TempDir Path records) throws IOException {
+    var path = new RecordsPath(records);
+    path.readStamp();
+    try (var _ = Files.newOutputStream(records.resolve("records.lock"));
+        var index = Files.newOutputStream(records.resolve("records.db-shm"));
+        var log = Files.newOutputStream(records.resolve("records.db-wal"))) {
+      index.write('1');
+      assertThat(path.hasWriter()).isFalse();
+
+      log.write('1');
+      assertThat(path.hasWriter()).isTrue();
+    }
+  }
+
   @Test
   void directoryStampCoversOnlyFilesThatCanHoldRecords(@TempDir Path records) throws IOException {
     Files.writeString(records.resolve("records.db"), "1");
@@ -354,6 +449,14 @@ class RecordsMonitorTest {
 
     assertSoftly(
         softly -> softly.assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE));
+  }
+
+  /** Setting both times is no write for inotify. The clock of a file system can be coarse. */
+  private static void advanceChangeTime(Path path) throws IOException {
+    FileStamp previous = FileStamp.read(path);
+    while (FileStamp.read(path).equals(previous)) {
+      Files.setLastModifiedTime(path, Files.getLastModifiedTime(path));
+    }
   }
 
   private static CsvTrainer loadTrainer(String text) throws IOException {
