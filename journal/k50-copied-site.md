@@ -14,3 +14,5 @@ A model tester paused a site, ran and stopped a copy, and resumed the original, 
 A pause of training looks like a stopped copy, so two live copies can waste one more round after it. The interval doubles with each disconnection to limit that.
 
 Test: `SiteRoundTest.reconnectsOnceACopyOfTheSiteHasStopped`.
+
+The first round stays open as `SiteRoundTest.onlyOneOfTwoCopiesPaysForTheirFirstRound`. A site must record its spend before its header leaves, and the reservation of that header is the first sign of a copy.

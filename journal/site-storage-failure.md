@@ -9,3 +9,15 @@ Deleted subdirectories are created again. Reserving the space was rejected: the 
 A tester also found that the trial created the data directory without an fsync of its parent, so a power loss could remove the ledger. It is now created durably.
 
 Tests: `SiteRoundTest.declinesAtNoCostIfTheInputOfTheTrainerCannotBeWritten` and `createsDeletedSubdirectoriesAgain`, and `CommandTrainerTest.deletedDirectoryIsCreatedAgainAndAnUnusableOneIsNoTrainerFailure`.
+
+## A disk that fills while the trainer runs
+
+A model tester filled the disk during a run. The trainer could not write its output, and deleting its input made room for the payload, so the site paid for noise.
+
+The site now checks the free space again when building starts, and declines for free if the trainer's input and output would not fit. The check runs after every outcome, so it does not reveal a failure.
+An overrun's files may still exist at that time, and a failure leaves one more log. So the space that a round needs at its start now covers all those files in addition: 16 bytes a value and 5 MiB instead of 8 and 3.
+
+Declining only after a failure was rejected, since a full disk would then show whether the trainer had failed. For the same reason, a disk that is free again by that time still costs the release:
+only the failure shows it (`paysNothingIfTheDiskIsFullOnlyDuringTraining`).
+
+Test: `SiteRoundTest.declinesAtNoCostIfTheDiskFillsDuringTraining`.

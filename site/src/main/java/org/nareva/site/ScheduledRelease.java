@@ -57,6 +57,10 @@ final class ScheduledRelease {
       try {
         site.listener().accept(trainModel(model, workspace));
         site.workspaces().awaitContention(getTimeUntil(schedule.buildStart()));
+        // After any outcome, since a full disk may have caused a failure that must stay hidden.
+        if (!site.storage().hasSpaceForVectors()) {
+          throw new RefusedException(Reason.STORAGE_FAILURE, "the site's data directory is full");
+        }
       } catch (InterruptedException | RefusedException failure) {
         // Also if the trainer has ended: the next round's check-in must not show whether it had.
         PlatformTask.run(workspace::replaceArrays);

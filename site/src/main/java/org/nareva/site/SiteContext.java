@@ -19,6 +19,7 @@ record SiteContext(
     NodeConfig config,
     PolicyMonitor policyMonitor,
     Ledger ledger,
+    SiteStorage storage,
     Outbox outbox,
     ModelCache models,
     Training training,
@@ -75,7 +76,7 @@ record SiteContext(
     if (!policyMonitor.isPolicyPermitted()) {
       return Readiness.POLICY_OUTDATED;
     }
-    if (!SiteStorage.canStoreRound(config)) {
+    if (!storage.canStoreRound()) {
       return Readiness.STORAGE_UNAVAILABLE;
     }
     if (retrial.findRunningThread().isPresent()) {

@@ -93,6 +93,7 @@ public final class SiteNode implements AutoCloseable {
               config,
               new PolicyMonitor(config),
               Ledger.open(directory, siteId),
+              new SiteStorage(config, process),
               outbox,
               models,
               training,

@@ -1,19 +1,27 @@
 package org.nareva.site;
 
+import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.function.ToLongFunction;
 
-/** The cores and the memory that the sites of one process share. Thread-safe. */
+/** The cores, the memory and the disk space that the sites of one process share. Thread-safe. */
 public final class SiteProcess {
   /** Four bytes of noise, and the mask at a usual modulus. The heap has slack for a wider one. */
   private static final int SECRET_BYTES_PER_VALUE = 6;
 
   private final int siteCount;
   private final WorkspacePool workspaces;
+  private final ToLongFunction<Path> usableSpace;
 
   /** The heap has room for one reload of the built-in trainer. */
   private final Semaphore reloadPermit = new Semaphore(1, /* fair= */ true);
 
   public SiteProcess(int siteCount) {
+    this(siteCount, directory -> directory.toFile().getUsableSpace());
+  }
+
+  SiteProcess(int siteCount, ToLongFunction<Path> usableSpace) {
+    this.usableSpace = usableSpace;
     this.siteCount = siteCount;
     workspaces = new WorkspacePool(countWorkspaces(siteCount));
   }
@@ -29,6 +37,10 @@ public final class SiteProcess {
 
   WorkspacePool getWorkspaces() {
     return workspaces;
+  }
+
+  long readUsableSpace(Path directory) {
+    return usableSpace.applyAsLong(directory);
   }
 
   Semaphore getReloadPermit() {

@@ -11,17 +11,38 @@ final class SiteStorage {
   /** Covers the ledger's next entry, the sealed shares, and the files' headers. */
   private static final long MARGIN_SIZE = 1 << 20;
 
-  private SiteStorage() {}
+  /** Two logs of a round and the copy of a failure's, each with a last block beyond its limit. */
+  private static final long LOGS_SIZE = 4L * TrainerProcess.MAX_LOG_SIZE;
 
-  /** Returns whether the payload fits, and an own trainer's input, output and logs. */
-  static boolean canStoreRound(NodeConfig config) {
+  private final NodeConfig config;
+  private final SiteProcess process;
+
+  SiteStorage(NodeConfig config, SiteProcess process) {
+    this.config = config;
+    this.process = process;
+  }
+
+  /**
+   * Returns whether a round can start. An own trainer's input, output and logs depend on how it
+   * ends, so they must not suffice to make {@link #hasSpaceForVectors} fail afterwards.
+   */
+  boolean canStoreRound() {
+    long trainerSize = config.getTrainer().isPresent() ? getVectorsSize() + LOGS_SIZE : 0;
+    return Files.isWritable(config.getDataDirectory()) && hasSpace(trainerSize + getVectorsSize());
+  }
+
+  /** Returns whether the payload fits, or an own trainer's input and output. */
+  boolean hasSpaceForVectors() {
+    return hasSpace(getVectorsSize());
+  }
+
+  private long getVectorsSize() {
     long vectorSize = (long) Float.BYTES * config.getRoster().getSettings().dimension();
-    long size =
-        config.getTrainer().isPresent()
-            ? 2 * (vectorSize + TrainerProcess.MAX_LOG_SIZE)
-            : vectorSize;
-    Path directory = config.getDataDirectory();
-    return Files.isWritable(directory) && directory.toFile().getUsableSpace() >= size + MARGIN_SIZE;
+    return config.getTrainer().isPresent() ? 2 * vectorSize : vectorSize;
+  }
+
+  private boolean hasSpace(long size) {
+    return process.readUsableSpace(config.getDataDirectory()) >= size + MARGIN_SIZE;
   }
 
   /** Creates a deleted subdirectory again, but no data directory, whose ledger would be missing. */

@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.masking.Shamir;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
@@ -43,6 +47,7 @@ import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.site.FakeRegion.Stall;
 import org.nareva.storage.DurableFiles;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class SiteRoundTest {
@@ -225,6 +230,98 @@ class SiteRoundTest {
 
     assertThat(region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
     assertThat(site.readLedger()).isEmpty();
+  }
+
+  /** The outcome must not decide, since it may depend on a record. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void declinesAtNoCostIfTheDiskFillsDuringTraining(boolean trainerFails) throws Exception {
+    var usableSpace = new AtomicLong(Long.MAX_VALUE);
+    site.trainer =
+        (model, _) -> {
+          usableSpace.set(0);
+          return new float[trainerFails ? 0 : model.length];
+        };
+    site.stopSite();
+    site.startSite(new SiteProcess(1, _ -> usableSpace.get()));
+
+    site.publishView(1, Phase.PHASE_COLLECTING);
+
+    assertThat(site.awaitOutcome()).isInstanceOf(SiteEvent.Declined.class);
+    assertThat(region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
+    assertThat(site.readLedger()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the trainer's failure shows that the disk was full, and that must stay hidden",
+      withExceptions = MultipleFailuresError.class)
+  void paysNothingIfTheDiskIsFullOnlyDuringTraining() throws Exception {
+    var usableSpace = new AtomicLong(Long.MAX_VALUE);
+    site.trainer =
+        (_, _) -> {
+          usableSpace.set(0);
+          try {
+            throw new IOException("No space left on device");
+          } finally {
+            usableSpace.set(Long.MAX_VALUE);
+          }
+        };
+    site.stopSite();
+    site.startSite(new SiteProcess(1, _ -> usableSpace.get()));
+
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    site.awaitOutcome();
+
+    List<LedgerEntry> entries = site.readLedger();
+    assertSoftly(softly -> softly.assertThat(entries).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a site pays before it reserves its header, which is the first sign of a copy",
+      withExceptions = MultipleFailuresError.class)
+  void onlyOneOfTwoCopiesPaysForTheirFirstRound() throws Exception {
+    site.completeRound(1);
+    site.stopSite();
+    Header first = site.readLedger().getFirst().getHeader();
+    site.trainer =
+        (model, _) -> {
+          region.reservations.put(
+              2L,
+              SiteHeader.sign(
+                  site.federation.site.getIdentity(),
+                  first.toBuilder().setRound(2).setTotalSpent(2 * first.getCost()).build()));
+          return new float[model.length];
+        };
+    site.publishView(2, Phase.PHASE_COLLECTING);
+    site.startSite();
+
+    assertThat(region.awaitDecline(2)).isEqualTo(Reason.CONFLICTING_HEADER);
+
+    List<LedgerEntry> entries = site.readLedger();
+    assertSoftly(softly -> softly.assertThat(entries).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a thief's header has the same bytes as one that an old ledger lacks",
+      withExceptions = MultipleFailuresError.class)
+  void spendThatAThiefSignedDoesNotEndTheParticipation() throws Exception {
+    site.completeRound(1);
+    site.stopSite();
+    Header first = site.readLedger().getFirst().getHeader();
+    region.reserveHeader(
+        2,
+        SiteHeader.sign(
+            site.federation.site.getIdentity(),
+            first.toBuilder().setRound(2).setTotalSpent(100 * first.getCost()).build()));
+    site.publishView(3, Phase.PHASE_COLLECTING);
+    site.startSite();
+
+    SiteEvent outcome = site.awaitOutcome();
+
+    assertSoftly(softly -> softly.assertThat(outcome).isInstanceOf(SiteEvent.Delivered.class));
   }
 
   @Test
