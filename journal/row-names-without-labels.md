@@ -10,5 +10,7 @@ Refusing only the row names 1 to `n` was rejected, since a subset such as today'
 **Cost.** A file with trailing separators, a unique first column, the label last and no number before a text column is rejected, as in 0.4.0. The message names the remedy.
 
 **Limit.** Two such unlabelled files that are concatenated repeat their row names, and have the bytes of a correct file with repeated ids.
+A model tester also found that row names pass if the last used column is numeric and holds words in most rows (`rejectsRowNamesBeforeAnInvalidNumber`).
+That file is invalid in its true reading and valid in the other, so only refusing every trailing separator after a unique first column would catch it.
 
 **Test.** `CsvTableLayoutTest.readsTrailingSeparatorsOnlyIfRowNamesAreExcluded`.

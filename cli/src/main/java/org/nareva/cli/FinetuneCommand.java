@@ -3,8 +3,10 @@ package org.nareva.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CodeSystem;
 import org.nareva.model.CsvRecords;
@@ -73,15 +75,30 @@ final class FinetuneCommand extends ScoringCommand {
           .getErr()
           .println("Without --patient-id, each row counts as another patient.");
     }
+    var source = new CsvRecords(csvFile, schema, weights.length);
+    // Reading the id column skips the rows with an unreadable id, which are records too.
+    LongStream.Builder lineBuilder = LongStream.builder();
+    IntStream.Builder idHashBuilder = IntStream.builder();
+    if (column != null) {
+      source.readRows(
+          List.of(column),
+          row -> {
+            String id = row.normalizeExtraCell(0, CodeSystem.INTEGER);
+            if (!id.isEmpty()) {
+              lineBuilder.add(row.record().getPosition());
+              idHashBuilder.add(id.hashCode());
+            }
+          },
+          (_, _) -> {});
+    }
+    long[] linesWithId = lineBuilder.build().toArray();
+    int[] idHashes = idHashBuilder.build().toArray();
     IntStream.Builder keys = IntStream.builder();
-    new CsvRecords(csvFile, schema, weights.length)
-        .readRows(
-            column == null ? List.of() : List.of(column),
-            row -> {
-              String id = column == null ? "" : row.normalizeExtraCell(0, CodeSystem.INTEGER);
-              keys.add(id.isEmpty() ? Long.hashCode(row.record().getPosition()) : id.hashCode());
-            },
-            (_, _) -> {});
+    source.forEach(
+        record -> {
+          int index = Arrays.binarySearch(linesWithId, record.getPosition());
+          keys.add(index < 0 ? Long.hashCode(record.getPosition()) : idHashes[index]);
+        });
     return FineTuning.selectPriorDeviation(weights, records, keys.build().toArray());
   }
 }

@@ -8,6 +8,7 @@ import ai.onnxruntime.OnnxTensor;
 import ai.onnxruntime.OrtEnvironment;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -169,6 +170,19 @@ class LocalModelUseTest {
         .contains("deviation 0.005.");
     assertThat(runCommand("model", "predict", zeros, csv).err())
         .contains("100.0% of ward, 100.0% of codes");
+  }
+
+  @Test
+  void finetuneKeepsARecordWhosePatientIdIsNotUtf8() throws IOException {
+    String rows =
+        IntStream.range(0, 100)
+            .mapToObj(id -> "%s%d,A,1,c,%d\n".formatted(id == 7 ? "Mü" : "P", id, id % 2))
+            .collect(Collectors.joining());
+    Files.writeString(csv, HEADER + rows, StandardCharsets.ISO_8859_1);
+    Path output = directory.resolve("tuned");
+
+    assertThat(runCommand("model", "finetune", model, csv, "--patient-id=mrn", "-o", output).out())
+        .contains("adapted to 100 records");
   }
 
   private Path writeModel(String name, double deviation) throws IOException {

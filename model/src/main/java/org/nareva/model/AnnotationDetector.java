@@ -36,7 +36,10 @@ final class AnnotationDetector {
   /** Matches "Total charges" and "North total", but also "Total hip replacement". */
   private static final Pattern POSSIBLE_CAPTION =
       Pattern.compile(
-          SUMMARY_WORDS + "\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?", Pattern.CASE_INSENSITIVE);
+          SUMMARY_WORDS
+              + "\\D*+(?:\\d++\\D++)?|.{1,40} totals?:?"
+              + "|(?:grand|\\d++) (?:average|count|sum|min|max)",
+          Pattern.CASE_INSENSITIVE);
 
   private static final String TOTALS = "a row of totals";
   private static final String NO_VALUE = "a row without a value";

@@ -103,6 +103,7 @@ class CsvTableLayoutTest {
           sex,dx/M,I10/Source: EHR                               | 2
           id,sex,dx/1,M,I10/NA,NA,NA/Total,,/text,text,code      | 2 3?
           extent,mrn,sex,dx/Total,2,M,I10/Total,3,,/Total,,M,    | 2 3?
+          id,sex,dx/1,M,I10/1 Average,,/Grand Count,,/CD4 count,, | 2 3? 4? 5
           mrn,sex,dx,a,b/1,M,I10,,/A1,,,Day,Unit                 | 2 3?
           """)
   void scoresOrListsEachPossibleRecord(String text, String expectedLines, @TempDir Path directory)
@@ -178,6 +179,25 @@ class CsvTableLayoutTest {
 
     Files.writeString(file, "mrn,sex,dx,y\n70,M,I10,1,\n71,F,J44,0,\n70,M,J44,0,\n");
     assertThat(records.readRecords(_ -> {}, _ -> {}).getRecordCount()).isEqualTo(3);
+  }
+
+  /** The first field is a row name, so the true crp is "positive", and the comment is empty. */
+  @Test
+  @ExpectedToFail(
+      value = "the row has the same bytes as a valid one with a trailing separator",
+      withExceptions = MultipleFailuresError.class)
+  void rejectsRowNamesBeforeAnInvalidNumber(@TempDir Path directory) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("records.csv"), "mrn,age,crp,comment\n1,101,70,positive,\n");
+    RecordSchema schema = RecordSchema.create("y", null, null, null, List.of("age", "crp"), null);
+    CsvRecords records = CsvRecords.createUnlabelled(file, schema, 1024);
+
+    assertSoftly(
+        softly ->
+            softly
+                .assertThat(catchThrowable(() -> records.forEach(_ -> {})))
+                .isInstanceOf(InvalidRecordsException.class));
   }
 
   private static List<Long> readLines(Path directory, String text, String... idColumns)
