@@ -32,7 +32,7 @@ A check-in was a weaker condition than a delivery, and nothing compared the two 
 ## Cost
 
 A lasting cause of the third kind still costs a region of exactly 8 about 41 of 2,160 releases, where it cost all of them. After the repair, that region can wait about as long as the fault lasted, at most 64 rounds,
-unless an operator runs `nareva resume`.
+unless an operator runs `nareva resume`. [Probation](k03-probation.md) later replaced that backoff for a site's own failures.
 
 ## Tests
 

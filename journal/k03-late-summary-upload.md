@@ -7,7 +7,11 @@ tier ended the upload with `ROUND_CLOSED`. `DeliveryFailures` did not list that 
 
 That reason now counts. The cost: after four such rounds, the region may return later than its link. Test: `LateSummaryTest`.
 
-## Still open
+## A round that was overtaken
 
-If the next round opens before the refusal is committed, the round ends without a reason and clears the failures. That needs a period of at most
-about deadline plus grace. Counting it was rejected: a delivered summary whose confirmation is overtaken ends in the same state.
+If the next round opened before the refusal was committed, the round ended without a reason and cleared the failures. That needs a period of at most
+about deadline plus grace. Counting every such round was rejected: a delivered summary whose confirmation is overtaken ends in the same state.
+
+The national view now lists the recent rounds that omitted the region or missed their floor. A region refuses a sealed round on that list before it opens the next.
+An unsealed round that missed the national floor is refused for that reason, so that a fault elsewhere puts no site on probation.
+That costs one more log entry. Tests: `DeliveryFailuresTest.regionWhoseSummariesAreNeverConfirmedBacksOff` and `listedRegionWhoseConfirmationsAreOvertakenDoesNotBackOff`.

@@ -12,11 +12,11 @@ The test is `LostRoundKeysTest.returningRegionGetsTheSpecAlthoughTheFifthKeysHol
 
 A region sealed without 3 sites that had paused for 7 s. Another region then died, and the round missed its floor by one. Each region assumed that all others deliver their share.
 
-A region now computes its share without the largest other region that the floor can spare, and gives a site that this share needs its 30 s. It does so only if `period` is at least a minute,
-so that the wait delays no opening. The cost: in a small federation, a dropout delays the version by up to 27 s.
-The test is `RegionalPolicyTest.silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion`.
+A region now computes its share without the largest other region that the floor can spare, and gives a site that this share needs its 30 s. At first it did so only if `period` was at least a minute,
+so that the wait delayed no opening. That traded paid releases for speed, and the condition is gone. The cost: in a small federation, a dropout delays the version, and under a short period the next round, by up to 27 s.
+The tests are `RegionalPolicyTest.silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion` and `silentSiteIsAwaitedForTheFloorUnderAShortPeriod`.
 
-A shorter period, or the loss of two regions, can still waste such a round. A sealed list cannot reopen, since two sums would expose their difference. So the only complete rule
+The loss of two regions can still waste such a round. A sealed list cannot reopen, since two sums would expose their difference. So the only complete rule
 awaits every silent site for 30 s, which triples a back-to-back round of the main job.
 
 ## A replaced replica

@@ -19,5 +19,9 @@ and one gradient round fewer after an approval two rounds before the end.
 
 If the last round is paid for and then refused, no budget remains to repeat it. The report then says how many rounds old it is.
 
+Evaluating in both of the last two rounds was built, and passes `finalModelIsEvaluatedAlthoughTheLastPaidRoundIsRefused`. It was not kept. It changes the bytes of a plan without any refusal, so it
+needs mechanism 5, which sites of 0.4.0 check in for and then decline, and which their `audit` refuses. It also costs every plan a gradient round, and two refused rounds defeat it.
+The leader cannot choose the evaluation instead: while the base version has a training copy, the step ignores the sites' scores. The bug stays open.
+
 `EvaluationQueryTest.subgroupHasOnlyItsOwnValue` and `aucIntervalCoversAtAnyCalibrationSlope`, and `NesterovOptimizerTest.finalModelIsEvaluatedUnderEveryPlanAndApproval` show the three.
 `mechanism3KeepsItsEvaluationAndSchedule` compares a hash with that of release 0.3.0.

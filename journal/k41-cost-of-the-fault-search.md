@@ -1,9 +1,32 @@
 # The search for a faulty site affects honest sites
 
-**Open.** [The search's own seeded runs](faulty-site-search.md) showed three costs. `FaultSearchTest` expects a failure for each. No fix was built.
+**Open.** [The search's own seeded runs](faulty-site-search.md) showed three costs. `FaultSearchTest` expects a failure for each.
 
 | Test | Result | Cause and options |
 | --- | --- | --- |
 | `barsNoHonestSiteInARegionOfEight` | All 8 sites are barred. | The 8-site rule lists them together or not at all, so no outcome distinguishes them. The other 7 could not take part alone either. |
 | `threeFaultySitesCostNoMoreThanThreeSeparateSearches` | 50 refused rounds, against 3 times one site's limit of 15. Seeds 0 to 24 gave 27 to 56, and three exceeded 45. The test uses the first of those. | The floor lets few rounds omit all three. A covering design would bound the tail, but replaces the search's policy. |
 | `transientFaultExcludesNobodyOnceEverySiteIsCleared` | Sites are still excluded after 30 rounds, although each has been in a saved one. The search ends after 72. | The outcomes are those of an intermittent fault. A limit of 48 was tried earlier, and such a fault then cost up to 17 paid rounds. An exclusion costs no budget. |
+
+## Attempts
+
+Each variant of `FaultSearchPolicy` ran on 100 seeds of the test's 1,400 sites. None was kept.
+
+| Three faulty sites | Refused rounds: mean, most | Seeds above 45 |
+| --- | --- | --- |
+| Unchanged | 33.5, 56 | 6 |
+| A round tests half of the suspects | 45.9, 98 | 43 |
+| A fifth | 30.5, 66 | 8 |
+| Uniform exclusions until the first saved round | 35.8, 63 | 15 |
+
+No variant shortens the tail: under the floor, a round omits all three with a probability of about 7%. The tested fraction is also part of a transition, so a change would make the replicas of a mixed group disagree.
+
+| After a single failure, exclusions stop | Refused rounds for one site that fails in 30% of its rounds: mean, most | In 10% |
+| --- | --- | --- |
+| After 72 saved rounds, as now | 9.3, 10 | 13.1, 31 |
+| After 28, once every site is cleared | 9.3, 10 | 13.4, 30 |
+| Once every site is cleared | 9.7, 11 | 14.5, 37 |
+
+Both pass the condition of the transient fault's test. But a failure in a round without exclusions narrows nothing, so each trades free exclusions for rounds that all sites pay for, and budget ranks higher.
+
+The region of 8 has no fix: a list has all 8 of its sites or none, so every outcome is the same whichever of them is faulty.

@@ -65,6 +65,8 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
             .compare(view.getPhaseValue(), previous.getPhaseValue())
             .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
             .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
+            .compareTrueFirst(
+                view.getProbationSpec().isEmpty(), previous.getProbationSpec().isEmpty())
             .compare(view.getLastLostRound(), previous.getLastLostRound())
             .result()
         > 0;

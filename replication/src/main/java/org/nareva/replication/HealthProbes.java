@@ -86,7 +86,8 @@ public final class HealthProbes {
       return false;
     }
     Path path = config.dataDirectory().resolve(FILE_NAME);
-    try (var file = FileChannel.open(path, CREATE, WRITE)) {
+    try (var _ = work.startOperation(0);
+        var file = FileChannel.open(path, CREATE, WRITE)) {
       for (int count = 0; count < 2; count++) {
         file.write(ByteBuffer.allocate(1), 0);
         file.force(true);

@@ -49,10 +49,15 @@ public final class WorkMonitor {
     failureTimes.remove(taskName);
   }
 
+  public boolean hasOverdueOperation() {
+    long now = clock.getAsLong();
+    return deadlines.stream().anyMatch(deadline -> deadline - now <= 0);
+  }
+
   /** Returns whether no operation is overdue, and no task has failed within the last minute. */
   public boolean isHealthy() {
     long now = clock.getAsLong();
-    return deadlines.stream().allMatch(deadline -> deadline - now > 0)
+    return !hasOverdueOperation()
         && failureTimes.values().stream().allMatch(time -> now - time >= FAILURE_VALIDITY_NANOS);
   }
 }

@@ -70,6 +70,9 @@ abstract class Leader {
 
   abstract void verifyOffer(String childId, Offer offer, RoundSpec spec);
 
+  /** Returns {@code view} without a spec that a probation withholds from the child. */
+  abstract RoundView restrictSpec(RoundView view, String childId);
+
   /** Runs between a payload's arrival and its acceptance. */
   CompletableFuture<?> relayShares(Offer offer, Payload payload) {
     return CompletableFuture.completedFuture(null);
@@ -147,7 +150,8 @@ abstract class Leader {
       raiseSignal();
     }
     return CompletableFuture.completedFuture(
-        Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId));
+        restrictSpec(
+            Rounds.addChildFields(Rounds.createView(state.getRound()), state, childId), childId));
   }
 
   /** Returns whether the offer is already accepted. */

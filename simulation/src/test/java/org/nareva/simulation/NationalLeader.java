@@ -37,6 +37,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareDelivery;
 import org.nareva.protocol.v1.ShareDeliveryReply;
 import org.nareva.protocol.v1.Signed;
@@ -46,6 +47,7 @@ import org.nareva.protocol.v1.Version;
 final class NationalLeader extends Leader {
   private static final int KEY_REFRESH_MILLIS = 500;
 
+  private Liveness lastLiveness = new Liveness(Map.of(), Set.of(), Set.of());
   private long keyRound;
   private PaidRounds.@Nullable KeyReport keyReport;
   private int @Nullable [] previousAggregate;
@@ -61,6 +63,7 @@ final class NationalLeader extends Leader {
 
   @Override
   Set<Action> decideActions(Liveness liveness, PolicyClock clock) {
+    lastLiveness = liveness;
     if (!PaidRounds.isBaseVersionServed(state)) {
       // RestoreSchedule simulates the exchange with the witnesses.
       var prefix = WitnessedPrefix.newBuilder().setCount(state.getVersionsCount());
@@ -95,6 +98,13 @@ final class NationalLeader extends Leader {
       case Action.ConfirmKeys confirmation -> collectKeys(confirmation.round(), task);
       case Action.Publish publication -> publishRound(publication.round(), task);
     };
+  }
+
+  @Override
+  RoundView restrictSpec(RoundView view, String childId) {
+    return NationalPolicy.isAwaitingProbation(state.getRound(), lastLiveness)
+        ? view.toBuilder().setProbationSpec(view.getSpec()).clearSpec().build()
+        : view;
   }
 
   @Override

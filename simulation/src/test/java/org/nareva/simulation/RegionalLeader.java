@@ -9,6 +9,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Probation;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Command;
@@ -60,6 +61,13 @@ final class RegionalLeader extends Leader {
       case Action.ForwardShares _ -> CompletableFuture.completedFuture(null); // It commits nothing.
       case Action.DeliverSummary delivery -> deliverSummary(delivery.round(), task);
     };
+  }
+
+  @Override
+  RoundView restrictSpec(RoundView view, String childId) {
+    return Probation.mayOfferSpec(state.getRound(), childId, nationalView)
+        ? view
+        : view.toBuilder().clearSpec().build();
   }
 
   @Override

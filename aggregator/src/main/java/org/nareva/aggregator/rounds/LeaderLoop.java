@@ -89,7 +89,7 @@ public final class LeaderLoop implements AutoCloseable {
               new HashSet<>(role.decide(timed, activeSinceNanos, liveness, clock));
           actions.add(startTerm);
           runner.reconcile(actions);
-          subscriptions.publishView(timed, clock);
+          subscriptions.publishView(timed, liveness, clock);
         } catch (RuntimeException e) {
           replica.listener.accept(new AggregatorEvent.StepFailed("Decide", e));
           Thread.sleep(RETRY_DELAY);

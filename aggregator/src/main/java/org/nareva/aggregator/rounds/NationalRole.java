@@ -192,8 +192,13 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
-  public boolean mayOfferSpec(Round round, long subscribedAtNanos) {
+  public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
     return keys.confirmsSpec(round, subscribedAtNanos);
+  }
+
+  @Override
+  public boolean isAwaitingProbation(Round round, Liveness liveness) {
+    return NationalPolicy.isAwaitingProbation(round, liveness);
   }
 
   @Override

@@ -25,6 +25,7 @@ import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Probation;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.SpendRecords;
 import org.nareva.aggregator.transfers.RunningSum;
@@ -49,9 +50,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Offer;
-import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.replication.PayloadWriter;
@@ -179,9 +178,8 @@ public final class RegionalRole implements TierRole {
   }
 
   @Override
-  public boolean mayOfferSpec(Round round, long subscribedAtNanos) {
-    RoundView view = subscription.getView();
-    return view.getPhase() == Phase.PHASE_COLLECTING && view.getSpec().equals(round.getSpec());
+  public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
+    return Probation.mayOfferSpec(round, childId, subscription.getView());
   }
 
   @Override
@@ -202,7 +200,8 @@ public final class RegionalRole implements TierRole {
     this.liveness = liveness;
     RegionalPolicy.Inputs inputs = getInputs();
     ChildReport report = RegionalPolicy.createReport(round, inputs);
-    boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT;
+    boolean canOpen =
+        openingFailureCount.get() < OPENING_FAILURE_LIMIT && !replica.work.hasOverdueOperation();
     subscription.updateReport(
         _ -> (canOpen ? report : RegionalPolicy.withdrawCheckIn(report)).toBuilder());
     Set<Action> actions =

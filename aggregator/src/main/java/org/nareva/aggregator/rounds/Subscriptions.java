@@ -12,6 +12,7 @@ import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rpc.Authorizer;
 import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.LostReceipts;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Rounds;
@@ -57,7 +58,7 @@ public final class Subscriptions {
   }
 
   /** Sends the view of {@code timed} on each stream that lacks it. */
-  void publishView(AppliedState.TimedState timed, PolicyClock clock) {
+  void publishView(AppliedState.TimedState timed, Liveness liveness, PolicyClock clock) {
     Optional<RoundView> view = role.createView(timed.state());
     long rosterVersion = replica.getRoster().getVersion();
     for (Stream stream : streams.values()) {
@@ -66,7 +67,7 @@ public final class Subscriptions {
         // The child then asks every replica, which also shows it a new roster.
         stream.end(Reason.NOT_LEADER, "the subscription must be authorized again");
       } else if (view.isPresent()) {
-        stream.sendView(view.get(), timed);
+        stream.sendView(view.get(), timed, liveness);
       }
     }
   }
@@ -97,6 +98,7 @@ public final class Subscriptions {
     private long sentRound = -1;
     private Phase sentPhase = Phase.PHASE_IDLE;
     private long sentSpecRound;
+    private long sentProbationRound;
     private long sentLostRound;
     private boolean ended;
 
@@ -132,16 +134,20 @@ public final class Subscriptions {
     }
 
     /** The state has every reservation of earlier rounds, so its highest header is complete. */
-    synchronized void sendView(RoundView common, AppliedState.TimedState timed) {
+    synchronized void sendView(RoundView common, AppliedState.TimedState timed, Liveness liveness) {
       Round round = timed.state().getRound();
-      boolean sendsSpec =
+      boolean lacksSpec =
           sentSpecRound != round.getNumber()
               && !round.getSpec().isEmpty()
               && (round.getPhase() != Phase.PHASE_COLLECTING
-                  || role.mayOfferSpec(round, openedAtNanos));
+                  || role.mayOfferSpec(round, childId, openedAtNanos));
+      boolean sendsSpec = lacksSpec && !role.isAwaitingProbation(round, liveness);
+      boolean sendsProbationSpec =
+          lacksSpec && !sendsSpec && sentProbationRound != round.getNumber();
       long lostRound = LostReceipts.getLastLostRound(timed.state());
       boolean isSent =
           !sendsSpec
+              && !sendsProbationSpec
               && sentLostRound == lostRound
               && sentRound == round.getNumber()
               && sentPhase == round.getPhase();
@@ -150,6 +156,10 @@ public final class Subscriptions {
       }
       RoundView.Builder view = Rounds.addChildFields(common, timed.state(), childId).toBuilder();
       view.setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timed.openedAtNanos()));
+      if (sendsProbationSpec) {
+        view.setProbationSpec(round.getSpec());
+        sentProbationRound = round.getNumber();
+      }
       response.onNext((sendsSpec ? view : view.clearSpec()).build());
       sentRound = round.getNumber();
       sentLostRound = lostRound;

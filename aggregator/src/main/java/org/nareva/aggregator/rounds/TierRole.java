@@ -58,8 +58,13 @@ public interface TierRole extends AutoCloseable {
     return Optional.of(Rounds.createView(state.getRound()));
   }
 
-  /** Returns whether the spec's keys are confirmed for a child that subscribed at that time. */
-  boolean mayOfferSpec(Round round, long subscribedAtNanos);
+  /** Returns whether the child may get the spec, with keys confirmed since it subscribed. */
+  boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos);
+
+  /** Returns whether the children may pass the spec only to their sites on probation. */
+  default boolean isAwaitingProbation(Round round, Liveness liveness) {
+    return false;
+  }
 
   /**
    * Returns the actions that the leader needs now.

@@ -1,9 +1,14 @@
 package org.nareva.aggregator.state;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.nareva.privacy.Calibration;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.RoundResult;
 
 /** Counts a checked-in site only under a floor that its own policy accepts. */
 final class CheckIns {
@@ -16,6 +21,45 @@ final class CheckIns {
             .mapToLong(entry -> Math.max(0, entry.getValue()))
             .sum();
     return (int) Math.max(0, checkIn.getSiteCount() - decliningCount);
+  }
+
+  /**
+   * Returns the regions' reports on which the spec after the {@code last} round may rely. A leader
+   * sends heartbeats even if its group cannot commit, so only an opening shows that a region works.
+   * One that has not opened the last round is dropped. One that this round omitted counts no site
+   * until it has opened the next.
+   */
+  static Liveness dropStaleCheckIns(Liveness regions, RoundResult last) {
+    Map<String, ChildReport> reports = new HashMap<>(regions.reports());
+    regions
+        .reports()
+        .forEach(
+            (id, report) -> {
+              long round = report.getCheckIn().getRound();
+              if (report.hasCheckIn() && round < last.getRound()) {
+                reports.remove(id);
+              } else if (round == last.getRound()
+                  && Rounds.hasOmitted(last, id)
+                  && includeProbation(report).getCheckIn().getSiteCount()
+                      >= Roster.MIN_REGION_SITES) {
+                reports.put(id, report.toBuilder().clearCheckIn().build());
+              }
+            });
+    return new Liveness(reports, regions.silentIds(), regions.absentIds());
+  }
+
+  /** Returns the report of a {@code region} as if it counted its sites on probation. */
+  static ChildReport includeProbation(ChildReport region) {
+    if (!region.getCheckIn().hasWithProbation()) {
+      return region;
+    }
+    CheckIn counts = region.getCheckIn().getWithProbation();
+    ChildReport.Builder report = region.toBuilder();
+    report
+        .getCheckInBuilder()
+        .setSiteCount(counts.getSiteCount())
+        .putAllSiteCountsByMinFloor(counts.getSiteCountsByMinFloorMap());
+    return report.build();
   }
 
   /** Adds the check-in of one willing {@code site} to that of its {@code region}. */

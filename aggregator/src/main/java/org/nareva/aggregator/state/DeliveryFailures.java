@@ -1,11 +1,13 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Phase;
@@ -14,6 +16,9 @@ import org.nareva.protocol.v1.Reason;
 /**
  * Stops a region from counting on a site that checks in but does not deliver, whatever the cause.
  * Such a site still gets every spec that is offered without it, and one delivery clears its record.
+ *
+ * <p>After its own failures, a site is on {@link Probation}. Failures of the region, which no
+ * site's delivery disproves, cause a backoff instead.
  */
 final class DeliveryFailures {
   /** The national backoff comes first, since it keeps no site out of a round. */
@@ -48,13 +53,31 @@ final class DeliveryFailures {
     }
   }
 
-  /** Maps each site that the next spec must not count on to the round that may count it again. */
+  /** Marks the sites of {@code next} whose last failure up to {@code ended} was the region's. */
+  static void markRegionalFailures(Round ended, Open.Builder next) {
+    Map<String, Child> records = computeRecords(ended);
+    for (Child.Builder site : next.getChildrenBuilderList()) {
+      site.setHasRegionalFailure(
+          records.getOrDefault(site.getId(), Child.getDefaultInstance()).getHasRegionalFailure());
+    }
+  }
+
+  static boolean isOnProbation(Child site) {
+    return site.getFailedDeliveryCount() >= FAILURE_LIMIT && !site.getHasRegionalFailure();
+  }
+
+  /** Returns the sites that are on probation after the outcome of {@code round} so far. */
+  static Set<String> findProbationIds(Round round) {
+    return Maps.filterValues(computeRecords(round), DeliveryFailures::isOnProbation).keySet();
+  }
+
+  /** Maps each site whose backoff covers the next spec to the round that may count it again. */
   static SortedMap<String, Long> findUncountedSites(Round round) {
     long specRound = round.getNumber() + (round.getPhase() == Phase.PHASE_OPEN ? 0 : 1);
     SortedMap<String, Long> retryRounds = new TreeMap<>();
     for (Child site : computeRecords(round).values()) {
       int exponent = site.getFailedDeliveryCount() - FAILURE_LIMIT;
-      if (exponent >= 0) {
+      if (exponent >= 0 && site.getHasRegionalFailure()) {
         long retryRound =
             site.getLastFailedRound() + 1 + (1L << Math.min(exponent, MAX_DELAY_EXPONENT));
         if (retryRound > specRound) {
@@ -77,6 +100,10 @@ final class DeliveryFailures {
                         round, site -> site.getIsCounted() && !site.hasRefusal() ? 1 : 0)
                     >= Roster.MIN_REGION_SITES
             : Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
+    boolean hasRefusedEightReleases =
+        round.hasRefusal()
+            && Rounds.sumChildren(round, site -> site.hasOffer() && !site.getAccepted() ? 1 : 0)
+                >= Roster.MIN_REGION_SITES;
     Map<String, Child> records = new HashMap<>();
     for (Child site : round.getChildrenList()) {
       boolean hasFailed =
@@ -92,6 +119,10 @@ final class DeliveryFailures {
             site.toBuilder()
                 .setFailedDeliveryCount(failureCount)
                 .setLastFailedRound(hasFailed ? round.getNumber() : site.getLastFailedRound())
+                .setHasRegionalFailure(
+                    hasFailed
+                        ? site.getAccepted() || (site.hasOffer() && hasRefusedEightReleases)
+                        : site.getHasRegionalFailure())
                 .build());
       }
     }

@@ -179,7 +179,7 @@ public final class GroupTransitions {
   }
 
   /** Ends a regional round that the national tier has moved past. */
-  private static GroupState supersedeRound(GroupState state, long nextRound) {
+  static GroupState supersedeRound(GroupState state, long nextRound) {
     boolean sealed = state.getRound().getPhase() == Phase.PHASE_SEALED;
     return endRound(
         state,

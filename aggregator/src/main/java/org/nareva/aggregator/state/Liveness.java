@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Set;
 import org.nareva.protocol.v1.ChildReport;
@@ -13,6 +14,14 @@ import org.nareva.protocol.v1.ChildReport;
  */
 public record Liveness(
     Map<String, ChildReport> reports, Set<String> silentIds, Set<String> absentIds) {
+  /** Returns this classification of regions, with check-ins that count the sites on probation. */
+  Liveness includeProbation() {
+    return new Liveness(
+        Map.copyOf(Maps.transformValues(reports, CheckIns::includeProbation)),
+        silentIds,
+        absentIds);
+  }
+
   /** Returns an empty report for a child that is not connected. */
   ChildReport getReport(String childId) {
     return reports.getOrDefault(childId, ChildReport.getDefaultInstance());

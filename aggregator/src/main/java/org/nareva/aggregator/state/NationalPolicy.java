@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -58,6 +59,22 @@ public final class NationalPolicy {
       return clock.hasElapsed(inPhaseSinceNanos, duration);
     }
 
+    Inputs includeProbation() {
+      return replaceLiveness(liveness.includeProbation());
+    }
+
+    Inputs dropStaleCheckIns(GroupState state) {
+      return state.getRecentRoundsCount() == 0
+          ? this
+          : replaceLiveness(
+              CheckIns.dropStaleCheckIns(liveness, state.getRecentRoundsList().getLast()));
+    }
+
+    private Inputs replaceLiveness(Liveness regions) {
+      return new Inputs(
+          roster, keyReport, reachesWitnesses, regions, openedAtNanos, inPhaseSinceNanos, clock);
+    }
+
     Schedule getSchedule() {
       return roster.getSettings().schedule();
     }
@@ -75,7 +92,11 @@ public final class NationalPolicy {
     switch (round.getPhase()) {
       case PHASE_OPEN -> {
         actions.add(new Action.CollectKeys(round.getNumber()));
-        command = decideOpenRound(state, inputs);
+        Inputs current = inputs.dropStaleCheckIns(state);
+        command =
+            reachesFloor(round, current) || !reachesFloor(round, current.includeProbation())
+                ? decideOpenRound(state, current)
+                : decideProbation(state, current);
       }
       case PHASE_COLLECTING, PHASE_DEADLINE_PASSED -> {
         actions.add(new Action.ConfirmKeys(round.getNumber()));
@@ -98,6 +119,22 @@ public final class NationalPolicy {
     Commands.createDeclines(round, inputs.liveness())
         .forEach(decline -> actions.add(new Action.Propose(decline)));
     return actions;
+  }
+
+  /**
+   * Returns whether the floor of the collecting {@code round} still depends on sites on {@link
+   * Probation}. A region counts such a site in its check-in from its delivery on.
+   */
+  public static boolean isAwaitingProbation(Round round, Liveness liveness) {
+    int floor = Rounds.parseSpec(round).getFloor();
+    ToIntFunction<Child> countIfOpened =
+        region ->
+            liveness.getReport(region.getId()).getCheckIn().getRound() == round.getNumber()
+                ? countWillingSites(region, round.getNumber(), floor, liveness)
+                : 0;
+    return round.getPhase() == Phase.PHASE_COLLECTING
+        && Rounds.sumChildren(round, Child::getCheckedInSiteCount) < floor
+        && Rounds.sumChildren(round, countIfOpened) < floor;
   }
 
   /** Returns the round in progress, or else the next. */
@@ -132,8 +169,9 @@ public final class NationalPolicy {
         (previous.getNumber() == 0 || previous.getRosterVersion() == round.getRosterVersion())
             && previous.getBarredSitesList().equals(round.getBarredSitesList())
             && previous.getSuspendedSitesMap().equals(round.getSuspendedSitesMap());
-    return hasSameTerms && hasAllCheckIns(round, previous.getNumber(), inputs)
-        ? createSpec(opened, Rounds.parseSpec(previous), inputs)
+    Inputs current = inputs.dropStaleCheckIns(state);
+    return hasSameTerms && hasAllCheckIns(round, previous.getNumber(), current)
+        ? createSpec(opened, Rounds.parseSpec(previous), current)
             .map(spec -> Commands.attachSpec(open, spec))
             .orElse(open)
         : open;
@@ -165,13 +203,33 @@ public final class NationalPolicy {
     return totalCount;
   }
 
+  private static boolean reachesFloor(Round round, Inputs inputs) {
+    int floor = selectFloor(round, inputs);
+    return countWillingSites(round, floor, inputs.liveness()) >= floor;
+  }
+
+  /** The spec counts the sites on probation, and the check-ins that accompany it do not. */
+  private static Optional<Command> decideProbation(GroupState state, Inputs inputs) {
+    int floor = selectFloor(state.getRound(), inputs.includeProbation());
+    return decideOpenRound(state, inputs.includeProbation())
+        .map(
+            command ->
+                command.hasSetSpec()
+                    ? command.toBuilder()
+                        .clearCheckedInSiteCounts()
+                        .addAllCheckedInSiteCounts(
+                            listSiteCounts(state.getRound(), floor, inputs.liveness()))
+                        .build()
+                    : command);
+  }
+
   /** Returns the spec or the refusal of a round that opened without a spec. */
   private static Optional<Command> decideOpenRound(GroupState state, Inputs inputs) {
     Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
     int floor = selectFloor(round, inputs);
-    int checkedIn = countWillingSites(round, floor, inputs);
+    int checkedIn = countWillingSites(round, floor, inputs.liveness());
     boolean isComplete = hasAllCheckIns(round, number, inputs);
     boolean deadlinePassed = inputs.isOpenFor(schedule.deadline());
     if (checkedIn < floor) {
@@ -210,10 +268,7 @@ public final class NationalPolicy {
   private static Optional<Command> createSpec(GroupState state, Spec previous, Inputs inputs) {
     Round round = state.getRound();
     int floor = selectFloor(round, inputs);
-    List<Integer> siteCounts =
-        round.getChildrenList().stream()
-            .map(region -> countWillingSites(region, round.getNumber(), floor, inputs))
-            .toList();
+    List<Integer> siteCounts = listSiteCounts(round, floor, inputs.liveness());
     int checkedIn = siteCounts.stream().reduce(0, Integer::sum);
     PaidRounds.KeyReport keyReport = inputs.keyReport();
     if (keyReport == null
@@ -224,7 +279,7 @@ public final class NationalPolicy {
     }
     boolean keepsCount =
         checkedIn >= previous.getFloor()
-            && countWillingSites(round, previous.getFloor(), inputs) == checkedIn
+            && countWillingSites(round, previous.getFloor(), inputs.liveness()) == checkedIn
             && Math.abs(checkedIn - previous.getCheckedIn()) <= SITE_COUNT_TOLERANCE * checkedIn;
     ByteString spec =
         RoundSpec.create(
@@ -252,13 +307,19 @@ public final class NationalPolicy {
             });
   }
 
-  private static int countWillingSites(Round round, int floor, Inputs inputs) {
-    return Rounds.sumChildren(
-        round, region -> countWillingSites(region, round.getNumber(), floor, inputs));
+  private static List<Integer> listSiteCounts(Round round, int floor, Liveness liveness) {
+    return round.getChildrenList().stream()
+        .map(region -> countWillingSites(region, round.getNumber(), floor, liveness))
+        .toList();
   }
 
-  private static int countWillingSites(Child region, long number, int floor, Inputs inputs) {
-    ChildReport report = inputs.liveness().getReport(region.getId());
+  private static int countWillingSites(Round round, int floor, Liveness liveness) {
+    return Rounds.sumChildren(
+        round, region -> countWillingSites(region, round.getNumber(), floor, liveness));
+  }
+
+  private static int countWillingSites(Child region, long number, int floor, Liveness liveness) {
+    ChildReport report = liveness.getReport(region.getId());
     // A region that has ended this round already counts its sites for the next one.
     boolean hasDeclined = region.hasRefusal() || report.getFinishedRound() == number;
     int siteCount =
@@ -276,7 +337,7 @@ public final class NationalPolicy {
 
   private static int selectFloor(Round round, Inputs inputs) {
     return CheckIns.selectFloor(
-        inputs.roster().getSettings(), floor -> countWillingSites(round, floor, inputs));
+        inputs.roster().getSettings(), floor -> countWillingSites(round, floor, inputs.liveness()));
   }
 
   /** Returns the known reason why a paid round could not produce a served version. */
@@ -328,8 +389,11 @@ public final class NationalPolicy {
     Round round = state.getRound();
     long number = round.getNumber();
     Schedule schedule = inputs.getSchedule();
-    int reachable = countReachableSites(round);
     int floor = Rounds.parseSpec(round).getFloor();
+    int reachable =
+        isUnpaidProbation(state, inputs)
+            ? countWillingSites(round, floor, inputs.liveness().includeProbation())
+            : countReachableSites(round);
     if (reachable < floor) {
       return Optional.of(
           Commands.createRefusal(
@@ -363,6 +427,15 @@ public final class NationalPolicy {
     return Optional.empty();
   }
 
+  /** Returns whether the check-ins are complete and may end the round, since no site has paid. */
+  private static boolean isUnpaidProbation(GroupState state, Inputs inputs) {
+    Round round = state.getRound();
+    return isAwaitingProbation(round, inputs.liveness())
+        && hasAllCheckIns(round, round.getNumber(), inputs)
+        && round.getChildrenList().stream()
+            .noneMatch(region -> hasRecordedHeader(state, region, inputs.roster()));
+  }
+
   /**
    * A region that has joined gets the longer timeout, since its sites may be training. One that may
    * have given a receipt has no timeout.
@@ -375,6 +448,7 @@ public final class NationalPolicy {
     boolean hasWithdrawn =
         checkIn.getIsComplete()
             && checkIn.getSiteCount() == 0
+            && !checkIn.hasWithProbation()
             && checkIn.getRound() < state.getRound().getNumber();
     return Rounds.isUndecided(region)
         && (!(hasWithdrawn || failedIds.contains(region.getId()))

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
@@ -72,8 +73,13 @@ public final class RegionalPolicy {
         Commands.createRegionalOpen(inputs.nationalView(), inputs.roster(), inputs.regionId())
             .toBuilder();
     builder.getOpenBuilder().setIsLate(inputs.isLate());
-    Command open = builder.build();
     var state = GroupTransitions.INITIAL_STATE.toBuilder().setRound(previous).build();
+    Round ended =
+        Rounds.isInProgress(previous)
+            ? GroupTransitions.supersedeRound(state, builder.getRound()).getRound()
+            : previous;
+    DeliveryFailures.markRegionalFailures(ended, builder.getOpenBuilder());
+    Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
     return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
   }
@@ -81,20 +87,27 @@ public final class RegionalPolicy {
   /** Returns what the region tells the national tier with each heartbeat. */
   public static ChildReport createReport(Round round, Inputs inputs) {
     boolean isOpen = round.getPhase() == Phase.PHASE_OPEN;
+    Set<String> probationIds = DeliveryFailures.findProbationIds(round);
+    // The national tier ends a probation once too few of its sites remain in the round.
     Set<String> refusedIds =
         round.getChildrenList().stream()
-            .filter(site -> isOpen && site.hasRefusal())
+            .filter(site -> site.hasRefusal() && (isOpen || probationIds.contains(site.getId())))
             .map(Child::getId)
             .collect(Collectors.toSet());
     Set<String> uncountedIds = DeliveryFailures.findUncountedSites(round).keySet();
     CheckIn.Builder checkIn = CheckIn.newBuilder();
+    CheckIn.Builder withProbation = CheckIn.newBuilder();
     boolean isComplete = true;
     for (Member site : inputs.roster().getSites(inputs.regionId())) {
       if (!refusedIds.contains(site.id()) && Rounds.findExclusion(round, site.id()).isEmpty()) {
         ChildReport report = inputs.liveness().getReport(site.id());
-        boolean isWilling = report.getCheckIn().getSiteCount() > 0;
+        boolean isWilling =
+            report.getCheckIn().getSiteCount() > 0 || Probation.hasPassed(round, site.id());
         if (isWilling && !uncountedIds.contains(site.id())) {
-          CheckIns.addSite(checkIn, report.getCheckIn());
+          CheckIns.addSite(withProbation, report.getCheckIn());
+          if (!probationIds.contains(site.id())) {
+            CheckIns.addSite(checkIn, report.getCheckIn());
+          }
         }
         // An open round may have new terms, so an unwilling site answers by declining it.
         isComplete &=
@@ -102,6 +115,9 @@ public final class RegionalPolicy {
                 || (report.hasCheckIn() && !isOpen)
                 || inputs.liveness().silentIds().contains(site.id());
       }
+    }
+    if (withProbation.getSiteCount() > checkIn.getSiteCount()) {
+      checkIn.setWithProbation(withProbation);
     }
     ChildReport.Builder report = ChildReport.newBuilder().setCheckIn(checkIn);
     report
@@ -126,7 +142,22 @@ public final class RegionalPolicy {
   /** An ended round needs no model, but sites recover their spend only once it is committed. */
   private static Action decideOpening(Round previous, Inputs inputs) {
     RoundView national = inputs.nationalView();
-
+    long number = previous.getNumber();
+    if (Rounds.isInProgress(previous)
+        && !previous.getSpec().isEmpty()
+        && national.containsOmittedRounds(number)) {
+      // The opening would end a sealed round as delivered, and any other as this region's failure.
+      Reason reason =
+          national.getOmittedRoundsOrThrow(number) == Reason.BELOW_FLOOR
+              ? Reason.BELOW_FLOOR
+              : Reason.DEADLINE_MISSED;
+      boolean isSealed = previous.getPhase() == Phase.PHASE_SEALED;
+      return new Action.Propose(
+          Commands.createRefusal(
+              number,
+              isSealed ? Reason.ROUND_CLOSED : reason,
+              "the national round ended without this region's summary"));
+    }
     if (national.getPhase() != Phase.PHASE_ENDED) {
       return new Action.FetchModelAndOpen(national.getRound(), national.getModel());
     }
@@ -149,11 +180,22 @@ public final class RegionalPolicy {
       return Optional.of(
           Commands.forRound(number).setRefuse(createClosedRefusal(inputs.nationalView())).build());
     }
-    Map<String, String> uncounted =
-        round.getPhase() == Phase.PHASE_OPEN ? findUncountedSites(round, inputs) : Map.of();
+    boolean isOpen = round.getPhase() == Phase.PHASE_OPEN;
+    if (isOpen && hasOlderRoster(round, inputs)) {
+      return Optional.of(
+          Commands.createRefusal(
+              number,
+              Reason.INVALID_SPEC,
+              "the round has roster %d, but this region has roster %d"
+                  .formatted(round.getRosterVersion(), inputs.roster().getVersion())));
+    }
+    Map<String, String> uncounted = isOpen ? findUncountedSites(round, inputs) : Map.of();
+    Set<String> absentIds = getAbsentIds(round, inputs);
     int possibleCount =
-        Rounds.countAcceptedSites(round)
-            + countUndecided(round, Sets.union(getAbsentIds(round, inputs), uncounted.keySet()));
+        !isOpen && Probation.isAwaitingDeliveries(round)
+            ? Probation.countPossibleSites(round, absentIds)
+            : Rounds.countAcceptedSites(round)
+                + countUndecided(round, Sets.union(absentIds, uncounted.keySet()));
     if (possibleCount < Roster.MIN_REGION_SITES) {
       return Optional.of(
           Commands.createRefusal(
@@ -180,6 +222,11 @@ public final class RegionalPolicy {
     return decideSpec(round, inputs);
   }
 
+  /** A node verifies a spec only against its current roster. */
+  private static boolean hasOlderRoster(Round round, Inputs inputs) {
+    return round.getRosterVersion() < inputs.roster().getVersion();
+  }
+
   /** A region that hears no site may be the one that is cut off, so it keeps its paid releases. */
   private static Set<String> getAbsentIds(Round round, Inputs inputs) {
     List<Child> sites = round.getChildrenList();
@@ -197,9 +244,9 @@ public final class RegionalPolicy {
             (id, retryRound) ->
                 causes.put(
                     id,
-                    "%s repeatedly failed to deliver, and counts again in round %d or after 'nareva resume'"
+                    "the region repeatedly failed to deliver the release of %s, which counts again in round %d or after 'nareva resume'"
                         .formatted(id, retryRound)));
-    ByteString spec = inputs.nationalView().getSpec();
+    ByteString spec = Probation.getNationalSpec(inputs.nationalView());
     if (!spec.isEmpty()) {
       int floor = Rounds.parseCommitted(Spec.parser(), spec).getFloor();
       inputs
@@ -218,26 +265,37 @@ public final class RegionalPolicy {
 
   /** No site must pay in a region that cannot deliver 8. */
   private static Optional<Command> decideSpec(Round round, Inputs inputs) {
+    ByteString spec = Probation.getNationalSpec(inputs.nationalView());
+    if (getNationalPhase(round, inputs) != Phase.PHASE_COLLECTING
+        || spec.isEmpty()
+        || hasOlderRoster(round, inputs)) {
+      return Optional.empty();
+    }
     Set<String> uncountedIds = findUncountedSites(round, inputs).keySet();
+    Predicate<Child> isWilling =
+        site ->
+            !site.hasRefusal()
+                && !uncountedIds.contains(site.getId())
+                && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount() > 0;
     List<Integer> siteCounts =
         round.getChildrenList().stream()
-            .map(
-                site ->
-                    !site.hasRefusal()
-                            && !uncountedIds.contains(site.getId())
-                            && inputs.liveness().getReport(site.getId()).getCheckIn().getSiteCount()
-                                > 0
-                        ? 1
-                        : 0)
+            .map(site -> isWilling.test(site) && !DeliveryFailures.isOnProbation(site) ? 1 : 0)
             .toList();
-    ByteString spec = inputs.nationalView().getSpec();
-    return getNationalPhase(round, inputs) == Phase.PHASE_COLLECTING
-            && !spec.isEmpty()
-            && Collections.frequency(siteCounts, 1) >= Roster.MIN_REGION_SITES
+    int countedCount = Collections.frequency(siteCounts, 1);
+    int willingCount = Rounds.sumChildren(round, site -> isWilling.test(site) ? 1 : 0);
+    boolean isForAll =
+        !inputs.nationalView().getSpec().isEmpty() && countedCount >= Roster.MIN_REGION_SITES;
+    boolean isForProbation =
+        willingCount > countedCount
+            && willingCount >= Roster.MIN_REGION_SITES
+            && (countedCount >= Roster.MIN_REGION_SITES
+                || createReport(round, inputs).getCheckIn().getIsComplete());
+    // A site that gets the spec late or never must not be charged with a failure.
+    return isForAll || isForProbation
         ? Optional.of(
             Commands.createSpec(round.getNumber(), spec).toBuilder()
                 .addAllCheckedInSiteCounts(siteCounts)
-                .setTracksDeliveries(true)
+                .setTracksDeliveries(isForAll)
                 .build())
         : Optional.empty();
   }
@@ -257,18 +315,10 @@ public final class RegionalPolicy {
 
   /**
    * Returns the size of the largest other region without which the round can reach its floor. A
-   * sealed list cannot grow once that region fails. Returns 0 if the wait could delay an opening.
+   * sealed list cannot grow once that region fails.
    */
   private static int countDispensableSites(Spec spec, Inputs inputs) {
     Roster roster = inputs.roster();
-    if (roster
-            .getSettings()
-            .schedule()
-            .period()
-            .compareTo(FailureDetector.ABSENCE_TIMEOUT.multipliedBy(2))
-        < 0) {
-      return 0;
-    }
     return roster.getRegionIds().stream()
         .filter(id -> !id.equals(inputs.regionId()))
         .mapToInt(id -> roster.getSites(id).size())

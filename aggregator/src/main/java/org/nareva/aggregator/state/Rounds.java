@@ -21,6 +21,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Spec;
@@ -60,7 +61,24 @@ public final class Rounds {
         result.setChildRefusal(child.getRefusal());
       }
     }
+    if (state.getVersionsCount() > 0) {
+      state.getRecentRoundsList().stream()
+          .filter(ended -> hasOmitted(ended, childId))
+          .forEach(
+              ended ->
+                  result.putOmittedRounds(
+                      ended.getRound(),
+                      ended.hasRefusal()
+                          ? ended.getRefusal().getReason()
+                          : Reason.DEADLINE_MISSED));
+    }
     return result.build();
+  }
+
+  /** Returns whether a national round ended without the region, or missed its floor. */
+  static boolean hasOmitted(RoundResult result, String regionId) {
+    return result.containsRefusedChildren(regionId)
+        || result.getRefusal().getReason() == Reason.BELOW_FLOOR;
   }
 
   /** Returns the refusal of a site that is barred or suspended in {@code round}. */

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
@@ -35,7 +37,11 @@ class DeliveryFailuresTest {
     NONE,
     DECLINE,
     CRASH,
-    LATE_SUMMARY
+    LATE_SUMMARY,
+    /** No upload of any site completes. */
+    FAILED_UPLOADS,
+    /** The national tier omits the region, and opens the next round before the region learns it. */
+    OMITTED_SUMMARY
   }
 
   private static Roster roster;
@@ -43,8 +49,12 @@ class DeliveryFailuresTest {
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
   private final Map<String, ChildReport> reports = new HashMap<>();
   private final Set<String> absentIds = new HashSet<>();
+
+  /** The rounds in which a site other than site 0 got the spec. */
   private final List<Long> paidRounds = new ArrayList<>();
-  private final RoundView.Builder view = RoundView.newBuilder().setSpec(TestGroup.createSpec(8));
+
+  private final RoundView.Builder view =
+      RoundView.newBuilder().setSpec(TestGroup.createSpec(8)).setRosterVersion(roster.getVersion());
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
@@ -52,7 +62,7 @@ class DeliveryFailuresTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DECLINE", "CRASH", "LATE_SUMMARY"})
+  @EnumSource(names = {"LATE_SUMMARY", "FAILED_UPLOADS"})
   void regionOfEightPaysAtDoublingIntervals(Fault fault) {
     checkInSites(8);
 
@@ -75,11 +85,11 @@ class DeliveryFailuresTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 0", "0, 4"})
+  @CsvSource({"2, 0", "1, 4"})
   void newRosterOrResumeEndsTheDelay(long rosterVersion, long resumedRound) {
     checkInSites(8);
-    runRounds(4, Fault.DECLINE);
-    assertThat(createCheckIn().getSiteCount()).isEqualTo(7);
+    runRounds(4, Fault.LATE_SUMMARY);
+    assertThat(createCheckIn().getSiteCount()).isZero();
 
     view.setRosterVersion(rosterVersion).setResumedRound(resumedRound);
     runRounds(1, Fault.NONE);
@@ -112,24 +122,21 @@ class DeliveryFailuresTest {
         .containsOnlyKeys(getSiteId(0));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only a paid round shows whether the site has recovered",
-      withExceptions = MultipleFailuresError.class)
-  void regionOfEightStopsPayingForASiteThatAlwaysCrashes() {
+  @ParameterizedTest
+  @EnumSource(names = {"DECLINE", "CRASH"})
+  void regionOfEightStopsPayingForASiteThatAlwaysCrashes(Fault fault) {
     checkInSites(8);
-    runRounds(4, Fault.CRASH);
+    runRounds(4, fault);
     paidRounds.clear();
 
-    runRounds(100, Fault.CRASH);
+    runRounds(100, fault);
 
-    assertSoftly(softly -> softly.assertThat(paidRounds).isEmpty());
+    assertThat(paidRounds).isEmpty();
+    assertThat(region.getRound().getRefusal().getReason()).isEqualTo(Reason.REGION_TOO_SMALL);
+    assertThat(createCheckIn().getSiteCount()).isEqualTo(7);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the delay does not depend on the health of the site",
-      withExceptions = MultipleFailuresError.class)
   void recoveredSiteCountsWithinTwoRounds() {
     checkInSites(8);
     runRounds(14, Fault.CRASH);
@@ -137,21 +144,117 @@ class DeliveryFailuresTest {
 
     runRounds(2, Fault.NONE);
 
-    assertSoftly(softly -> softly.assertThat(paidRounds).isNotEmpty());
+    assertThat(paidRounds).containsExactly(15L, 16L);
+    assertThat(Rounds.countAcceptedSites(region.getRound())).isEqualTo(8);
+  }
+
+  @Test
+  void probationSpecReachesOtherSitesOnlyWithTheNationalSpec() {
+    checkInSites(9);
+    runRounds(4, Fault.CRASH);
+    absentIds.remove(getSiteId(0));
+    assertThat(createCheckIn().getWithProbation().getSiteCount()).isEqualTo(9);
+    view.setProbationSpec(view.getSpec()).clearSpec();
+
+    openRound();
+    uploadRelease(0, true);
+
+    assertThat(listOfferedIndexes()).containsExactly(0);
+    assertThat(createCheckIn().getSiteCount()).isEqualTo(9);
+    view.setSpec(view.getProbationSpec()).clearProbationSpec();
+    assertThat(listOfferedIndexes()).hasSize(9);
+  }
+
+  @Test
+  void regionWithoutASiteOnProbationAwaitsTheNationalSpec() {
+    checkInSites(9);
+    view.setProbationSpec(view.getSpec()).clearSpec();
+
+    openRound();
+
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+  }
+
+  @Test
+  void probationDoesNotStartWhileOtherSitesMayCheckIn() {
+    checkInSites(8);
+    runRounds(4, Fault.CRASH);
+    absentIds.removeAll(Set.of(getSiteId(0), getSiteId(8)));
+
+    openRound();
+
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+  }
+
+  @Test
+  void lateSummariesAfterAProbationStartTheBackoff() {
+    checkInSites(8);
+    runRounds(10, Fault.CRASH);
+    paidRounds.clear();
+
+    runRounds(100, Fault.LATE_SUMMARY);
+
+    assertThat(paidRounds).hasSizeLessThanOrEqualTo(10);
   }
 
   /** Each round is still sealed, without a confirmed delivery, when the next one opens. */
   @Test
-  @ExpectedToFail(
-      value = "a sealed round that is superseded counts as delivered",
-      withExceptions = MultipleFailuresError.class)
   void regionWhoseSummariesAreNeverConfirmedBacksOff() {
+    checkInSites(8);
+
+    runRounds(23, Fault.OMITTED_SUMMARY);
+
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_SEALED);
+    assertThat(paidRounds).containsExactly(1L, 2L, 3L, 4L, 6L, 9L, 14L, 23L);
+  }
+
+  @Test
+  void listedRegionWhoseConfirmationsAreOvertakenDoesNotBackOff() {
     checkInSites(8);
 
     runRounds(20, Fault.NONE);
 
-    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_SEALED);
-    assertSoftly(softly -> softly.assertThat(paidRounds).hasSizeLessThan(20));
+    assertThat(paidRounds).hasSize(20);
+  }
+
+  @Test
+  void roundThatAnotherRegionEndsEarlyIsNoFailureOfTheSites() {
+    checkInSites(8);
+
+    for (long round = 1; round <= 5; round++) {
+      openRound();
+      view.putOmittedRounds(round, Reason.BELOW_FLOOR);
+    }
+
+    assertThat(createCheckIn().getSiteCount()).isEqualTo(8);
+  }
+
+  @Test
+  void nationalViewNamesTheRoundsThatOmittedARegion() {
+    var national = new TestGroup(Tier.NATIONAL);
+    national.openWithSpec(1, 2, 8);
+    national.deliver(0, 8);
+    national.apply(Commands.createSeal(1).toBuilder());
+    GroupState state = GroupTransitions.endRound(national.state, 1, null);
+    RoundView common = Rounds.createView(state.getRound());
+
+    assertThat(Rounds.addChildFields(common, state, "c0").getOmittedRoundsMap()).isEmpty();
+    assertThat(Rounds.addChildFields(common, state, "c1").getOmittedRoundsMap())
+        .isEqualTo(Map.of(1L, Reason.DEADLINE_MISSED));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a paid round shows whether the region's uplink has recovered",
+      withExceptions = MultipleFailuresError.class)
+  void regionWithARepairedUplinkCountsWithinTwoRounds() {
+    checkInSites(8);
+    runRounds(14, Fault.LATE_SUMMARY);
+    paidRounds.clear();
+
+    runRounds(2, Fault.NONE);
+
+    assertSoftly(softly -> softly.assertThat(paidRounds).isNotEmpty());
   }
 
   private void checkInSites(int siteCount) {
@@ -169,25 +272,50 @@ class DeliveryFailuresTest {
   private void runRounds(int roundCount, Fault fault) {
     for (int count = 0; count < roundCount; count++) {
       absentIds.remove(getSiteId(0));
-      view.setRound(view.getRound() + 1).setPhase(Phase.PHASE_COLLECTING);
-      region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs()).toBuilder());
-      applyProposals();
-      if (!region.getRound().getSpec().isEmpty()) {
+      openRound();
+      if (region.getRound().getPhase() == Phase.PHASE_COLLECTING) {
         collectReleases(view.getRound(), fault);
       }
     }
   }
 
+  private void openRound() {
+    view.setRound(view.getRound() + 1).setPhase(Phase.PHASE_COLLECTING);
+    applyProposals();
+    region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs()).toBuilder());
+    applyProposals();
+  }
+
+  private List<Integer> listOfferedIndexes() {
+    return IntStream.range(0, reports.size())
+        .filter(index -> Probation.mayOfferSpec(region.getRound(), getSiteId(index), view.build()))
+        .boxed()
+        .toList();
+  }
+
+  private void uploadRelease(int index, boolean completesUpload) {
+    long round = view.getRound();
+    Offer offer = TestGroup.createOffer(round, getSiteId(index), 1, round * TestGroup.COST);
+    region.apply(Commands.forChild(round, getSiteId(index)).setReserve(offer));
+    if (completesUpload) {
+      region.apply(Commands.forChild(round, getSiteId(index)).setAccept(offer.getPayload()));
+    }
+  }
+
   private void collectReleases(long round, Fault fault) {
-    paidRounds.add(round);
     int firstIndex = fault == Fault.DECLINE || fault == Fault.CRASH ? 1 : 0;
     for (int index = firstIndex; index < reports.size(); index++) {
-      Offer offer = TestGroup.createOffer(round, getSiteId(index), 1, round * TestGroup.COST);
-      region.apply(Commands.forChild(round, getSiteId(index)).setReserve(offer));
-      region.apply(Commands.forChild(round, getSiteId(index)).setAccept(offer.getPayload()));
+      if (listOfferedIndexes().contains(index)) {
+        uploadRelease(index, fault != Fault.FAILED_UPLOADS);
+      }
+    }
+    if (listOfferedIndexes().stream().anyMatch(index -> index > 0)) {
+      paidRounds.add(round);
     }
     switch (fault) {
       case NONE -> {}
+      case FAILED_UPLOADS -> view.setPhase(Phase.PHASE_DEADLINE_PASSED);
+      case OMITTED_SUMMARY -> view.putOmittedRounds(round, Reason.DEADLINE_MISSED);
       case DECLINE ->
           region.apply(
               Commands.forChild(round, getSiteId(0))

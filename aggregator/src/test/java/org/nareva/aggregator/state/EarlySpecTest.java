@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +27,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
 
@@ -182,6 +184,49 @@ class EarlySpecTest {
         .isBetween(Math.min(1, spareCount), spareCount);
   }
 
+  /** The region sends heartbeats, but last opened round {@code lastOpenedRound}. */
+  @ParameterizedTest
+  @CsvSource({"0, TOO_FEW_KEY_HOLDERS", "1, BELOW_FLOOR"})
+  void regionThatCannotOpenARoundIsNotCounted(int lastOpenedRound, Reason refusalReason) {
+    setOpenedRound("region-2", lastOpenedRound);
+    openRoundAfter(refusalReason);
+    reportCounts(40, 10, 10);
+    setOpenedRound("region-2", lastOpenedRound);
+
+    applyProposals(Duration.ofSeconds(3));
+
+    assertThat(getCheckedInCount()).isEqualTo(50);
+  }
+
+  @Test
+  void omittedRegionsCountOnceTheyHaveOpenedTheRound() {
+    openRoundAfter(Reason.BELOW_FLOOR);
+    reportCounts(40, 10, 10);
+
+    applyProposals(Duration.ZERO);
+
+    assertThat(getCheckedInCount()).isEqualTo(60);
+  }
+
+  @Test
+  void regionsThatMissedTheLastOpeningAreNoWitnesses() {
+    setOpenedRound("region-1", 0);
+    openNextRound();
+    reportCounts(40, 10, 10);
+    setOpenedRound("region-1", 0);
+    setOpenedRound("region-2", 0);
+
+    applyProposals(Duration.ofSeconds(3));
+
+    assertThat(national.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+  }
+
+  private void setOpenedRound(String regionId, long round) {
+    ChildReport.Builder report = Objects.requireNonNull(reports.get(regionId)).toBuilder();
+    report.getCheckInBuilder().setRound(round);
+    reports.put(regionId, report.build());
+  }
+
   private void recordHeader(String siteId) {
     Header header = Header.newBuilder().setSiteId(siteId).setRound(1).build();
     var batch =
@@ -218,7 +263,12 @@ class EarlySpecTest {
   }
 
   private void openNextRound() {
-    national.apply(Commands.createSeal(national.getRound().getNumber()).toBuilder());
+    openRoundAfter(Reason.TOO_FEW_KEY_HOLDERS);
+  }
+
+  private void openRoundAfter(Reason refusalReason) {
+    national.apply(
+        Commands.createRefusal(national.getRound().getNumber(), refusalReason, "").toBuilder());
     applyProposals(Schedule.DEFAULT.period());
   }
 

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -297,6 +298,57 @@ class NationalPolicyTest {
     reports.put("c0", reports.get("c0").toBuilder().setFinishedRound(1).build());
 
     assertThat(getProposals(decideActions(ZERO))).noneMatch(Command::hasSetSpec);
+  }
+
+  @Test
+  void floorThatNeedsASiteOnProbationAwaitsItsDelivery() {
+    openProbation();
+    assertThat(isAwaitingProbation()).isTrue();
+    assertThat(getProposals(decideActions(ZERO))).isEmpty();
+
+    editCheckIn("c0", checkIn -> checkIn.setSiteCount(8).clearWithProbation());
+
+    assertThat(isAwaitingProbation()).isFalse();
+  }
+
+  @Test
+  void unpaidProbationEndsOnceItsSiteHasDeclined() {
+    openProbation();
+
+    editCheckIn("c0", CheckIn.Builder::clearWithProbation);
+
+    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
+  }
+
+  @Test
+  void floorThatCanSpareASiteOnProbationDoesNotCountIt() {
+    openAndReport(true, 8, 10);
+    editCheckIn("c0", checkIn -> checkIn.setWithProbation(CheckIn.newBuilder().setSiteCount(10)));
+
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+    reports.clear();
+
+    assertThat(Rounds.parseSpec(national.getRound()).getCheckedIn()).isEqualTo(18);
+    assertThat(isAwaitingProbation()).isFalse();
+  }
+
+  private void openProbation() {
+    openAndReport(true, 7, 10);
+    editCheckIn("c0", checkIn -> checkIn.setWithProbation(CheckIn.newBuilder().setSiteCount(8)));
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+    assertThat(Rounds.parseSpec(national.getRound()).getCheckedIn()).isEqualTo(18);
+  }
+
+  private boolean isAwaitingProbation() {
+    return NationalPolicy.isAwaitingProbation(
+        national.getRound(), new Liveness(reports, Set.of(), Set.of()));
+  }
+
+  private void editCheckIn(String regionId, UnaryOperator<CheckIn.Builder> edit) {
+    ChildReport report = reports.get(regionId);
+    reports.put(
+        regionId,
+        report.toBuilder().setCheckIn(edit.apply(report.getCheckIn().toBuilder())).build());
   }
 
   private void openAndRefuse(long round) {

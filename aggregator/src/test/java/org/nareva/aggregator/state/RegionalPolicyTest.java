@@ -1,7 +1,6 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
@@ -32,7 +30,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
-import org.opentest4j.MultipleFailuresError;
 
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
@@ -209,9 +206,6 @@ class RegionalPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "under a period of a minute, a region counts on all the others",
-      withExceptions = MultipleFailuresError.class)
   void silentSiteIsAwaitedForTheFloorUnderAShortPeriod(@TempDir Path directory) {
     Duration timeout = Duration.ofMinutes(1);
     var schedule =
@@ -220,7 +214,7 @@ class RegionalPolicyTest {
     List<Command> proposals =
         decideWithSilentSite(new TestRoster(directory, schedule).roster, 34, 23);
 
-    assertSoftly(softly -> softly.assertThat(proposals).doesNotContain(Commands.createSeal(1)));
+    assertThat(proposals).doesNotContain(Commands.createSeal(1));
   }
 
   private List<Command> decideWithSilentSite(Roster currentRoster, int checkedInCount, int floor) {
@@ -265,7 +259,11 @@ class RegionalPolicyTest {
   }
 
   private static RoundView.Builder createView(Phase phase) {
-    return RoundView.newBuilder().setRound(1).setPhase(phase).setSpec(SPEC);
+    return RoundView.newBuilder()
+        .setRound(1)
+        .setPhase(phase)
+        .setSpec(SPEC)
+        .setRosterVersion(roster.getVersion());
   }
 
   private static ChildAnswer.Builder createDecline(Reason reason) {

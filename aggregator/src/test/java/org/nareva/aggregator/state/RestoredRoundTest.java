@@ -1,7 +1,6 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -11,10 +10,11 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.FinishRecovery;
 import org.nareva.aggregator.v1.RecoveryCommand;
 import org.nareva.aggregator.v1.RestoreRecords;
+import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
@@ -26,7 +26,6 @@ import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.Version;
-import org.opentest4j.MultipleFailuresError;
 
 /** The round in progress after a group's disks were restored or emptied. */
 class RestoredRoundTest {
@@ -63,9 +62,6 @@ class RestoredRoundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the region keeps proposing a spec that its newer roster cannot verify",
-      withExceptions = MultipleFailuresError.class)
   void emptiedRegionRefusesTheRoundOfAnOlderRoster() {
     var region = new TestGroup(Tier.REGIONAL);
     long olderVersion = roster.getVersion() - 1;
@@ -90,8 +86,10 @@ class RestoredRoundTest {
         .filter(command -> !command.hasSetSpec())
         .forEach(command -> region.apply(command.toBuilder()));
 
-    assertSoftly(
-        softly -> softly.assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_ENDED));
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_ENDED);
+    Command opening =
+        RegionalPolicy.createOpening(Round.getDefaultInstance(), createInputs(view, reports));
+    assertThat(opening.getOpen().getSpec()).isEmpty();
   }
 
   private static void applyRecovery(TestGroup group, RecoveryCommand.Builder command) {

@@ -63,6 +63,9 @@ final class TestGroup {
   /** Children are named "c0", "c1" and so on. Each region has 10 sites. */
   Command.Builder createOpen(long round, int childCount, String... barredSites) {
     Open.Builder open = Open.newBuilder().addAllBarredSites(List.of(barredSites));
+    if (tier == Tier.REGIONAL) {
+      open.setRosterVersion(1);
+    }
     for (int index = 0; index < childCount; index++) {
       open.addChildren(
           Child.newBuilder().setId("c" + index).setRosterSiteCount(tier == Tier.NATIONAL ? 10 : 1));

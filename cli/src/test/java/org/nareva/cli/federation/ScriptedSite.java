@@ -76,6 +76,13 @@ final class ScriptedSite implements AutoCloseable {
     subscription.updateReport(report -> report.setCheckIn(CheckIn.newBuilder().setSiteCount(1)));
   }
 
+  /** Stays checked in, and returns once the region has sent the spec of {@code round}. */
+  void awaitSpec(long round) throws InterruptedException {
+    checkIn();
+    awaitPhase(round, Phase.PHASE_OPEN);
+    subscription.awaitView(view -> !view.getSpec().isEmpty());
+  }
+
   void declineRound(long round, Refusal refusal) throws InterruptedException {
     awaitPhase(round, Phase.PHASE_OPEN);
     subscription.updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
