@@ -34,6 +34,8 @@ final class DetailsReport {
   /** Below the dashboard's timeout for the whole status call. */
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final int FORECAST_ROUND_COUNT = 5;
+
   private DetailsReport() {}
 
   static StatusDetails createDetails(LocalReplica replica, TierRole role, ChildMonitor children) {
@@ -99,23 +101,12 @@ final class DetailsReport {
     History history = state.getHistory();
     List<EndedRound> rounds = history.getRoundsList();
     long periodMillis = config.getRoster().getSettings().schedule().period().toMillis();
-    long savedRoundMillis =
-        rounds.reversed().stream()
-            .filter(round -> round.getVersion() > 0)
-            .mapToLong(EndedRound::getDurationMillis)
-            .findFirst()
-            .orElse(0);
     StatusDetails.Builder details =
-        StatusDetails.newBuilder()
+        estimateIntervals(state, periodMillis)
             .setDashboardUrl(getDashboardUrl(config))
             .setOpenedAtMillis(history.getOpenedAtMillis())
             .setVersionSavedAtMillis(history.getVersionSavedAtMillis())
             .setServedVersionSavedAtMillis(RoundHistory.getServedVersionSavedAtMillis(state))
-            .setRoundIntervalMillis(Math.max(periodMillis, savedRoundMillis))
-            .setNextIntervalMillis(
-                Math.max(
-                    periodMillis * PaidRounds.getPeriodCount(state),
-                    rounds.isEmpty() ? 0 : rounds.getLast().getDurationMillis()))
             .addAllSuspects(state.getFaultSearch().getSuspectsList())
             .putAllSiteHistories(history.getSitesMap());
     rounds.reversed().stream()
@@ -130,6 +121,28 @@ final class DetailsReport {
                     .putSiteHistoriesBuilderIfAbsent(id)
                     .setTotalSpent(RoundHistory.getTotalSpent(state, id)));
     return details;
+  }
+
+  /** Uses the lower median of the last saved rounds, since one may have included an outage. */
+  static StatusDetails.Builder estimateIntervals(GroupState state, long periodMillis) {
+    List<EndedRound> rounds = state.getHistory().getRoundsList();
+    long[] savedMillis =
+        rounds.reversed().stream()
+            .filter(round -> round.getVersion() > 0)
+            .limit(FORECAST_ROUND_COUNT)
+            .mapToLong(EndedRound::getDurationMillis)
+            .sorted()
+            .toArray();
+    long medianMillis = savedMillis.length == 0 ? 0 : savedMillis[(savedMillis.length - 1) / 2];
+    EndedRound last = rounds.isEmpty() ? EndedRound.getDefaultInstance() : rounds.getLast();
+    boolean delaysNextOpening =
+        last.getRound() == state.getRound().getNumber() || last.getVersion() == 0;
+    return StatusDetails.newBuilder()
+        .setRoundIntervalMillis(Math.max(periodMillis, medianMillis))
+        .setNextIntervalMillis(
+            Math.max(
+                periodMillis * PaidRounds.getPeriodCount(state),
+                delaysNextOpening ? last.getDurationMillis() : 0));
   }
 
   /** A wildcard address is replaced by the host that the roster lists. */
