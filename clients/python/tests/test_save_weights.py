@@ -1,5 +1,6 @@
 """How save_weights reads its mapping and replaces its file."""
 
+import os
 import resource
 
 import numpy as np
@@ -44,6 +45,17 @@ def test_writes_through_a_symbolic_link_and_keeps_the_mode(tmp_path):
 
     assert list(load_file(target)) == ["weight"]
     assert target.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can assign any owner")
+def test_keeps_the_owner_and_the_group(tmp_path):
+    path = tmp_path / "model"
+    path.touch(mode=0o640)
+    os.chown(path, 1234, 5678)
+
+    nareva.save_weights({"weight": np.ones(3, np.float32)}, path)
+
+    assert (path.stat().st_uid, path.stat().st_gid) == (1234, 5678)
 
 
 def test_freezes_the_names_of_an_iterator(tmp_path):

@@ -1,7 +1,8 @@
 """The atomic replacement of a file."""
 
+import contextlib
 import os
-import shutil
+import stat
 import tempfile
 from pathlib import Path
 
@@ -18,5 +19,19 @@ def replace_file(path: str | os.PathLike[str], content: bytes) -> None:
             file.flush()
             os.fsync(file.fileno())
         if target.exists():
-            shutil.copymode(target, temporary_path)
+            copy_attributes(target, temporary_path)
         temporary_path.replace(target)
+
+
+def copy_attributes(source: Path, target: Path) -> None:
+    """Copy the mode, group and owner. Another group gets no more than all other users."""
+    expected = source.stat()
+    if hasattr(os, "chown"):
+        # Only root can assign another owner, or a group of which the process is no member.
+        with contextlib.suppress(OSError):
+            os.chown(target, -1, expected.st_gid)
+            os.chown(target, expected.st_uid, -1)
+    mode = stat.S_IMODE(expected.st_mode)
+    if target.stat().st_gid != expected.st_gid:
+        mode &= ~stat.S_IRWXG | (mode & stat.S_IRWXO) << 3
+    target.chmod(mode)

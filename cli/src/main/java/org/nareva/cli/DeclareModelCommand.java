@@ -11,7 +11,7 @@ import org.nareva.model.RecordSchema;
 import org.nareva.model.Safetensors;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.storage.DurableFiles;
+import org.nareva.storage.OutputFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -71,7 +71,7 @@ final class DeclareModelCommand implements Callable<Integer> {
     }
     ModelDescription description =
         ModelDescriptions.create(config.getRoster(), isPublic ? Privacy.PUBLIC : Privacy.UNNOISED);
-    DurableFiles.write(
+    OutputFiles.write(
         output, stream -> Safetensors.writeFloats(stream, description.attachTo(model)));
     spec.commandLine()
         .getOut()

@@ -14,7 +14,7 @@ import org.nareva.model.Feature;
 import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
 import org.nareva.model.Vocabulary;
-import org.nareva.storage.DurableFiles;
+import org.nareva.storage.OutputFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -42,7 +42,7 @@ final class ExportCommand extends ScoringCommand {
     CsvSummary summary =
         CsvRecords.createUnlabelled(csvFile, schema, weights.length)
             .readRows(List.of(), vocabulary::addRow, (_, _) -> {});
-    DurableFiles.write(
+    OutputFiles.write(
         output,
         name.endsWith(".csv")
             ? stream -> writeTable(stream, vocabulary, weights)

@@ -24,6 +24,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
+import org.nareva.storage.OutputFiles;
 
 /** Saves a version's weights. The target changes only once the whole file has the right hash. */
 final class ModelDownload {
@@ -82,8 +83,7 @@ final class ModelDownload {
         try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.WRITE)) {
           copyBlob(client, version.getWeights(), output, timeout);
         }
-        DurableFiles.syncRecursively(temporary);
-        DurableFiles.move(temporary, target);
+        OutputFiles.replace(temporary, target);
       } finally {
         Files.deleteIfExists(temporary);
       }

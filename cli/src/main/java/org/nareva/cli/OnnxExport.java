@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.nareva.model.Feature;
 import org.nareva.model.ModelFile;
 import org.nareva.model.RecordSchema;
@@ -23,6 +24,7 @@ import org.nareva.protocol.v1.Onnx.ElementType;
  * has one row for each record. Each method that adds a node returns the name of its output.
  */
 final class OnnxExport {
+  private static final String OUTPUT_NAME = "probability";
   private static final int IR_VERSION = 7;
   private static final int OPERATOR_SET_VERSION = 13;
   private static final String ML_DOMAIN = "ai.onnx.ml";
@@ -34,8 +36,23 @@ final class OnnxExport {
   private final Onnx.Graph.Builder graph = Onnx.Graph.newBuilder().setName("nareva");
   private final float[] weights;
 
-  private OnnxExport(float[] weights) {
+  /** Starts every generated name, and no column's name: all tensors share one namespace. */
+  private final String namePrefix;
+
+  private final String outputName;
+
+  private OnnxExport(float[] weights, RecordSchema schema) {
     this.weights = weights;
+    List<String> columns =
+        Stream.of(schema.categorical(), schema.codeLists(), schema.numeric())
+            .flatMap(List::stream)
+            .toList();
+    namePrefix =
+        Stream.iterate("nareva/", prefix -> "_" + prefix)
+            .filter(prefix -> columns.stream().noneMatch(column -> column.startsWith(prefix)))
+            .findFirst()
+            .orElseThrow();
+    outputName = columns.contains(OUTPUT_NAME) ? namePrefix + OUTPUT_NAME : OUTPUT_NAME;
   }
 
   static Onnx.Model createModel(float[] weights, RecordSchema schema, Vocabulary vocabulary) {
@@ -45,7 +62,7 @@ final class OnnxExport {
         .addOperatorSets(Onnx.OperatorSet.newBuilder().setVersion(OPERATOR_SET_VERSION))
         .addOperatorSets(
             Onnx.OperatorSet.newBuilder().setDomain(ML_DOMAIN).setVersion(ML_OPERATOR_SET_VERSION))
-        .setGraph(new OnnxExport(weights).buildGraph(schema, vocabulary))
+        .setGraph(new OnnxExport(weights, schema).buildGraph(schema, vocabulary))
         .build();
   }
 
@@ -62,9 +79,8 @@ final class OnnxExport {
       logit = addNode("Add", logit, addNumberTerm(column, listSquaredBounds(column, vocabulary)));
     }
     return graph
-        .addNodes(
-            createNode("Sigmoid", addCast(logit, ElementType.FLOAT)).addOutputs("probability"))
-        .addOutputs(createPort("probability", ElementType.FLOAT, /* isList= */ false))
+        .addNodes(createNode("Sigmoid", addCast(logit, ElementType.FLOAT)).addOutputs(outputName))
+        .addOutputs(createPort(outputName, ElementType.FLOAT, /* isList= */ false))
         .build();
   }
 
@@ -195,7 +211,7 @@ final class OnnxExport {
   }
 
   private String addTensor(Onnx.Tensor.Builder tensor) {
-    graph.addConstants(tensor.setName("nareva/constant" + graph.getConstantsCount()));
+    graph.addConstants(tensor.setName(namePrefix + "constant" + graph.getConstantsCount()));
     return tensor.getName();
   }
 
@@ -204,7 +220,7 @@ final class OnnxExport {
   }
 
   private String addNode(Onnx.Node.Builder node) {
-    graph.addNodes(node.addOutputs("nareva/node" + graph.getNodesCount()));
+    graph.addNodes(node.addOutputs(namePrefix + "node" + graph.getNodesCount()));
     return node.getOutputs(0);
   }
 

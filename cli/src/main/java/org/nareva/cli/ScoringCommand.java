@@ -22,7 +22,7 @@ import org.nareva.model.ScoreExplainer;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
-import org.nareva.storage.DurableFiles;
+import org.nareva.storage.OutputFiles;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -70,7 +70,7 @@ abstract class ScoringCommand extends VersionCommand {
                 description.federation(), ModelDescription.Privacy.UNNOISED, description.records())
             .attachTo(
                 new FloatTensors(model.layout(), weights, new ScoreExplainer(model).getMetadata()));
-    DurableFiles.write(output, stream -> Safetensors.writeFloats(stream, adapted));
+    OutputFiles.write(output, stream -> Safetensors.writeFloats(stream, adapted));
   }
 
   @Override

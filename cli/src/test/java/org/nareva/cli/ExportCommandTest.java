@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +80,56 @@ class ExportCommandTest {
         .containsExactly(expected, within(1e-6));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"probability", "nareva/node0", "nareva/constant0"})
+  void columnNameCannotCollideWithATensorName(String column) throws Exception {
+    Path output = directory.resolve("model.onnx");
+    double[] expected = predictAndExport(4, List.of(column), "x," + column + "\n3,I10\n", output);
+
+    OrtEnvironment runtime = OrtEnvironment.getEnvironment();
+    try (var session = runtime.createSession(output.toString());
+        var numberTensor = OnnxTensor.createTensor(runtime, new double[][] {{3}});
+        var codeTensor = OnnxTensor.createTensor(runtime, new String[][] {{"I10"}});
+        var result = session.run(Map.of("x", numberTensor, column, codeTensor))) {
+      assertThat(session.getOutputNames())
+          .containsExactly(column.equals("probability") ? "nareva/probability" : "probability");
+      assertThat((double) ((float[][]) result.get(0).getValue())[0][0])
+          .isCloseTo(expected[0], within(1e-6));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"export", "recalibrate", "finetune"})
+  void newOutputIsPrivateAndAReplacedOneKeepsItsMode(String command) throws IOException {
+    var text = new StringBuilder("x,y\n");
+    for (int row = 0; row < ROW_COUNT; row++) {
+      text.append("%d,%d\n".formatted(row % 7, row % 2));
+    }
+    predictAndExport(4, List.of(), text, directory.resolve("table.csv"));
+    Path output = directory.resolve("output.onnx");
+    var arguments =
+        new ArrayList<Object>(
+            List.of(
+                "model",
+                command,
+                directory.resolve("model"),
+                directory.resolve("records.csv"),
+                "-o",
+                output));
+    if (command.equals("recalibrate")) {
+      arguments.add("--intercept-only");
+    }
+
+    assertThat(runCommand(arguments.toArray()).status()).isZero();
+    assertThat(Files.getPosixFilePermissions(output))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+    Files.setPosixFilePermissions(output, PosixFilePermissions.fromString("rw-r-----"));
+    assertThat(runCommand(arguments.toArray()).status()).isZero();
+    assertThat(Files.getPosixFilePermissions(output))
+        .isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
+  }
+
   /** Returns a bin's bound, an adjacent double, or the nearest integer. */
   private static double drawNumber(Random random) {
     double bound = Math.sqrt(Math.scalb(1.0, random.nextInt(-100, 100)));
@@ -120,7 +172,9 @@ class ExportCommandTest {
       weights[index] = (float) random.nextGaussian(0, 0.1);
     }
     Map<String, CodeSystem> systems =
-        encoding == 1 || codeLists.isEmpty() ? Map.of() : Map.of("codes", CodeSystem.ICD10);
+        encoding == 1 || codeLists.isEmpty()
+            ? Map.of()
+            : Map.of(codeLists.getFirst(), CodeSystem.ICD10);
     var schema =
         new RecordSchema(
             "y",

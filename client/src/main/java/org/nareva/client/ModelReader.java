@@ -25,6 +25,7 @@ import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
+import org.nareva.storage.OutputFiles;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -151,8 +152,7 @@ public final class ModelReader implements AutoCloseable {
             }
             return partialFile;
           });
-      DurableFiles.syncRecursively(partialFile);
-      DurableFiles.move(partialFile, target);
+      OutputFiles.replace(partialFile, target);
     } finally {
       Files.deleteIfExists(partialFile);
     }

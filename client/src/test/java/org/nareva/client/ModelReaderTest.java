@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,6 +150,19 @@ class ModelReaderTest {
     try (var files = Files.list(directory)) {
       assertThat(files).containsExactly(output);
     }
+  }
+
+  @Test
+  void replacedArtifactKeepsItsMode() throws Exception {
+    Version version = publishVersion("first", 1);
+    Path output = Files.createFile(directory.resolve("model"));
+    Files.setPosixFilePermissions(output, PosixFilePermissions.fromString("r--r-----"));
+
+    reader.downloadArtifact(version, Artifact.WEIGHTS, output);
+
+    assertThat(output).hasContent("weights 1");
+    assertThat(Files.getPosixFilePermissions(output))
+        .isEqualTo(PosixFilePermissions.fromString("r--r-----"));
   }
 
   @Test
