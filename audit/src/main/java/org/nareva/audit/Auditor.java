@@ -104,6 +104,7 @@ public final class Auditor {
     if (firstNumber > 0) {
       PublishedVersion lastVerified = history.getVersion(firstNumber - 1);
       requireVerified(state, lastVerified);
+      verifyStoredSpend(lastVerified);
       if (lastNumber >= firstNumber) {
         previous = history.downloadOptimizerState(lastVerified);
       }
@@ -128,14 +129,45 @@ public final class Auditor {
       throws IOException, InterruptedException {
     for (long number : state.getLostVersions().headSet(endNumber, false)) {
       if (history.hasReturned(number)) {
-        AuditState repeated = AuditState.createEmpty();
-        verifyRange(repeated, null, latest.version().getNumber());
-        requireVerified(repeated, latest);
-        state.mergeAudit(repeated);
-        stateFile.write(state);
+        repeatAudit(latest);
         return;
       }
     }
+  }
+
+  /**
+   * An earlier audit may have had a higher cap. Only a whole audit finds the earliest violation.
+   */
+  private void verifyStoredSpend(PublishedVersion lastVerified)
+      throws IOException, InterruptedException {
+    OptionalLong capOverride = options.capOverride();
+    long cap = capOverride.orElse(history.getNewestRoster().getHighestCap());
+    if (state.getSites().values().stream().allMatch(site -> site.totalSpent() <= cap)) {
+      return;
+    }
+    repeatAudit(lastVerified);
+    // That audit omits lost versions. Without an override, an earlier roster may allow more.
+    state
+        .getSites()
+        .forEach(
+            (id, site) ->
+                require(
+                    capOverride.isEmpty() || site.totalSpent() <= cap,
+                    site.versions().length() - 1L,
+                    Rule.SPEND,
+                    "total_spent %d of %s exceeds the cap %d",
+                    site.totalSpent(),
+                    id,
+                    cap));
+  }
+
+  /** Verifies the state's versions again, from version 0 to {@code last}. */
+  private void repeatAudit(PublishedVersion last) throws IOException, InterruptedException {
+    AuditState repeated = AuditState.createEmpty();
+    verifyRange(repeated, null, last.version().getNumber());
+    requireVerified(repeated, last);
+    state.mergeAudit(repeated);
+    stateFile.write(state);
   }
 
   /** Appends the versions up to {@code lastNumber} to {@code target}. */

@@ -69,6 +69,20 @@ class AuditorTest extends AuditFixture {
   }
 
   @Test
+  void resumedAuditAppliesItsCapToEarlierVersions() throws Exception {
+    for (int round = 2; round <= 7; round++) {
+      history.publishRound(_ -> {});
+    }
+    capOverride = OptionalLong.of(Long.MAX_VALUE);
+    assertThat(runAudit().newVersionCount()).isEqualTo(8);
+
+    capOverride = OptionalLong.of(1);
+    assertViolation(1, Rule.SPEND, "exceeds the cap");
+    capOverride = OptionalLong.empty();
+    assertViolation(6, Rule.SPEND, "exceeds the cap");
+  }
+
+  @Test
   void loweredEpsilonKeepsTheHighestEarlierCapAcrossAudits() throws Exception {
     Roster first = federation.getRoster();
     double epsilon = first.getSettings().budget().epsilon();

@@ -174,8 +174,14 @@ final class LocalChecks {
               config.getRoster().getSettings(),
               ledger.computeTotalSpent(),
               now);
-      return budget.remainingReleases() == 0
-          ? Diagnosis.warn(subject, budget.describeForecast())
+      if (budget.remainingReleases() == 0) {
+        return Diagnosis.warn(subject, budget.describeForecast());
+      }
+      return ledger.contents().reconciledAt() == null
+          ? Diagnosis.warn(
+              subject,
+              "spent %s, but that may be higher: the site has not yet compared it with its aggregators' record"
+                  .formatted(ledger.describeSpend(budget)))
           : Diagnosis.pass(subject, "verified; spent " + ledger.describeSpend(budget));
     } catch (NoSuchFileException _) {
       return Diagnosis.pass(

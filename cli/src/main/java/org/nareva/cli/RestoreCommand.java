@@ -124,6 +124,7 @@ final class RestoreCommand implements Callable<Integer> {
       var extraction = new Extraction(List.of(), Optional.empty());
       if (replica.isEmpty()) {
         repository.extractSnapshot(name, staging);
+        Ledger.markRestored(staging);
       } else {
         extraction = replica.get().extractSnapshot(name, staging);
         DataLossMarker.writeMarker(staging);

@@ -100,9 +100,26 @@ public final class Ledger implements AutoCloseable {
                 null,
                 0)
             : new LedgerLoader(file).loadContents();
-    return mark.isPresent() && isBehindMark(dataDirectory, contents, mark.get())
+    if (mark.isEmpty()) {
+      // Every signed entry writes the mark, so this database was restored without it.
+      return contents.entries().stream().anyMatch(entry -> entry.origin() != Origin.ASSUMED)
+          ? contents.withoutReconciliation()
+          : contents;
+    }
+    return isBehindMark(dataDirectory, contents, mark.get())
         ? contents.withEntry(mark.get())
         : contents;
+  }
+
+  /** Marks a restored ledger as not reconciled if it has no entry, and so no mark to miss. */
+  public static void markRestored(Path dataDirectory) throws IOException {
+    LedgerContents contents = readContents(dataDirectory);
+    if (contents.entries().isEmpty() && contents.reconciledAt() != null) {
+      try (var database =
+          new SqlConnection(dataDirectory.resolve(FILE_NAME), SqlConnection.Mode.READ_WRITE)) {
+        LedgerSchema.clearReconciledAt(database);
+      }
+    }
   }
 
   /**

@@ -47,6 +47,10 @@ public record LedgerContents(
         .orElse(0);
   }
 
+  LedgerContents withoutReconciliation() {
+    return new LedgerContents(siteId, entries, termsByRound, notes, doubts, null, closedRound);
+  }
+
   LedgerContents withEntry(LedgerEntry entry) {
     return new LedgerContents(
         siteId,

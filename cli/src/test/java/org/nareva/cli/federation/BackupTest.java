@@ -41,6 +41,7 @@ class BackupTest {
         runSuccessfully("restore", getNode(id), getBackups(id));
       }
 
+      assertSpendIsUnconfirmed();
       assertThat(getRestoreError(SITE_ID, "national-0")).contains("is expected");
       assertThat(Ledger.readEntries(getData(SITE_ID)))
           .map(entry -> entry.signedHeader())
@@ -53,6 +54,31 @@ class BackupTest {
           AuditRunner.runAudit(federation, federation.getHttpUri("national-0"), "audit.json");
       assertThat(audit.status()).as("%s", audit).isZero();
     }
+  }
+
+  @Test
+  void restoredLedgerWithoutReleasesIsUnconfirmed() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startNodes();
+      waitUntil(() -> Ledger.readContents(getData(SITE_ID)).reconciledAt() != null);
+      runSuccessfully("backup", getNode(SITE_ID), getBackups(SITE_ID));
+      federation.stopNode(SITE_ID);
+      DurableFiles.deleteRecursively(getData(SITE_ID));
+
+      runSuccessfully("restore", getNode(SITE_ID), getBackups(SITE_ID));
+
+      assertSpendIsUnconfirmed();
+      assertThat(runCommand("doctor", getNode(SITE_ID), "--timeout=1").out())
+          .containsPattern("WARN +ledger: .*may be higher");
+      federation.startNode(SITE_ID);
+      waitUntil(() -> Ledger.readContents(getData(SITE_ID)).reconciledAt() != null);
+      assertThat(Ledger.readContents(getData(SITE_ID)).doubts()).isEmpty();
+    }
+  }
+
+  private void assertSpendIsUnconfirmed() {
+    assertThat(runCommand("ledger", getNode(SITE_ID), "--json").out())
+        .contains("has not yet compared");
   }
 
   private String getRestoreError(String nodeId, String backupOwnerId) {
