@@ -116,12 +116,16 @@ final class AnnotationDetector {
     String detail = annotation.get().detail();
     boolean mayBeRecord;
     if (detail.equals(NO_VALUE)) {
-      if (identifierFields.isEmpty() && fields.stream().allMatch(AnnotationDetector::isMissing)) {
+      boolean hasOnlyMissingValues = fields.stream().allMatch(AnnotationDetector::isMissing);
+      if (identifierFields.isEmpty() && hasOnlyMissingValues) {
         return Optional.empty();
       }
       // A longer run of dashes underlines the header.
       mayBeRecord =
-          fields.stream().allMatch(field -> isMissing(field) || field.strip().length() == 1);
+          hasOnlyMissingValues
+              || (identifierFields.isEmpty()
+                  && fields.stream()
+                      .allMatch(field -> isMissing(field) || field.strip().length() == 1));
     } else {
       mayBeRecord =
           !hasUnitAsNumber(fields)
