@@ -381,8 +381,8 @@ public final class NationalPolicy {
     return Commands.createRefusal(
         round.getNumber(),
         Reason.BELOW_FLOOR,
-        "%d sites checked in and %d cannot pay; the floor is %d, and a region counts only with %d sites"
-            .formatted(checkedIn, exhaustedSiteCount, floor, Roster.MIN_REGION_SITES));
+        "%d sites count towards the floor of %d, and %d cannot pay; a region counts only once %d of its sites have checked in"
+            .formatted(checkedIn, floor, exhaustedSiteCount, Roster.MIN_REGION_SITES));
   }
 
   private static Optional<Command> decideSeal(GroupState state, Inputs inputs) {

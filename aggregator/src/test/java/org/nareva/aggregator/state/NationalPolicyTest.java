@@ -207,6 +207,15 @@ class NationalPolicyTest {
   }
 
   @Test
+  void refusalDoesNotDenyTheCheckInsOfSmallRegions() {
+    openAndReport(true, 7, 7);
+
+    assertThat(getOnlyProposal(decideActions(ZERO)).getRefuse().getDetail())
+        .startsWith("0 sites count towards the floor")
+        .contains("a region counts only once 8 of its sites have checked in");
+  }
+
+  @Test
   void checkInIsRefusedOnceTheRemainingRegionsCannotReachTheFloor() {
     openAndReport(false, 0, 0);
     national.recordAnswer(0, createRegionRefusal());
