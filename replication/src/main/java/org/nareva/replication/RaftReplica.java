@@ -80,7 +80,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
         new ReplicatedPayloads(
             store, network.getPeers(), config, this::getLeaderTerm, health::reportSlowStep);
     resources.push(payloads::close);
-    node = new RaftNode(config, network, application, this, this::handleFatalError);
+    node = new RaftNode(config, network, application, this, store.work, this::handleFatalError);
     resources.push(node);
     resources.push(network); // Again, so that no call reaches Ratis while it closes.
     backlog =

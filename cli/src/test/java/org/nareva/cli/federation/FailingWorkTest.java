@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -51,6 +52,11 @@ class FailingWorkTest {
   @Test
   void leaderThatCannotApplyAnEntryIsReplaced() throws Exception {
     assertAllSitesCount(Role.NATIONAL, _ -> roundEnd.join());
+  }
+
+  @Test
+  void leaderThatCannotWriteItsCommitIndexIsReplaced() throws Exception {
+    assertAllSitesCount(Role.NATIONAL, data -> blockWrites(data.resolve("commit-index")));
   }
 
   @ParameterizedTest
@@ -103,6 +109,28 @@ class FailingWorkTest {
           .containsExactly(19, 19);
       assertThat(Spec.parseFrom(status.getView().getSpec()).getCheckedIn()).isEqualTo(19);
     }
+  }
+
+  /** Replaces {@code file} with a full named pipe, which is drained at {@link #roundEnd}. */
+  private void blockWrites(Path file) throws IOException {
+    Files.delete(file);
+    new ProcessBuilder("mkfifo", file.toString()).start().onExit().join();
+    Process writer = new ProcessBuilder("cp", "/dev/zero", file.toString()).start();
+    var pipe = new FileInputStream(file.toFile());
+    while (pipe.available() == 0 && writer.isAlive()) {
+      Thread.onSpinWait();
+    }
+    var _ =
+        roundEnd.thenRun(
+            () -> {
+              writer.destroyForcibly().onExit().join();
+              try (pipe) {
+                Files.delete(file);
+                var _ = pipe.read(new byte[1 << 20]);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   private void assertAllSitesCount(Role role, Fault fault) throws Exception {

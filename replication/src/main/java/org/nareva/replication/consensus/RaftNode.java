@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.WorkMonitor;
 import org.nareva.replication.consensus.HistoryCheck.Report;
 import org.nareva.replication.peers.PeerMethod;
 import org.nareva.replication.peers.PeerNetwork;
@@ -79,6 +80,7 @@ public final class RaftNode implements AutoCloseable {
       PeerNetwork network,
       ReplicatedState application,
       PayloadHooks payloads,
+      WorkMonitor work,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     this.config = config;
@@ -104,6 +106,7 @@ public final class RaftNode implements AutoCloseable {
             application,
             staleMarker,
             new CommitIndexFile(config.dataDirectory(), !network.getPeers().isEmpty()),
+            work,
             fatalErrorHandler,
             changeSignals::release);
     RaftGroup group = RaftSettings.createGroup(config);

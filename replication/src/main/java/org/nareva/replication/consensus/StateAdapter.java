@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.WorkMonitor;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
@@ -58,6 +59,7 @@ public final class StateAdapter extends BaseStateMachine {
   private final ReplicatedState state;
   private final StaleMarker staleMarker;
   private final CommitIndexFile commitIndexFile;
+  private final WorkMonitor work;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Runnable changeListener;
   private final SimpleStateMachineStorage snapshots = new SnapshotStorage();
@@ -82,11 +84,13 @@ public final class StateAdapter extends BaseStateMachine {
       ReplicatedState state,
       StaleMarker staleMarker,
       CommitIndexFile commitIndexFile,
+      WorkMonitor work,
       Consumer<Throwable> fatalErrorHandler,
       Runnable changeListener) {
     this.state = state;
     this.staleMarker = staleMarker;
     this.commitIndexFile = commitIndexFile;
+    this.work = work;
     this.fatalErrorHandler = fatalErrorHandler;
     this.changeListener = changeListener;
   }
@@ -277,7 +281,9 @@ public final class StateAdapter extends BaseStateMachine {
     byte[] result;
     try {
       RaftLog log = Objects.requireNonNull(division).getRaftLog();
-      commitIndexFile.writeIndex(log.getLastCommittedIndex());
+      try (var _ = work.startOperation(0)) {
+        commitIndexFile.writeIndex(log.getLastCommittedIndex());
+      }
       synchronized (stateLock) {
         result = EntryFormat.readCommand(entry).map(state::apply).orElseGet(() -> new byte[0]);
         addAppliedEntry(entry);
