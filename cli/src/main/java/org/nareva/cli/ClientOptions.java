@@ -16,6 +16,8 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -79,7 +81,8 @@ final class ClientOptions {
     }
   }
 
-  void sendControl(NodeConfig operator, ControlRequest request) throws InterruptedException {
+  ControlReply sendControl(NodeConfig operator, ControlRequest request)
+      throws InterruptedException {
     CertificateExpiry expiry = operator.getCertificateExpiry();
     Instant now = Instant.now();
     if (expiry.isExpired(now)) {
@@ -88,7 +91,7 @@ final class ClientOptions {
               + ", then publish that roster with 'nareva enrol install' on a national replica");
     }
     try (GroupClient client = openClient(operator)) {
-      client.control(request, getTimeout());
+      return client.callLeader(AggregatorGrpc.getControlMethod(), request, getTimeout());
     }
   }
 

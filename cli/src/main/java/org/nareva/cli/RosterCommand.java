@@ -26,6 +26,7 @@ import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.RosterRules;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.ControlReply;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.DurableFiles;
@@ -191,9 +192,11 @@ final class RosterCommand {
     public Integer call() throws InterruptedException {
       NodeConfig config = options.loadOperatorConfig();
       Roster roster = config.readRoster(file);
+      ControlReply reply;
       try {
-        options.sendControl(
-            config, ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build());
+        reply =
+            options.sendControl(
+                config, ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build());
       } catch (RefusedException e) {
         throw e.getReason() == Reason.MALFORMED
             ? new ConfigException(file + ": " + e.getRefusal().getDetail(), e)
@@ -204,6 +207,12 @@ final class RosterCommand {
           .printf(
               "Published roster %d. It takes effect as soon as no round is in progress.%n",
               roster.getVersion());
+      if (reply.getIsUnwitnessed()) {
+        spec.commandLine()
+            .getOut()
+            .println(
+                "Too few regions store it yet, so a restore of the national group would undo it. Repeat this command to check again.");
+      }
       return ExitCode.OK;
     }
   }

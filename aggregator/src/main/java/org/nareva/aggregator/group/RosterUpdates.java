@@ -139,7 +139,7 @@ public final class RosterUpdates implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
     }
-    commitRoster(state, next);
+    commitRoster(replica, state, next);
   }
 
   @Override
@@ -160,7 +160,7 @@ public final class RosterUpdates implements AutoCloseable {
     } else if (replica.group.isLeader()
         && current.getVersion() > Rosters.getLast(state).getVersion()) {
       // The first roster, or one that an administrator installed while the group had no leader.
-      commitRoster(state, current);
+      commitRoster(replica, state, current);
     } else if (replica.group.isLeader() && replica.confirmation.isConfirmed()) {
       for (Command decline : Rosters.declineExpiredRegions(state, current, Instant.now())) {
         replica.commit(decline);
@@ -169,7 +169,7 @@ public final class RosterUpdates implements AutoCloseable {
     change.await(Rosters.hasPendingRoster(state) ? INTERVAL : IDLE_INTERVAL);
   }
 
-  private void commitRoster(GroupState state, Roster roster)
+  public static void commitRoster(LocalReplica replica, GroupState state, Roster roster)
       throws IOException, InterruptedException {
     BlobId file = replica.getPayloads().put(roster.toBytes()::writeTo);
     CommittedRoster.Builder entry =

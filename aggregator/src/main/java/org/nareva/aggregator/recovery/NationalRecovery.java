@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +34,9 @@ import org.nareva.aggregator.versions.FileRepair;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.Versions;
+import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterRules;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainPage;
@@ -127,6 +130,7 @@ public final class NationalRecovery {
     replica.commit(
         Commands.createRecovery(RecoveryCommand.newBuilder().setFinish(finish)),
         RecordChains.getFiles(finish.getRestoredVersion()).stream().map(Blobs::toId).toList());
+    restorePendingRoster(answers);
     repeatFileCheck(files::checkRound);
     replica.dataLossMarker.deleteMarker();
     replica.confirmation.confirmTerm(term);
@@ -262,6 +266,10 @@ public final class NationalRecovery {
     } else {
       answer.clearHead();
     }
+    if (page.hasPendingRoster()) {
+      BlobRef file = page.getPendingRoster();
+      rostersByFile.put(file, ChainHeads.fetchRoster(replica, file, region));
+    }
     return new Answer(regionId, answer.build());
   }
 
@@ -301,6 +309,31 @@ public final class NationalRecovery {
         Witnesses.CALL_TIMEOUT)) {
       throw new IOException("roster " + version + " is not committed yet");
     }
+  }
+
+  /** Publishes the highest roster again that was waiting for a round's end. */
+  private void restorePendingRoster(Collection<Answer> answers)
+      throws IOException, InterruptedException {
+    GroupState state = replica.getState();
+    Optional<Roster> pending =
+        answers.stream()
+            .filter(answer -> answer.page().hasPendingRoster())
+            .map(
+                answer ->
+                    Objects.requireNonNull(rostersByFile.get(answer.page().getPendingRoster())))
+            .filter(roster -> roster.getVersion() > Rosters.getLast(state).getVersion())
+            .max(Comparator.comparingLong(Roster::getVersion));
+    if (pending.isEmpty()) {
+      return;
+    }
+    try {
+      RosterRules.requireInstallable(
+          RosterUpdates.readRoster(replica, Rosters.getLast(state)), pending.get());
+    } catch (ConfigException e) {
+      LOGGER.warn("ignoring a region's pending roster: {}", e.getMessage());
+      return;
+    }
+    RosterUpdates.commitRoster(replica, state, pending.get());
   }
 
   /** Adopts {@code head} if it signs a record that the group has, but has not seen witnessed. */

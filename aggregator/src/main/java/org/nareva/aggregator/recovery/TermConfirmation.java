@@ -1,5 +1,6 @@
 package org.nareva.aggregator.recovery;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class TermConfirmation {
   /** The term in which each region refused the chain, unless it has stored it since. */
   private final Map<String, Long> conflictTerms = new ConcurrentHashMap<>();
 
+  private final Map<String, Long> storedRosterVersions = new ConcurrentHashMap<>();
   private volatile long confirmedTerm;
   private volatile long recoveryTerm;
   private boolean hasMajorityLostData;
@@ -156,6 +158,17 @@ public final class TermConfirmation {
   /** Returns each region's status after the last update that it stored for this process. */
   public Map<String, WitnessStatus> getWitnessStatuses() {
     return Map.copyOf(witnessStatuses);
+  }
+
+  void recordStoredRoster(String regionId, long version) {
+    storedRosterVersions.merge(regionId, version, Math::max);
+    applied.stateChanged.raise();
+  }
+
+  /** Returns the regions that have stored roster {@code version}, or a higher one. */
+  public Set<String> listRegionsWithRoster(long version) {
+    return Set.copyOf(
+        Maps.filterValues(storedRosterVersions, stored -> stored >= version).keySet());
   }
 
   void setWaiverRisk(String risk) {

@@ -15,6 +15,7 @@ import org.nareva.aggregator.state.Liveness;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryPlanner;
 import org.nareva.aggregator.state.WitnessTransitions;
+import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.WitnessCommand;
 import org.nareva.aggregator.v1.WitnessState;
 import org.nareva.aggregator.versions.VersionFileCopier;
@@ -75,9 +76,12 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
           // The flags must not be newer than the state.
           long term = confirmation.getConfirmedTerm();
           boolean hasLostData = replica.dataLossMarker.isPresent();
-          return WitnessTransitions.createPage(replica.readLinearizable(), request.getFirstNumber())
-              .toBuilder()
-              .setIsConfirmed(term == replica.group.getTerm())
+          GroupState state = replica.readLinearizable();
+          ChainPage.Builder page =
+              WitnessTransitions.createPage(state, request.getFirstNumber()).toBuilder();
+          RosterCopies.findPendingRoster(replica, state.getWitness())
+              .ifPresent(page::setPendingRoster);
+          return page.setIsConfirmed(term == replica.group.getTerm())
               .setHasLostData(hasLostData)
               .setSiteRound(
                   liveness.get().reports().values().stream()
@@ -130,14 +134,19 @@ public final class WitnessService extends WitnessGrpc.WitnessImplBase {
   @Override
   public void copyVersion(CopyVersionRequest request, StreamObserver<CopyVersionReply> response) {
     requireNationalAtLeader();
-    if (!RecordChains.containsRecord(
-        replica.getState().getWitness().getRecordsList(), request.getRecord())) {
+    if (!request.hasPendingRoster()
+        && !RecordChains.containsRecord(
+            replica.getState().getWitness().getRecordsList(), request.getRecord())) {
       throw new RefusedException(Reason.NOT_FOUND, "this region's chain does not have the record");
     }
     sendReply(
         response,
         () -> {
-          copier.copyVersion(request.getRecord());
+          if (request.hasPendingRoster()) {
+            RosterCopies.copyRoster(replica, request.getPendingRoster(), national);
+          } else {
+            copier.copyVersion(request.getRecord());
+          }
           return CopyVersionReply.getDefaultInstance();
         });
   }

@@ -12,16 +12,19 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.signing.ResultCache;
 import org.nareva.aggregator.signing.SignatureCollector;
 import org.nareva.aggregator.state.Action;
 import org.nareva.aggregator.state.RecordChains;
 import org.nareva.aggregator.state.RecoveryPlanner;
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.state.WitnessPolicy.Acknowledgement;
 import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.WitnessedPrefix;
 import org.nareva.client.UnavailableException;
@@ -29,6 +32,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ChainHead;
 import org.nareva.protocol.v1.ChainUpdate;
 import org.nareva.protocol.v1.ChainUpdateReply;
+import org.nareva.protocol.v1.CopyVersionRequest;
 import org.nareva.protocol.v1.GenerationClaim;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SignedVersion;
@@ -41,6 +45,9 @@ public final class Witnesses {
 
   private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Bounds the delay of the next record. */
+  private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
   /** A region that has lost its data gets the chain again within this time. */
@@ -48,7 +55,12 @@ public final class Witnesses {
 
   /** What a region must be sent again after it has changed. */
   private record Revision(
-      long generation, int recordCount, long witnessedCount, long roster, long controls) {}
+      long generation,
+      int recordCount,
+      long witnessedCount,
+      long roster,
+      long lastRoster,
+      long controls) {}
 
   private final LocalReplica replica;
   private final RegionClients regions;
@@ -126,6 +138,7 @@ public final class Witnesses {
     while (true) {
       Revision sent = getRevision();
       sendChain(regionId, replica.getState());
+      sendPendingRoster(regionId, replica.getState());
       interval =
           replica.applied.stateChanged.waitUntil(() -> !getRevision().equals(sent), interval)
               ? MIN_REFRESH_INTERVAL
@@ -199,7 +212,7 @@ public final class Witnesses {
         heads.putIfAbsent(acknowledgement, update.getHead());
         acknowledgements.put(regionId, acknowledgement);
         replica.confirmation.recordWitnessStatus(regionId, reply.getStatus());
-        replica.applied.stateChanged.raise();
+        replica.confirmation.recordStoredRoster(regionId, rosterVersion);
       } else {
         OptionalLong retryNumber = WitnessPolicy.findRetryNumber(state, number, reply.getStatus());
         if (retryNumber.isEmpty()) {
@@ -213,6 +226,25 @@ public final class Witnesses {
         }
         number = retryNumber.getAsLong();
       }
+    }
+  }
+
+  /** A head names only the active roster. */
+  private void sendPendingRoster(String regionId, GroupState state) throws InterruptedException {
+    if (!Rosters.hasPendingRoster(state)) {
+      return;
+    }
+    CommittedRoster pending = Rosters.getLast(state);
+    var request = CopyVersionRequest.newBuilder().setPendingRoster(pending.getFile()).build();
+    try {
+      var _ =
+          regions
+              .getClient(regionId)
+              .callLeader(WitnessGrpc.getCopyVersionMethod(), request, ROSTER_TIMEOUT);
+      replica.confirmation.recordStoredRoster(regionId, pending.getVersion());
+    } catch (RefusedException | UnavailableException e) {
+      // A region of 0.4.0 refuses the call, and must still get the chain.
+      replica.listener.accept(new AggregatorEvent.StepFailed("CopyRoster", e));
     }
   }
 
@@ -244,6 +276,7 @@ public final class Witnesses {
         state.getVersionsCount(),
         state.getRecovery().getWitnessed().getCount(),
         replica.getRoster().getVersion(),
+        Rosters.getLast(state).getVersion(),
         state.getRecovery().getControlRevision());
   }
 }

@@ -8,7 +8,9 @@ import java.time.Duration;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.RosterUpdates;
 import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.versions.ModelPublisher;
 import org.nareva.protocol.config.Member;
@@ -26,6 +28,7 @@ import org.nareva.transport.Callers;
 /** Answers operators' commands, and requests for the roster. */
 public final class OperatorHandlers {
   private static final Duration WITNESS_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
 
   private final LocalReplica replica;
   private final Authorizer authorizer;
@@ -61,7 +64,9 @@ public final class OperatorHandlers {
       replica.commit(Commands.forRound(0).setControl(request).build());
     }
     return ControlReply.newBuilder()
-        .setIsUnwitnessed(request.getSetPaused() && !awaitWitnessedControls())
+        .setIsUnwitnessed(
+            (request.getSetPaused() && !awaitWitnessedControls())
+                || (request.hasPublishRoster() && !awaitWitnessedRoster()))
         .build();
   }
 
@@ -72,6 +77,15 @@ public final class OperatorHandlers {
             WitnessPolicy.areControlsWitnessed(
                 state, replica.getRoster(), replica.confirmation.getWitnessStatuses()),
         WITNESS_TIMEOUT);
+  }
+
+  private boolean awaitWitnessedRoster() throws InterruptedException {
+    GroupState state = replica.getState();
+    long version = Rosters.getLast(state).getVersion();
+    WitnessQuorum quorum = WitnessQuorum.create(state, replica.getRoster());
+    return replica.applied.stateChanged.waitUntil(
+        () -> quorum.isWriteQuorum(replica.confirmation.listRegionsWithRoster(version)),
+        ROSTER_TIMEOUT);
   }
 
   private RosterFile getRoster(RosterRequest request) {

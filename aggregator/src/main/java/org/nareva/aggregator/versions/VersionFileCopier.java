@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.group.Signal;
+import org.nareva.aggregator.recovery.RosterCopies;
 import org.nareva.aggregator.recovery.Witnesses;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.FileRetention;
@@ -269,9 +271,13 @@ public final class VersionFileCopier {
     return view.getRound() > replica.getRound().getNumber() && view.getModel().equals(file);
   }
 
-  private void removeOtherFiles() throws InterruptedException {
+  private void removeOtherFiles() throws IOException, InterruptedException {
     WitnessState witness = getWitness();
-    Set<BlobRef> otherFiles = FileRetention.selectRemovableFiles(witness, selectVersions(witness));
+    Set<BlobRef> otherFiles =
+        new LinkedHashSet<>(FileRetention.selectRemovableFiles(witness, selectVersions(witness)));
+    if (!otherFiles.isEmpty()) {
+      RosterCopies.findPendingRoster(replica, witness).ifPresent(otherFiles::remove);
+    }
     if (!otherFiles.isEmpty()) {
       removeFiles(otherFiles);
     }

@@ -118,6 +118,34 @@ class RecoveryOutcomeTest {
     waitUntil(this::runStatus, text -> !text.contains(problem));
   }
 
+  @Test
+  void restoreKeepsARosterThatWasWaitingForTheRound() throws Exception {
+    startFederation(List.of(8, 8), TIMEOUT);
+    backUpNationalReplica();
+    federation.isMethodBlocked = "RecordHeaders"::equals;
+    federation.resumeTraining();
+    waitUntil(() -> federation.releases.containsKey(1L));
+    Path rosterFile = directory.resolve("roster-2");
+    runSuccessfully(
+        List.of("roster", "sign", "-o", rosterFile, "--revoke", "region-1-site-5"),
+        List.of("--root-key", federation.directory.getRootKeyFile()),
+        List.of("--from", federation.directory.getRosterFile()));
+    Path operator = federation.directory.path();
+    federation.isMethodBlocked = List.of("RecordHeaders", "CopyVersion")::contains;
+    assertThat(runCommand("roster", "publish", operator, rosterFile).out())
+        .contains("would undo it");
+    federation.isMethodBlocked = "RecordHeaders"::equals;
+    waitUntil(
+        () -> runCommand("roster", "publish", operator, rosterFile).out(),
+        text -> text.contains("Published roster 2") && !text.contains("would undo it"));
+    assertThat(federation.getStartedConfig(REGION_0).getRoster().getVersion()).isEqualTo(1);
+
+    restoreNationalReplica();
+
+    federation.awaitLeaderStatus(status -> status.getRosterVersion() == 2);
+    assertThat(federation.getLatestVersion().getNumber()).isZero();
+  }
+
   private void startFederation(List<Integer> regionSizes, Duration deadline) throws Exception {
     var schedule = new Schedule(Duration.ZERO, deadline, TIMEOUT, deadline, TIMEOUT, 1, true);
     Settings settings = Settings.create(16, new Budget(8, 1e-6, 1), 8, schedule);

@@ -51,7 +51,7 @@ public final class RosterRules {
   }
 
   /** Applies the rules of signing, as far as a node can that may have missed versions. */
-  static void requireInstallable(Roster current, Roster next) {
+  public static void requireInstallable(Roster current, Roster next) {
     requireCompatible(current, next);
     // Unlike the national group, a node cannot tell which of the two files was published.
     ConfigException.require(
