@@ -10,7 +10,7 @@ import org.nareva.replication.consensus.StaleMarker;
 import org.nareva.storage.DurableFiles;
 
 /** The format marker of a replica's data directory, as docs/reference/storage.md describes it. */
-final class DataDirectory {
+public final class DataDirectory {
   static final String INODE_FILE_NAME = "format-inode";
   private static final int FORMAT_VERSION = 4;
 
@@ -36,25 +36,37 @@ final class DataDirectory {
       throw new IOException(
           file + " says \"" + actual + "\", but \"" + expected + "\" is expected");
     }
-    detectCopy(config.dataDirectory(), file);
+    detectCopy(config.dataDirectory());
   }
 
-  /** A copy of the files may be old. It preserves neither their inodes nor their creation times. */
-  private static void detectCopy(Path directory, Path formatFile) throws IOException {
+  /**
+   * Returns whether the files of {@code directory} were copied since its replica's last start. A
+   * copy may be old. It preserves neither their inodes nor their creation times.
+   */
+  public static boolean isCopy(Path directory) throws IOException {
     Path file = directory.resolve(INODE_FILE_NAME);
-    byte[] actual =
-        (Files.getAttribute(formatFile, "unix:ino")
-                + " "
-                + Files.getAttribute(formatFile, "creationTime")
-                + "\n")
-            .getBytes(StandardCharsets.UTF_8);
-    if (Files.exists(file)) {
-      if (Arrays.equals(Files.readAllBytes(file), actual)) {
-        return;
-      }
+    return Files.exists(file)
+        && Files.exists(directory.resolve("format"))
+        && !Arrays.equals(Files.readAllBytes(file), describeInode(directory));
+  }
+
+  private static void detectCopy(Path directory) throws IOException {
+    Path file = directory.resolve(INODE_FILE_NAME);
+    if (isCopy(directory)) {
       new StaleMarker(directory).writeCause("is a copy of a data directory");
+    } else if (Files.exists(file)) {
+      return;
     }
-    DurableFiles.write(file, actual);
+    DurableFiles.write(file, describeInode(directory));
+  }
+
+  private static byte[] describeInode(Path directory) throws IOException {
+    Path formatFile = directory.resolve("format");
+    return (Files.getAttribute(formatFile, "unix:ino")
+            + " "
+            + Files.getAttribute(formatFile, "creationTime")
+            + "\n")
+        .getBytes(StandardCharsets.UTF_8);
   }
 
   private static boolean isOlderMarker(String marker, GroupConfig config) {

@@ -4,13 +4,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.nareva.replication.DataDirectory;
 import org.nareva.storage.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An empty file that exists from a replica's start with an empty or restored data directory until
- * the replica is known to have every served record. Thread-safe.
+ * An empty file that exists from a replica's start with an empty, restored or copied data directory
+ * until the replica is known to have every served record. Thread-safe.
  */
 public final class DataLossMarker {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataLossMarker.class);
@@ -23,7 +24,7 @@ public final class DataLossMarker {
   /** Must precede the start of the replica, which creates the log's directory. */
   public DataLossMarker(Path dataDirectory) throws IOException {
     this.dataDirectory = dataDirectory;
-    if (Files.notExists(dataDirectory.resolve("raft"))) {
+    if (Files.notExists(dataDirectory.resolve("raft")) || DataDirectory.isCopy(dataDirectory)) {
       DurableFiles.createDirectories(dataDirectory);
       writeMarker(dataDirectory);
     }

@@ -111,10 +111,10 @@ class RecoveryQuorumTest {
     assertThat(createQuorum().isComplete(Set.of(), Set.of())).isTrue();
   }
 
-  /** Regions 1 and 2 witnessed version 3. The group and region 1 then got copies of older disks. */
+  /** Regions 1 and 2 witnessed version 3. The group and region 1 then got older snapshots. */
   @Test
   @ExpectedToFail(
-      value = "plain copies of disks look like a restart",
+      value = "volume snapshots look like a restart",
       withExceptions = MultipleFailuresError.class)
   void plainCopiesInBothTiersWaitForTheLastWitness() {
     firstPage.setIsConfirmed(true);

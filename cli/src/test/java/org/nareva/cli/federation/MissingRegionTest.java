@@ -9,6 +9,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -121,6 +122,8 @@ class MissingRegionTest {
         federation.stopNode(id);
         InProcessFederation.copyDirectory(
             federation.directory.loadNode(id).getDataDirectory(), directory.resolve(id));
+        // Like a volume snapshot, the copy then cannot be recognized.
+        Files.delete(directory.resolve(id).resolve("format-inode"));
         federation.startNode(id);
       }
       federation.resumeTraining();
