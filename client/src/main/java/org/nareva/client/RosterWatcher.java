@@ -49,6 +49,7 @@ public final class RosterWatcher implements AutoCloseable {
   private final Thread recoveryThread;
   private @Nullable Installation installation;
   private @Nullable FileStamp adoptedStamp;
+  private long announcedVersion;
 
   private RosterWatcher(NodeConfig config, Supplier<OptionalLong> roundInProgress) {
     this.config = config;
@@ -96,6 +97,16 @@ public final class RosterWatcher implements AutoCloseable {
       adoptedStamp = stamp;
     }
     config.reloadIdentity();
+    announceUrgentRoster();
+  }
+
+  /** The node may have started with the roster, which its peers then deferred as not urgent. */
+  private void announceUrgentRoster() throws IOException {
+    Roster roster = config.getRoster();
+    if (roster.getVersion() > announcedVersion && config.isRosterUrgent(roster)) {
+      announcedVersion = roster.getVersion();
+      config.notifyRosterListeners();
+    }
   }
 
   private boolean isWaitingForRound(FileStamp stamp) {

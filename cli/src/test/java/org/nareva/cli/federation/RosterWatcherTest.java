@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.RosterWatcher;
@@ -54,6 +56,24 @@ class RosterWatcherTest {
           "enrol", "install", "--now", node, consortium.signRoster("--revoke", "national-1"));
 
       waitUntil(() -> config.getRoster().getVersion() == 2);
+    }
+  }
+
+  /** The peers defer a roster that a replica only started with, and must ask for it again. */
+  @Test
+  void rosterInUseIsAnnouncedOnceItIsUrgent(@TempDir Path path) throws Exception {
+    var consortium = new Consortium(path);
+    Path node = consortium.getNode("national-0");
+    Path rosterFile = consortium.signRoster("--revoke", "north-site-8");
+    runSuccessfully("enrol", "install", node, rosterFile);
+    NodeConfig config = NodeConfig.load(node);
+    var announced = new CountDownLatch(1);
+    config.addRosterListener(announced::countDown);
+
+    try (var _ = RosterWatcher.start(config, () -> OptionalLong.of(1))) {
+      runSuccessfully("enrol", "install", "--now", node, rosterFile);
+
+      assertThat(announced.await(1, TimeUnit.MINUTES)).isTrue();
     }
   }
 

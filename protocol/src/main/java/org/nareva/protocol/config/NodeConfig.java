@@ -163,8 +163,13 @@ public final class NodeConfig {
     RosterRules.requireCompatible(getRoster(), next);
     directory.storeRoster(next, writer);
     membership = createMembership(next);
-    rosterListeners.forEach(Runnable::run);
+    notifyRosterListeners();
     return true;
+  }
+
+  /** A replica then passes its roster on. */
+  public synchronized void notifyRosterListeners() {
+    rosterListeners.forEach(Runnable::run);
   }
 
   /** Returns whether a newer roster would now refuse a round for which sites may have paid. */
@@ -176,7 +181,7 @@ public final class NodeConfig {
     rosterDeferral = deferral;
   }
 
-  /** {@code listener} runs after each adopted roster, and must not block. */
+  /** {@code listener} runs after each adopted or newly urgent roster, and must not block. */
   public void addRosterListener(Runnable listener) {
     rosterListeners.add(listener);
   }
