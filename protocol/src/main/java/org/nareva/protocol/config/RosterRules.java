@@ -36,6 +36,11 @@ public final class RosterRules {
 
   /** What the root and the national group require of the roster that follows directly. */
   public static void requireSuccessor(Roster previous, Roster next) {
+    requireValidChanges(previous, next);
+    requireDescendant(previous, next);
+  }
+
+  private static void requireValidChanges(Roster previous, Roster next) {
     requireCompatible(previous, next);
     requirePublishable(next);
     requireSameRoles(previous, next);
@@ -47,23 +52,22 @@ public final class RosterRules {
         countEligibleSites(next),
         Roster.MIN_REGION_SITES,
         next.getSettings().minSites());
-    requireDescendant(previous, next);
   }
 
   /** Applies the rules of signing, as far as a node can that may have missed versions. */
   public static void requireInstallable(Roster current, Roster next) {
-    requireCompatible(current, next);
+    if (next.getVersion() == current.getVersion() + 1) {
+      requireValidChanges(current, next);
+    } else {
+      requireCompatible(current, next);
+      requirePublishable(next);
+    }
     // Unlike the national group, a node cannot tell which of the two files was published.
     ConfigException.require(
         !next.hasOtherAncestorThan(current),
         "roster %d was signed from another roster %d than this node's, whose changes it would undo; sign it from the last published roster. If this node's roster is the discarded draft, start the node, which adopts the next published roster, and then install again",
         next.getVersion(),
         current.getVersion());
-    if (next.getVersion() == current.getVersion() + 1) {
-      requireSuccessor(current, next);
-    } else {
-      requirePublishable(next);
-    }
   }
 
   private static void requireDescendant(Roster previous, Roster next) {
