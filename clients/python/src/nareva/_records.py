@@ -29,8 +29,9 @@ _SUMMARY_CAPTION = re.compile(
 _CAPTION_ID = re.compile(
     r".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
     r"|.*[0-9] (?:sum|summe|mean|min|max)"
-    r"|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall|all) .*"
-    r"|[^: ]* [^:]*: .*"
+    r"|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
+    r"|all (?![0-9-]+$).*"
+    r"|[^: ]* [^:]*: (?![a-z]*[0-9]+$).*"
 )
 
 

@@ -126,6 +126,9 @@ final class CsvTable {
     try (var scanner = new CsvScanner(file, header.separator())) {
       var reader = new CsvRowReader(scanner, header, mode == Mode.BY_PATIENT, skippedRows);
       boolean followsHeader = true;
+      // It may be a footer's legend or summary, so only a possible record below it rejects the
+      // file.
+      Row conflictingHeader = null;
       while (scanner.hasNextLine()) {
         Row row = reader.readRow().orElse(null);
         if (row == null || row.isBlank()) {
@@ -138,15 +141,24 @@ final class CsvTable {
               .filter(this::changesColumns)
               .isPresent()) {
             rejectHeader(row, skippedRows);
+          } else if (conflictingHeader != null && mayBeRecord(row)) {
+            rejectHeader(conflictingHeader, skippedRows);
           } else {
             rows.acceptRow(row);
           }
         } else if (changesColumns(names)
             // Some exports describe their columns in a second row.
             && (!followsHeader || repeatedHeaders.hasMovedName(names))) {
-          rejectHeader(row, skippedRows);
+          if (mode == Mode.BY_PATIENT || hasAllColumns(names)) {
+            rejectHeader(row, skippedRows);
+          } else {
+            conflictingHeader = row;
+            skippedRows.accept(new SkippedRow(row.line(), Kind.INVALID, null, "a row of names"));
+          }
         } else if (!repeatedHeaders.hasSameNames(names)) {
           skippedRows.accept(new SkippedRow(row.line(), Kind.ANNOTATION, null, "a row of names"));
+        } else {
+          conflictingHeader = null;
         }
         followsHeader = names != null;
       }
@@ -155,6 +167,10 @@ final class CsvTable {
 
   private boolean changesColumns(List<String> names) {
     return Arrays.stream(fieldIndices).anyMatch(index -> !repeatedHeaders.keepsName(names, index));
+  }
+
+  private boolean hasAllColumns(List<String> names) {
+    return columns.stream().map(CellText::normalizeColumnName).allMatch(names::contains);
   }
 
   private void rejectHeader(Row row, Consumer<SkippedRow> skippedRows)
@@ -199,14 +215,18 @@ final class CsvTable {
     var evidence = trailingSeparators.new FileEvidence();
     readRows(
         row -> {
-          if (!row.isTooLong()
-              && !header.isIncomplete(row.fieldCount())
-              && checkAnnotation(row).isEmpty()) {
+          if (mayBeRecord(row)) {
             evidence.addRow(row);
           }
         },
         _ -> {});
     return evidence;
+  }
+
+  private boolean mayBeRecord(Row row) {
+    return !row.isTooLong()
+        && !header.isIncomplete(row.fieldCount())
+        && checkAnnotation(row).isEmpty();
   }
 
   private Optional<SkippedRow> checkRow(Row row) throws IOException {

@@ -37,8 +37,10 @@ final class PatientGrouper {
       Pattern.compile(
           ".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
               + "|.*[0-9] (?:sum|summe|mean|min|max)"
-              + "|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall|all) .*"
-              + "|[^: ]*+ [^:]*+: .*");
+              + "|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
+              // "ALL 101" and "Site 3: 101" are ids with a prefix.
+              + "|all (?![0-9-]++$).*"
+              + "|[^: ]*+ [^:]*+: (?![a-z]*+[0-9]++$).*");
 
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 

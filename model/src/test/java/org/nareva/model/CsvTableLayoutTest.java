@@ -124,6 +124,23 @@ class CsvTableLayoutTest {
     assertThat(String.join(" ", lines)).isEqualTo(expectedLines);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "mrn,sex,dx/1,M,I10/mrn,medical record number/dx,diagnosis",
+        "mrn,sex,dx/1,M,I10/mrn,count,/Total,1,",
+        "mrn,sex,dx/1,M,I10/sex,mrn/M,1"
+      })
+  void readsRecordsAboveAFooterWithColumnNames(String text, @TempDir Path directory)
+      throws IOException {
+    String footer = text.replace('/', '\n');
+
+    assertThat(readLines(directory, footer)).containsExactly(2L);
+    assertThat(readLines(directory, footer + "\nmrn,sex,dx\n2,F,J44")).containsExactly(2L, 6L);
+    assertThatThrownBy(() -> readLines(directory, footer + "\n2,J44,F"))
+        .hasMessageContaining("line 3: the header is repeated");
+  }
+
   @Test
   @ExpectedToFail(
       value = "the row has the same bytes as a record with rare categories",
