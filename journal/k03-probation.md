@@ -19,7 +19,7 @@ Such a site is on probation. A spec that depends on it goes to it first, and to 
 - **For the floor,** a region reports a second count, `with_probation`. If only that count reaches the floor, the national view carries `probation_spec`, and `spec` once the
   ordinary counts reach it. A region of 0.4.0 ignores the first, and so waits for the second.
 
-No transition changed, so replicas of 0.4.0 apply the same log to the same state. The one new stored field, `has_regional_failure`, is computed by the leader and travels in the opening's children.
+No transition changed, so replicas of 0.4.0 apply the same log to the same state. The one new stored field, `has_paid_failure`, is computed by the leader and travels in the opening's children.
 
 ## Rejected
 
@@ -31,12 +31,11 @@ No transition changed, so replicas of 0.4.0 apply the same log to the same state
 ## Cost
 
 - The round of a site's return takes two training durations, and can be refused if they exceed the deadline.
-- A site on probation that fails after paying, such as one with a slow link, pays in every round. It always did in a region that can spare it.
 - A version waits for a region on probation as for any other: 30 s if its site crashes, and until the deadline if the site hangs.
 
 ## Still open
 
-A region's own failures keep the backoff, so a repaired uplink can wait 64 rounds. Only a summary tests that path, and a summary needs 8 paid releases. Without the wait, those sites
+A region's own failures, and [a site's failed uploads](probation-with-failed-uploads.md), keep the backoff, so a repaired uplink can wait 64 rounds. Only a summary tests that path, and a summary needs 8 paid releases. Without the wait, those sites
 lose their whole budget to a lasting fault, which ranks above P8. A trial upload of a dummy summary would settle it, and needs a new call.
 `DeliveryFailuresTest.regionWithARepairedUplinkCountsWithinTwoRounds` expects that failure.
 

@@ -17,8 +17,8 @@ import org.nareva.protocol.v1.Reason;
  * Stops a region from counting on a site that checks in but does not deliver, whatever the cause.
  * Such a site still gets every spec that is offered without it, and one delivery clears its record.
  *
- * <p>After its own failures, a site is on {@link Probation}. Failures of the region, which no
- * site's delivery disproves, cause a backoff instead.
+ * <p>A site that failed before it paid is on {@link Probation}. A failure after the payment causes
+ * a backoff instead, since each retry costs a release.
  */
 final class DeliveryFailures {
   /** The national backoff comes first, since it keeps no site out of a round. */
@@ -53,17 +53,17 @@ final class DeliveryFailures {
     }
   }
 
-  /** Marks the sites of {@code next} whose last failure up to {@code ended} was the region's. */
-  static void markRegionalFailures(Round ended, Open.Builder next) {
+  /** Marks the sites of {@code next} whose last failure up to {@code ended} wasted a release. */
+  static void markPaidFailures(Round ended, Open.Builder next) {
     Map<String, Child> records = computeRecords(ended);
     for (Child.Builder site : next.getChildrenBuilderList()) {
-      site.setHasRegionalFailure(
-          records.getOrDefault(site.getId(), Child.getDefaultInstance()).getHasRegionalFailure());
+      site.setHasPaidFailure(
+          records.getOrDefault(site.getId(), Child.getDefaultInstance()).getHasPaidFailure());
     }
   }
 
   static boolean isOnProbation(Child site) {
-    return site.getFailedDeliveryCount() >= FAILURE_LIMIT && !site.getHasRegionalFailure();
+    return site.getFailedDeliveryCount() >= FAILURE_LIMIT && !site.getHasPaidFailure();
   }
 
   /** Returns the sites that are on probation after the outcome of {@code round} so far. */
@@ -77,7 +77,7 @@ final class DeliveryFailures {
     SortedMap<String, Long> retryRounds = new TreeMap<>();
     for (Child site : computeRecords(round).values()) {
       int exponent = site.getFailedDeliveryCount() - FAILURE_LIMIT;
-      if (exponent >= 0 && site.getHasRegionalFailure()) {
+      if (exponent >= 0 && site.getHasPaidFailure()) {
         long retryRound =
             site.getLastFailedRound() + 1 + (1L << Math.min(exponent, MAX_DELAY_EXPONENT));
         if (retryRound > specRound) {
@@ -100,10 +100,6 @@ final class DeliveryFailures {
                         round, site -> site.getIsCounted() && !site.hasRefusal() ? 1 : 0)
                     >= Roster.MIN_REGION_SITES
             : Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED);
-    boolean hasRefusedEightReleases =
-        round.hasRefusal()
-            && Rounds.sumChildren(round, site -> site.hasOffer() && !site.getAccepted() ? 1 : 0)
-                >= Roster.MIN_REGION_SITES;
     Map<String, Child> records = new HashMap<>();
     for (Child site : round.getChildrenList()) {
       boolean hasFailed =
@@ -113,16 +109,16 @@ final class DeliveryFailures {
                   || (wereSitesAwaited && !site.getAccepted()))
               && Rounds.findExclusion(round, site.getId()).isEmpty();
       int failureCount = site.getFailedDeliveryCount() + (hasFailed && site.getIsCounted() ? 1 : 0);
+      // A probation's spec counts no site, so its refusal may record no failure.
+      boolean hasWastedRelease =
+          (site.hasOffer() || site.getAccepted()) && (hasFailed || round.hasRefusal());
       if (failureCount > 0 && (hasFailed || !site.getAccepted())) {
         records.put(
             site.getId(),
             site.toBuilder()
                 .setFailedDeliveryCount(failureCount)
                 .setLastFailedRound(hasFailed ? round.getNumber() : site.getLastFailedRound())
-                .setHasRegionalFailure(
-                    hasFailed
-                        ? site.getAccepted() || (site.hasOffer() && hasRefusedEightReleases)
-                        : site.getHasRegionalFailure())
+                .setHasPaidFailure(hasWastedRelease || (!hasFailed && site.getHasPaidFailure()))
                 .build());
       }
     }

@@ -78,7 +78,7 @@ public final class RegionalPolicy {
         Rounds.isInProgress(previous)
             ? GroupTransitions.supersedeRound(state, builder.getRound()).getRound()
             : previous;
-    DeliveryFailures.markRegionalFailures(ended, builder.getOpenBuilder());
+    DeliveryFailures.markPaidFailures(ended, builder.getOpenBuilder());
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
     return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
@@ -244,7 +244,7 @@ public final class RegionalPolicy {
             (id, retryRound) ->
                 causes.put(
                     id,
-                    "the region repeatedly failed to deliver the release of %s, which counts again in round %d or after 'nareva resume'"
+                    "%s repeatedly paid for a release that was not delivered, and counts again in round %d or after 'nareva resume'"
                         .formatted(id, retryRound)));
     ByteString spec = Probation.getNationalSpec(inputs.nationalView());
     if (!spec.isEmpty()) {

@@ -40,6 +40,8 @@ class DeliveryFailuresTest {
     LATE_SUMMARY,
     /** No upload of any site completes. */
     FAILED_UPLOADS,
+    /** Site 0 pays, but its upload does not complete. */
+    FAILED_UPLOAD,
     /** The national tier omits the region, and opens the next round before the region learns it. */
     OMITTED_SUMMARY
   }
@@ -134,6 +136,21 @@ class DeliveryFailuresTest {
     assertThat(paidRounds).isEmpty();
     assertThat(region.getRound().getRefusal().getReason()).isEqualTo(Reason.REGION_TOO_SMALL);
     assertThat(createCheckIn().getSiteCount()).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 8", "4, 5"})
+  void siteWhoseUploadsFailPaysAtDoublingIntervals(int crashCount, int expectedCount) {
+    checkInSites(8);
+    runRounds(crashCount, Fault.CRASH);
+
+    int releaseCount = 0;
+    while (view.getRound() < 30) {
+      runRounds(1, Fault.FAILED_UPLOAD);
+      releaseCount += region.getRound().getChildren(0).hasOffer() ? 1 : 0;
+    }
+
+    assertThat(releaseCount).isEqualTo(expectedCount);
   }
 
   @Test
@@ -306,7 +323,8 @@ class DeliveryFailuresTest {
     int firstIndex = fault == Fault.DECLINE || fault == Fault.CRASH ? 1 : 0;
     for (int index = firstIndex; index < reports.size(); index++) {
       if (listOfferedIndexes().contains(index)) {
-        uploadRelease(index, fault != Fault.FAILED_UPLOADS);
+        uploadRelease(
+            index, fault != Fault.FAILED_UPLOADS && (fault != Fault.FAILED_UPLOAD || index > 0));
       }
     }
     if (listOfferedIndexes().stream().anyMatch(index -> index > 0)) {
@@ -314,7 +332,7 @@ class DeliveryFailuresTest {
     }
     switch (fault) {
       case NONE -> {}
-      case FAILED_UPLOADS -> view.setPhase(Phase.PHASE_DEADLINE_PASSED);
+      case FAILED_UPLOADS, FAILED_UPLOAD -> view.setPhase(Phase.PHASE_DEADLINE_PASSED);
       case OMITTED_SUMMARY -> view.putOmittedRounds(round, Reason.DEADLINE_MISSED);
       case DECLINE ->
           region.apply(
