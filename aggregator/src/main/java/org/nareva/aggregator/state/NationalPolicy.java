@@ -394,7 +394,7 @@ public final class NationalPolicy {
         isUnpaidProbation(state, inputs)
             ? countWillingSites(round, floor, inputs.liveness().includeProbation())
             : countReachableSites(round);
-    if (reachable < floor) {
+    if (reachable < floor && !hasPendingProbation(round, floor, inputs.liveness())) {
       return Optional.of(
           Commands.createRefusal(
               number,
@@ -425,6 +425,16 @@ public final class NationalPolicy {
       return Optional.of(Commands.forRound(number).setAnnounceDeadline(Commands.MARKER).build());
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether a site on probation may still deliver while the others lack the spec. Its
+   * delivery makes it count in the next round, even if this one cannot reach {@code floor}.
+   */
+  private static boolean hasPendingProbation(Round round, int floor, Liveness liveness) {
+    return isAwaitingProbation(round, liveness)
+        && countWillingSites(round, floor, liveness.includeProbation())
+            > countWillingSites(round, floor, liveness);
   }
 
   /** Returns whether the check-ins are complete and may end the round, since no site has paid. */

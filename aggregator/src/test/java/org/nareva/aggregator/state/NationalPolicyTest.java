@@ -330,6 +330,27 @@ class NationalPolicyTest {
   }
 
   @Test
+  void probationBelowTheFloorLastsWhileOneOfItsSitesMayDeliver() {
+    openAndReport(true, 7, 7);
+    CheckIn withProbation = CheckIn.newBuilder().setSiteCount(8).build();
+    editCheckIn("c0", checkIn -> checkIn.setWithProbation(withProbation));
+    editCheckIn("c1", checkIn -> checkIn.setWithProbation(withProbation));
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+
+    editCheckIn("c1", CheckIn.Builder::clearWithProbation);
+    assertThat(getProposals(decideActions(ZERO))).isEmpty();
+
+    Command.Builder decline = Commands.forChild(1, "c1");
+    decline.getAnswerBuilder().getRefusalBuilder().setReason(Reason.REGION_TOO_SMALL);
+    national.apply(decline);
+    assertThat(getProposals(decideActions(ZERO))).isEmpty();
+    assertThat(isAwaitingProbation()).isTrue();
+
+    editCheckIn("c0", checkIn -> checkIn.setSiteCount(8).clearWithProbation());
+    assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
+  }
+
+  @Test
   void floorThatCanSpareASiteOnProbationDoesNotCountIt() {
     openAndReport(true, 8, 10);
     editCheckIn("c0", checkIn -> checkIn.setWithProbation(CheckIn.newBuilder().setSiteCount(10)));
