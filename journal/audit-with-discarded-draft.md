@@ -11,3 +11,5 @@ the draft may be the server's, and would then undo a revocation. The cost is no 
 **Renewals.** The reader now adopts the server's roster if each national key is the stored one or its renewal, and those keys signed the record. A renewal names the certificate that it replaces,
 so such a key is newer than the stored roster's, which cannot have revoked it. The reverse change is still refused. So is a replaced machine: its key names no predecessor, and cannot be
 distinguished from a revoked one. This has no cost. `SignatureAuditTest.publishedRosterReplacesAStoredDraft` shows both directions.
+
+`SignatureAuditTest.publishedRosterWithANewMachineReplacesAStoredDraft` is expected to fail, and shows the replaced machine.

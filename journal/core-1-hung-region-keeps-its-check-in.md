@@ -27,3 +27,5 @@ opening in every round would prevent that, and put the slowest model download be
 ## Tests
 
 `EarlySpecTest.regionThatCannotOpenARoundIsNotCounted` and `regionsThatMissedTheLastOpeningAreNoWitnesses`.
+
+`EarlySpecTest.regionWhoseDisksHangAfterItsCheckInIsNotCounted` is expected to fail, and shows the limit.

@@ -29,3 +29,5 @@ A disk that 0.4.0 wrote has no `commit-index`, so this includes its last commit.
 
 **Tests.** `HistoryCheckTest.format3DiskFromBeforeARestoreIsRefused` and `unverifiableDiskIsRefusedAndStillRaisesMarks`, `ForeignDiskTest.diskWithOneCommitAfterBackupIsRefused`,
 `ForcedElectionTest.foreignDiskIsNotAdmittedDuringElectionOfItsLastTerm`, `FenceTest.probeRepeatsAfterElectionBetweenTwoAnswers`.
+
+`ForeignDiskTest.diskWithoutACommitIndexAndOneCommitAfterBackupIsRefused` is expected to fail, and shows the case of 0.4.0.

@@ -24,3 +24,7 @@ awaits every silent site for 30 s, which triples a back-to-back round of the mai
 A new regional machine started with a published roster that was waiting for the round's end. Its peers and the national leader fetched that roster and adopted it, which refused the round.
 An aggregator in a round with a spec now fetches rosters only from national replicas. That ends if it has no leader, or once the deadline and `grace` have passed, since it may then need the roster.
 The cost: the new machine joins its group after the round. The test is `RosterAnnouncementTest.replicaThatStartsWithThePendingRosterCostsNoRound`.
+
+## Open
+
+`RegionalPolicyTest.silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutTwoRegions` is expected to fail, and shows the early seal before the loss of two regions.

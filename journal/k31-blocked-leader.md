@@ -18,3 +18,5 @@ Rejected: a platform pool for all payload I/O, which leaves every other file ope
 **Cost.** A failed transfer ends in an election. A killed node can lose its last log lines, and one with a blocked stderr loses those beyond 1 MiB. An idle server wakes every 2 s.
 
 **Tests.** `BlockedCarriersTest`, `LeadershipTest.termEndsEvenIfItsTransferFails`, `FailingWorkTest.leaderThatCannotApplyAnEntryIsReplaced`, `QueuedLogOutputTest` and `CarrierWatchdogTest`.
+
+**Open.** A leader whose disk hangs while one of its 2 peers is down stays the leader. Only one replica can then write, so no leader could commit, and no test can require progress.

@@ -12,3 +12,5 @@ With more damage it cuts the prefix before the first. The parity is in memory, s
 **Test.** `BlobStoreTest.corruptPrefixKeepsItsIntactPart`. It replaces an expected failure that damaged only the last byte and required the append to fail; the append now succeeds.
 
 **Open: power loss.** An fsync for each MiB would cover it, at the cost of several more fsyncs in every upload. It was not built. No data or budget is lost.
+
+`BlobStoreTest.prefixWithTwoDamagedBlocksLosesAtMostTwoMebibytes` is expected to fail, and shows two damaged blocks. No test simulates the power loss.

@@ -26,3 +26,5 @@ and those with an unreadable log until a leader confirms a new one. The last rep
 **What remains.** If no replica answers and no earlier snapshot is further, nothing shows that a disk is old. A regional replica of 0.4.0 refuses the status request, and counts as silent.
 
 **Tests.** `LaggingBackupTest`, `SnapshotRankingTest`.
+
+`LaggingBackupTest.olderDiskOfAStoppedGroupFailsWithoutAFurtherSnapshot` is expected to fail. An exit status of 1 whenever no peer answers would satisfy it, but would also fail the backup of a current, stopped replica.

@@ -3,6 +3,8 @@ package org.nareva.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.Checkpoint;
@@ -22,7 +25,10 @@ import org.nareva.model.ServerOptimizer;
 import org.nareva.protocol.VersionSignatures;
 import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.FederationDirectory;
+import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
+import org.nareva.protocol.config.NodePlan;
+import org.nareva.protocol.config.NodePlan.Endpoint;
 import org.nareva.protocol.config.RootKey;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterDraft;
@@ -31,6 +37,7 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.Version.Origin;
+import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -272,6 +279,48 @@ class SignatureAuditTest extends AuditFixture {
                 .clearSignatures()
                 .addSignatures(VersionSignatures.sign(formerIdentity, signed.getRecord())));
     assertThatThrownBy(this::runAudit).hasMessageContaining("another roster 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a new machine's key names no predecessor, so it may be a revoked one",
+      withExceptions = MultipleFailuresError.class)
+  void publishedRosterWithANewMachineReplacesAStoredDraft() throws Exception {
+    Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
+    assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
+    Path machine = directory.resolve("machine");
+    NodePlan plan =
+        NodePlan.createReplica(
+            Roster.NATIONAL_GROUP,
+            0,
+            Endpoint.allocateLoopback(),
+            Endpoint.allocateLoopback(),
+            Endpoint.allocateLoopback().listenAddress());
+    Path request =
+        NodeDirectory.create(
+            machine,
+            plan,
+            RosterSigner.getRootPublicKey(federationDirectory),
+            Instant.now().plus(Duration.ofDays(100)));
+    Roster published = signNextRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
+    Files.write(history.getFile("roster"), published.toBytes().toByteArray());
+    Files.write(NodeDirectory.open(machine).getRosterFile(), published.toBytes().toByteArray());
+    var identity = NodeConfig.load(machine).getIdentity();
+    for (String name : List.of("0", "1", "latest")) {
+      editSignedRecord(
+          name,
+          signed ->
+              signed
+                  .setRosterVersion(2)
+                  .clearSignatures()
+                  .addSignatures(VersionSignatures.sign(identity, signed.getRecord())));
+    }
+
+    UnavailableException failure = catchThrowableOfType(UnavailableException.class, this::runAudit);
+
+    Files.delete(getStateFile());
+    assertThat(runAudit().newVersionCount()).as("without the stored draft").isEqualTo(2);
+    assertSoftly(softly -> softly.assertThat(failure).isNull());
   }
 
   private void publishSupplied(Consumer<Version.Builder> edit) throws IOException {

@@ -1,14 +1,17 @@
 package org.nareva.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.replication.TestCluster.waitUntil;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.TestCluster.Node;
 import org.nareva.storage.BlobId;
+import org.opentest4j.MultipleFailuresError;
 
 /** A disk returns after its group was rebuilt or restored without it. */
 class ForeignDiskTest {
@@ -91,6 +94,44 @@ class ForeignDiskTest {
       startRefusedNode(returned);
 
       assertThat(cluster.commit("later").getPayloads().getVerified(id)).hasBinaryContent(content);
+    }
+  }
+
+  /** With peers, release 0.4.0 wrote no {@code commit-index}. */
+  @Test
+  @ExpectedToFail(
+      value = "an entry whose commit the disk has not recorded counts as uncommitted",
+      withExceptions = MultipleFailuresError.class)
+  void diskWithoutACommitIndexAndOneCommitAfterBackupIsRefused() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node returned;
+      Node restored;
+      long term;
+      // An election would add an entry that names the commit, or that the backup lacks.
+      do {
+        returned = cluster.awaitLeader();
+        term = returned.group.getTerm();
+        restored = cluster.getOthers(returned).getFirst();
+        cluster.commit("first-" + term);
+        restored.awaitCommand("first-" + term);
+        restored.backUpDisk();
+        cluster.commit("saved");
+      } while (returned.group.getTerm() != term);
+      cluster.getOthers(returned).forEach(Node::stop);
+      returned.stop();
+      Path oldDisk = Files.move(returned.getDirectory(), directory.resolve("old"));
+      Files.delete(oldDisk.resolve("commit-index"));
+      wipeDisks(cluster);
+      restored.rollBackDisk();
+      startHistory(cluster, "restored");
+
+      returned.wipeDisk();
+      Files.move(oldDisk, returned.getDirectory());
+      returned.start();
+      ReplicaGroup group = returned.group;
+      waitUntil(() -> group.findRefusal().isPresent() || group.isReady());
+
+      assertSoftly(softly -> softly.assertThat(group.findRefusal()).isPresent());
     }
   }
 

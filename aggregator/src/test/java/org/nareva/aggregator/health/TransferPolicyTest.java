@@ -2,6 +2,7 @@ package org.nareva.aggregator.health;
 
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.health.LeaderStep.CHILDREN;
 import static org.nareva.aggregator.health.LeaderStep.COPY;
 import static org.nareva.aggregator.health.LeaderStep.DISK;
@@ -16,6 +17,8 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class TransferPolicyTest {
   private static final Duration ELAPSED = Duration.ofSeconds(10);
@@ -61,12 +64,45 @@ class TransferPolicyTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a trial of the upstream link is not timed",
+      withExceptions = MultipleFailuresError.class)
+  void slowUpstreamLinkMovesLeadership() {
+    StepTrials.Performer slowLink =
+        _ -> {
+          Thread.sleep(LeaderSteps.TIMEOUT.dividedBy(2));
+          return true;
+        };
+    try (var trials = new StepTrials(slowLink, () -> 0)) {
+      StepTrials.Trial trial = trials.startTrial(UPSTREAM, Duration.ZERO);
+      assertThat(trial.awaitDone(Duration.ofMinutes(1))).isTrue();
+
+      Optional<LeaderStep> step = decideTransfer(Map.of(UPSTREAM, trial.getDuration()), HEALTHY);
+
+      assertSoftly(softly -> softly.assertThat(step).hasValue(UPSTREAM));
+    }
+  }
+
+  @Test
   void slowPeerOrRecentLeaderReplacesOnlyAStuckLeader() {
     for (var peer :
         List.of(createReport(false, Map.of(DISK, ofMillis(300))), createReport(true, Map.of()))) {
       assertThat(decideTransfer(Map.of(DISK, ofMillis(2500)), peer)).isEmpty();
       assertThat(decideTransfer(Map.of(DISK, ofMillis(5500)), peer)).hasValue(DISK);
     }
+  }
+
+  /** A summary saturates the uplink of whichever replica leads. */
+  @Test
+  @ExpectedToFail(
+      value = "the leader's own upload fails its trial, which idle peers pass",
+      withExceptions = MultipleFailuresError.class)
+  void equallySlowUplinksDoNotReturnLeadershipToARecentLeader() {
+    HealthReport idleRecentLeader = createReport(true, Map.of());
+
+    Optional<LeaderStep> step = decideTransfer(Map.of(UPSTREAM, FAILED), idleRecentLeader);
+
+    assertSoftly(softly -> softly.assertThat(step).isEmpty());
   }
 
   @Test

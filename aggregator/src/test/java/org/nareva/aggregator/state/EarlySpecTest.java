@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.FaultSearch;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RoundSpec;
@@ -30,6 +32,7 @@ import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
+import org.opentest4j.MultipleFailuresError;
 
 /** The national policy under the default schedule, for regions of 40, 10 and 10 sites. */
 class EarlySpecTest {
@@ -196,6 +199,21 @@ class EarlySpecTest {
     applyProposals(Duration.ofSeconds(3));
 
     assertThat(getCheckedInCount()).isEqualTo(50);
+  }
+
+  /** The last region has checked in ahead for round 2, and never opens it. */
+  @Test
+  @ExpectedToFail(
+      value = "the spec relies on check-ins that were made before the opening",
+      withExceptions = MultipleFailuresError.class)
+  void regionWhoseDisksHangAfterItsCheckInIsNotCounted() {
+    openNextRound();
+    reportCounts(40, 10, 10);
+    setOpenedRound("region-2", 1);
+
+    applyProposals(Duration.ofSeconds(3));
+
+    assertSoftly(softly -> softly.assertThat(getCheckedInCount()).isEqualTo(50));
   }
 
   @Test

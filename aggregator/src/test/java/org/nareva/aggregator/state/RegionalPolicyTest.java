@@ -1,6 +1,7 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
@@ -30,6 +32,7 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.protocol.v1.Spec;
+import org.opentest4j.MultipleFailuresError;
 
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
@@ -215,6 +218,19 @@ class RegionalPolicyTest {
         decideWithSilentSite(new TestRoster(directory, schedule).roster, 34, 23);
 
     assertThat(proposals).doesNotContain(Commands.createSeal(1));
+  }
+
+  /** This region's 8 delivered sites and one other region's 10 would miss the floor of 19. */
+  @Test
+  @ExpectedToFail(
+      value = "a region's share of the floor allows for the loss of only one other region",
+      withExceptions = MultipleFailuresError.class)
+  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutTwoRegions(@TempDir Path directory) {
+    Roster fourRegions = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 10, 10, 10)).roster;
+
+    List<Command> proposals = decideWithSilentSite(fourRegions, 39, 19);
+
+    assertSoftly(softly -> softly.assertThat(proposals).doesNotContain(Commands.createSeal(1)));
   }
 
   private List<Command> decideWithSilentSite(Roster currentRoster, int checkedInCount, int floor) {

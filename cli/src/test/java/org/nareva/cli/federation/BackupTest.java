@@ -1,6 +1,7 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
@@ -9,9 +10,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
+import org.nareva.storage.BackupRepository;
 import org.nareva.storage.DurableFiles;
+import org.opentest4j.MultipleFailuresError;
 
 class BackupTest {
   private static final String SITE_ID = "region-0-site-0";
@@ -74,6 +78,34 @@ class BackupTest {
       waitUntil(() -> Ledger.readContents(getData(SITE_ID)).reconciledAt() != null);
       assertThat(Ledger.readContents(getData(SITE_ID)).doubts()).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a site's snapshots are pruned by age alone",
+      withExceptions = MultipleFailuresError.class)
+  void pruningKeepsTheLastSnapshotOfEarlierReleases() throws Exception {
+    Path snapshots = getBackups(SITE_ID).resolve("snapshots");
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startNodes();
+      waitUntil(() -> Ledger.readContents(getData(SITE_ID)).reconciledAt() != null);
+      federation.stopNode(SITE_ID);
+      InProcessFederation.copyDirectory(getData(SITE_ID), directory.resolve("old-disk"));
+      federation.startNode(SITE_ID);
+      federation.resumeTraining();
+      waitUntil(() -> !Ledger.readEntries(getData(SITE_ID)).isEmpty());
+      federation.stopNode(SITE_ID);
+    }
+    runSuccessfully("backup", getNode(SITE_ID), getBackups(SITE_ID), "--keep=1");
+    String completeName = BackupRepository.listNames(snapshots).getLast();
+    DurableFiles.deleteRecursively(getData(SITE_ID));
+    InProcessFederation.copyDirectory(directory.resolve("old-disk"), getData(SITE_ID));
+    assertThat(Ledger.readEntries(getData(SITE_ID))).isEmpty();
+
+    var result = runCommand("backup", getNode(SITE_ID), getBackups(SITE_ID), "--keep=1");
+
+    List<String> names = BackupRepository.listNames(snapshots);
+    assertSoftly(softly -> softly.assertThat(names).as("%s", result).contains(completeName));
   }
 
   private void assertSpendIsUnconfirmed() {

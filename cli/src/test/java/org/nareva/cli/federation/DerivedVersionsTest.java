@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.ScriptedLeader;
 import org.nareva.aggregator.ScriptedLeader.Forgery;
@@ -44,6 +46,7 @@ import org.nareva.protocol.v1.SignatureRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Channels;
+import org.opentest4j.MultipleFailuresError;
 
 /** Three national replicas derive a round's version, under a scripted leader and after crashes. */
 @SuppressWarnings("NullAway.Init")
@@ -123,6 +126,33 @@ class DerivedVersionsTest {
     assertThat(federation.awaitCommittedResult(1).getRefusal().getDetail()).contains("discarded");
     runSuccessfully("model", "republish", federation.directory.path(), "0");
     assertThat(federation.getLatestVersion().getNumber()).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a leader discards only a round's miscomputed version",
+      withExceptions = MultipleFailuresError.class)
+  void honestSuccessorDiscardsARecordThatNoOperatorSigned() throws Exception {
+    String leaderId = federation.awaitLeaderStatus(_ -> true).getNodeId();
+    var leader = new ScriptedLeader(federation.getAggregator(leaderId));
+    Version forged = leader.republishInitial(federation.getStartedConfig(leaderId).getIdentity());
+    assertNoReplicaSigns(forged, "OPERATOR in the roster");
+    federation.stopNode(leaderId);
+    ScriptedLeader successor =
+        findLeader(NATIONAL_IDS.stream().filter(id -> !id.equals(leaderId)).toList());
+
+    // No event marks a discard that never starts.
+    long endNanos = System.nanoTime() + Duration.ofSeconds(5).toNanos();
+    waitUntil(
+        () ->
+            !successor.getState().getVersionsList().contains(forged.toByteString())
+                || System.nanoTime() - endNanos >= 0);
+
+    assertSoftly(
+        softly ->
+            softly
+                .assertThat(successor.getState().getVersionsList())
+                .doesNotContain(forged.toByteString()));
   }
 
   @Test

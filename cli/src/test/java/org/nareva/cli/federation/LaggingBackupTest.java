@@ -1,6 +1,7 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
@@ -20,6 +22,7 @@ import org.nareva.client.NodeStatuses;
 import org.nareva.protocol.config.Roster;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.DurableFiles;
+import org.opentest4j.MultipleFailuresError;
 
 /** Each test starts with three running national replicas, and with one snapshot of the third. */
 @SuppressWarnings("NullAway.Init")
@@ -99,6 +102,20 @@ class LaggingBackupTest {
     assertThat(results).map(CommandResult::status).containsOnly(1);
     DurableFiles.deleteRecursively(data);
     assertThat(CommandResult.runCommand("restore", node, backups).out()).contains(furthestName);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a peer or an earlier snapshot shows a disk's age",
+      withExceptions = MultipleFailuresError.class)
+  void olderDiskOfAStoppedGroupFailsWithoutAFurtherSnapshot() throws Exception {
+    federation.stopNode(NODE_ID);
+    runSuccessfully("model", "republish", federation.directory.path(), 0, "--timeout=120");
+    stopPeers();
+
+    CommandResult result = runBackup(NODE_ID, backups);
+
+    assertSoftly(softly -> softly.assertThat(result.status()).as("%s", result).isOne());
   }
 
   @Test

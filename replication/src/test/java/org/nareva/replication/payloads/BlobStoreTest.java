@@ -2,6 +2,7 @@ package org.nareva.replication.payloads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -19,11 +20,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.CorruptPayloadException;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.TestCluster;
 import org.nareva.replication.payloads.PrefixVerifier.Origin;
 import org.nareva.storage.BlobId;
+import org.opentest4j.MultipleFailuresError;
 
 class BlobStoreTest {
   @TempDir Path directory;
@@ -238,6 +241,26 @@ class BlobStoreTest {
     blob.append(length, ByteBuffer.wrap(content).position((int) length));
     assertThat(blob.seal()).isTrue();
     assertThat(BlobId.compute(blob.getFile())).isEqualTo(blob.getId());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the parity rebuilds only one block",
+      withExceptions = MultipleFailuresError.class)
+  void prefixWithTwoDamagedBlocksLosesAtMostTwoMebibytes() throws IOException {
+    int prefixSize = 4 << 20;
+    byte[] content = TestCluster.createContent(1, prefixSize + 1);
+    Blob blob = createBlob("replica", content);
+    blob.append(0, ByteBuffer.wrap(content, 0, prefixSize), Origin.create(-1));
+    byte[] damaged = Arrays.copyOf(content, prefixSize);
+    damaged[0] ^= 1;
+    damaged[16 << 10] ^= 1;
+    Files.write(directory.resolve("replica/uploads").resolve(blob.getId().toFileName()), damaged);
+
+    long length = blob.append(prefixSize, ByteBuffer.wrap(content, prefixSize, 1));
+
+    assertSoftly(
+        softly -> softly.assertThat(length).isGreaterThanOrEqualTo(prefixSize - (2 << 20)));
   }
 
   @Test
