@@ -9,3 +9,5 @@
 **Limits.** A legend whose rows are padded to the header's field count still rejects the file, since they could be records.
 
 **Test.** `CsvTableLayoutTest.readsRecordsAboveAFooterWithColumnNames`.
+
+`CsvTableLayoutTest.readsRecordsAboveAPaddedLegend` is expected to fail, and shows the limit.

@@ -31,3 +31,5 @@ A disk that 0.4.0 wrote has no `commit-index`, so this includes its last commit.
 `ForcedElectionTest.foreignDiskIsNotAdmittedDuringElectionOfItsLastTerm`, `FenceTest.probeRepeatsAfterElectionBetweenTwoAnswers`.
 
 `ForeignDiskTest.diskWithoutACommitIndexAndOneCommitAfterBackupIsRefused` is expected to fail, and shows the case of 0.4.0.
+
+`HistoryCheckTest.deposedLeaderOfFormat3WithAnUncommittedEntryIsAccepted` is expected to fail, and shows the cost. A model tester confirmed it on the data of 0.1.0 and 0.3.0.

@@ -20,3 +20,5 @@ would give every replica's `MALFORMED` refusal the power to delete, and a dishon
 **Cost.** One recovery, during which `latest` answers 503, and at most one in a term. A status parses the records of the rounds that it shows.
 
 **Test.** `DerivedVersionsTest.honestSuccessorDiscardsAnInvalidRecord`. It read the chain at the instant of the election, and now waits for the discard, and requires that the number is served again.
+
+`DerivedVersionsTest.honestSuccessorDiscardsARecordThatNoOperatorSigned` is expected to fail, and shows what remains.

@@ -11,3 +11,5 @@ Any other complete row that may be a record is listed without a probability. Sco
 A row of empty cells is still omitted, since spreadsheets append such rows.
 
 **Tests.** `CsvTableLayoutTest.scoresOrListsEachPossibleRecord`, and the shared case "caption beside an id".
+
+`CsvTableLayoutTest.skipsTotalsWithACountInTheIdColumn` is expected to fail, and shows the subtotal. A model tester confirmed that 0.4.0 skipped it.

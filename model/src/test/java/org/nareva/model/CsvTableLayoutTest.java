@@ -143,6 +143,18 @@ class CsvTableLayoutTest {
 
   @Test
   @ExpectedToFail(
+      value = "a padded legend has the form of a second header above a record",
+      withExceptions = MultipleFailuresError.class)
+  void readsRecordsAboveAPaddedLegend(@TempDir Path directory) {
+    String text = "mrn,sex,dx\n1,M,I10\nmrn,medical record number,\nsex,sex at birth,\n";
+
+    Throwable failure = catchThrowable(() -> readLines(directory, text));
+
+    assertSoftly(softly -> softly.assertThat(failure).isNull());
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "the row has the same bytes as a record with rare categories",
       withExceptions = MultipleFailuresError.class)
   void rejectsSecondHeaderWithOnlyOtherNames(@TempDir Path directory) {
@@ -216,6 +228,17 @@ class CsvTableLayoutTest {
             softly
                 .assertThat(catchThrowable(() -> records.forEach(_ -> {})))
                 .isInstanceOf(InvalidRecordsException.class));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row has the form of a record whose first cell is Total",
+      withExceptions = MultipleFailuresError.class)
+  void skipsTotalsWithACountInTheIdColumn(@TempDir Path directory) throws IOException {
+    List<Long> lines =
+        readLines(directory, "site,mrn,sex,dx\nA,101,F,I10\nA,102,F,J44\nTotal,2,F,\n", "mrn");
+
+    assertSoftly(softly -> softly.assertThat(lines).containsExactly(2L, 3L));
   }
 
   private static List<Long> readLines(Path directory, String text, String... idColumns)

@@ -1,6 +1,7 @@
 package org.nareva.replication.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,7 +14,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.consensus.HistoryCheck.Report;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * A log is a list of {@code TERM:LEADER:FIRST_INDEX:LAST_INDEX}. An upper-case leader wrote format
@@ -108,6 +111,17 @@ class HistoryCheckTest {
         createCheck(createReport("1:A:0:50", false), createReport("1:A:0:9 2:c:10:20", true));
 
     assertThat(check.findRefusal("single")).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "format 3 records no commit, so the disk equals one from before a restore",
+      withExceptions = MultipleFailuresError.class)
+  void deposedLeaderOfFormat3WithAnUncommittedEntryIsAccepted() {
+    HistoryCheck check =
+        createCheck(createReport("1:A:0:10", false), createReport("1:A:0:9 2:B:10:20", true));
+
+    assertSoftly(softly -> softly.assertThat(check.findRefusal("single")).isEmpty());
   }
 
   @ParameterizedTest
