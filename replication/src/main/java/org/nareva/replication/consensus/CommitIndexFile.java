@@ -29,9 +29,18 @@ final class CommitIndexFile {
     this.hasPeers = hasPeers;
   }
 
-  /** Returns nothing if the file is missing or damaged. */
+  /** Returns nothing if the file is missing or damaged or, with peers, unreadable. */
   OptionalLong readIndex() throws IOException {
-    byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    byte[] content;
+    try {
+      content = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    } catch (IOException e) {
+      if (!hasPeers) {
+        throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+      }
+      LOGGER.warn("ignoring unreadable {}: {}", file, e.toString());
+      return OptionalLong.empty();
+    }
     long index = ByteBuffer.wrap(Arrays.copyOf(content, Long.BYTES)).getLong();
     return Arrays.equals(content, encodeIndex(index))
         ? OptionalLong.of(index)

@@ -1,0 +1,7 @@
+# An unreadable `commit-index` stopped a replica's start
+
+**Found by** a model tester, after every replica began to write that file. A read error ended the start, and the message did not name the file.
+
+**Fix.** With peers, the file is only additional evidence, so an unreadable one counts as missing, like a damaged one. A group of one still stops, and names it.
+
+**Test.** `CommitIndexFileTest`.
