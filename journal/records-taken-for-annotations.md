@@ -7,9 +7,10 @@
 **Fix.** A caption replaces the identifier only if no id has a value, as in the Python package. For prediction, a row of missing values is a record if the file has no identifier.
 Any other complete row that may be a record is listed without a probability. Scoring those was rejected: a row of units would get a patient's risk.
 
-**Cost.** Without an id column, a note or a row of units in the text columns gives an output row without a probability. A subtotal that has categories, and a count in the id column, is read as a record.
+**Cost.** Without an id column, a note or a row of units in the text columns gives an output row without a probability.
 A row of empty cells is still omitted, since spreadsheets append such rows.
 
 **Tests.** `CsvTableLayoutTest.scoresOrListsEachPossibleRecord`, and the shared case "caption beside an id".
 
-`CsvTableLayoutTest.skipsTotalsWithACountInTheIdColumn` is expected to fail, and shows the subtotal. A model tester confirmed that 0.4.0 skipped it.
+A model tester then found that a subtotal with categories, and a count in the id column, got a score. It has the form of the record above, so `predict` now lists both without a probability
+(`skipsTotalsWithACountInTheIdColumn`). Such a row is still a record if it has no caption (`skipsTotalsWithACountInTheIdColumnAndNoCaption`, expected to fail) or, outside `predict`, a valid label.

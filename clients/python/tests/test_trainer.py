@@ -1,7 +1,6 @@
 import array
 import json
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -298,7 +297,6 @@ def test_state_in_elements_and_slots_does_not_affect_the_next_patient() -> None:
     assert compute_gradients(layer, compute_gradient) == [30, 9]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parameter is restored in place")
 def test_expanded_trainable_attribute_is_restored() -> None:
     class ExpandedTensor(SimpleNamespace):
         """As in PyTorch, a write fails because its elements share one memory location."""
@@ -307,10 +305,8 @@ def test_expanded_trainable_attribute_is_restored() -> None:
 
     tensor = ExpandedTensor(requires_grad=True, is_leaf=True)
     tensor.data = Mock(copy_=Mock(side_effect=RuntimeError("overlapping elements")))
-    gradients: list[float] = []
 
-    with suppress(RuntimeError):
-        gradients = compute_gradients(SimpleNamespace(hidden=tensor), lambda patient: patient)
+    gradients = compute_gradients(SimpleNamespace(hidden=tensor), lambda patient: patient)
 
     assert gradients == [10, 3]
 

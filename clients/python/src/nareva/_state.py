@@ -49,7 +49,10 @@ class StateSnapshot:
     def restore_state(self) -> None:
         """Undo all changes since the snapshot."""
         for parameter, data, initial_data, requires_grad in self._parameters:
-            parameter.data = data.copy_(initial_data)
+            try:
+                parameter.data = data.copy_(initial_data)
+            except RuntimeError:  # The elements of an expanded tensor share their memory.
+                parameter.data = initial_data.clone()
             parameter.requires_grad = requires_grad
             parameter.grad = None
         copies: dict[int, Any] = {}

@@ -108,6 +108,10 @@ final class AnnotationDetector {
   /** As {@link #checkRow}, for prediction, where no label shows that a row is a record. */
   Optional<SkippedRow> checkUnlabelledRow(long line, List<String> fields) {
     Optional<SkippedRow> annotation = checkRow(line, fields);
+    if (annotation.isEmpty() && startsWithTotalsCaption(fields)) {
+      // Its id may be a count of patients, beside which a score would pass as that patient's.
+      return Optional.of(new SkippedRow(line, Kind.INVALID, null, POSSIBLE_TOTALS));
+    }
     if (annotation.isEmpty()
         || annotation.get().kind() != Kind.ANNOTATION
         || header.isIncomplete(fields.size())) {
@@ -197,6 +201,14 @@ final class AnnotationDetector {
     return numberCount == 0 && isUnitsRow(fields, wordCount)
         ? Optional.of("a row of units")
         : Optional.empty();
+  }
+
+  /** Considers only a first column that the schema does not use. "Sum" is also a surname. */
+  private boolean startsWithTotalsCaption(List<String> fields) {
+    String cell = firstNamedField < fields.size() ? fields.get(firstNamedField).strip() : "";
+    return hasIdentifierColumn
+        && TOTALS_CAPTION.matcher(cell).matches()
+        && !cell.equalsIgnoreCase("sum");
   }
 
   private boolean lacksIdentifier(List<String> fields) {

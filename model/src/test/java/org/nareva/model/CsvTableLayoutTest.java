@@ -103,7 +103,7 @@ class CsvTableLayoutTest {
           sex,dx/M,I10/Source: EHR                               | 2
           id,sex,dx/1,M,I10/NA,NA,NA/Total,,/text,text,code      | 2 3?
           id,sex,dx/,-,-/1,M,I10                                 | 3
-          extent,mrn,sex,dx/Total,2,M,I10/Total,3,,/Total,,M,    | 2 3?
+          extent,mrn,sex,dx/Total,2,M,I10/Total,3,,/Total,,M,    | 2? 3?
           id,sex,dx/1,M,I10/1 Average,,/Grand Count,,/CD4 count,, | 2 3? 4? 5
           mrn,sex,dx,a,b/1,M,I10,,/A1,,,Day,Unit                 | 2 3?
           """)
@@ -231,12 +231,20 @@ class CsvTableLayoutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the row has the form of a record whose first cell is Total",
-      withExceptions = MultipleFailuresError.class)
   void skipsTotalsWithACountInTheIdColumn(@TempDir Path directory) throws IOException {
     List<Long> lines =
         readLines(directory, "site,mrn,sex,dx\nA,101,F,I10\nA,102,F,J44\nTotal,2,F,\n", "mrn");
+
+    assertThat(lines).containsExactly(2L, 3L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row has the form of a record without a first cell and categories",
+      withExceptions = MultipleFailuresError.class)
+  void skipsTotalsWithACountInTheIdColumnAndNoCaption(@TempDir Path directory) throws IOException {
+    List<Long> lines =
+        readLines(directory, "site,mrn,sex,dx\nA,101,F,I10\nA,102,F,J44\n,2,,\n", "mrn");
 
     assertSoftly(softly -> softly.assertThat(lines).containsExactly(2L, 3L));
   }
