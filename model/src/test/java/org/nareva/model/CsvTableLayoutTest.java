@@ -103,7 +103,7 @@ class CsvTableLayoutTest {
           sex,dx/M,I10/Source: EHR                               | 2
           id,sex,dx/1,M,I10/NA,NA,NA/Total,,/text,text,code      | 2 3?
           id,sex,dx/,-,-/1,M,I10                                 | 3
-          extent,mrn,sex,dx/Total,2,M,I10/Total,3,,/Total,,M,    | 2? 3?
+          extent,mrn,sex,dx/Part,1,F,J44/Total,2,M,I10/Total,3,,/Total,,M, | 2 3? 4?
           id,sex,dx/1,M,I10/1 Average,,/Grand Count,,/CD4 count,, | 2 3? 4? 5
           mrn,sex,dx,a,b/1,M,I10,,/A1,,,Day,Unit                 | 2 3?
           """)
