@@ -42,6 +42,8 @@ class DeliveryFailuresTest {
     FAILED_UPLOADS,
     /** Site 0 pays, but its upload does not complete. */
     FAILED_UPLOAD,
+    /** Site 0 pays, but its reservation does not reach the region. */
+    LOST_RESERVATION,
     /** The national tier omits the region, and opens the next round before the region learns it. */
     OMITTED_SUMMARY
   }
@@ -274,6 +276,21 @@ class DeliveryFailuresTest {
     assertSoftly(softly -> softly.assertThat(paidRounds).isNotEmpty());
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the region detects a payment only by its reservation",
+      withExceptions = MultipleFailuresError.class)
+  void siteWhoseReservationsAreLostPaysAtDoublingIntervals() {
+    checkInSites(8);
+
+    runRounds(30, Fault.LOST_RESERVATION);
+
+    assertThat(paidRounds).startsWith(1L, 2L, 3L, 4L);
+    long releaseCount = reports.get(getSiteId(0)).getBudget().getTotalSpent() / TestGroup.COST;
+    // The backoff of a failed upload allows rounds 1 to 4, 6, 9, 14 and 23.
+    assertSoftly(softly -> softly.assertThat(releaseCount).isLessThanOrEqualTo(8));
+  }
+
   private void checkInSites(int siteCount) {
     for (int index = 0; index < 10; index++) {
       if (index < siteCount) {
@@ -319,10 +336,21 @@ class DeliveryFailuresTest {
     }
   }
 
+  private void payWithoutReservation() {
+    ChildReport.Builder report = reports.get(getSiteId(0)).toBuilder();
+    report.getBudgetBuilder().setTotalSpent(report.getBudget().getTotalSpent() + TestGroup.COST);
+    reports.put(getSiteId(0), report.build());
+  }
+
   private void collectReleases(long round, Fault fault) {
     int firstIndex = fault == Fault.DECLINE || fault == Fault.CRASH ? 1 : 0;
     for (int index = firstIndex; index < reports.size(); index++) {
-      if (listOfferedIndexes().contains(index)) {
+      if (!listOfferedIndexes().contains(index)) {
+        continue;
+      }
+      if (fault == Fault.LOST_RESERVATION && index == 0) {
+        payWithoutReservation();
+      } else {
         uploadRelease(
             index, fault != Fault.FAILED_UPLOADS && (fault != Fault.FAILED_UPLOAD || index > 0));
       }
@@ -332,7 +360,8 @@ class DeliveryFailuresTest {
     }
     switch (fault) {
       case NONE -> {}
-      case FAILED_UPLOADS, FAILED_UPLOAD -> view.setPhase(Phase.PHASE_DEADLINE_PASSED);
+      case FAILED_UPLOADS, FAILED_UPLOAD, LOST_RESERVATION ->
+          view.setPhase(Phase.PHASE_DEADLINE_PASSED);
       case OMITTED_SUMMARY -> view.putOmittedRounds(round, Reason.DEADLINE_MISSED);
       case DECLINE ->
           region.apply(

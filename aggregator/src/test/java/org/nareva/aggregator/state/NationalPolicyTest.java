@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
@@ -32,6 +34,7 @@ import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
+import org.opentest4j.MultipleFailuresError;
 
 class NationalPolicyTest {
   private static final Duration PERIOD = Duration.ofMinutes(20);
@@ -327,6 +330,21 @@ class NationalPolicyTest {
     editCheckIn("c0", CheckIn.Builder::clearWithProbation);
 
     assertProposesRefusal(decideActions(ZERO), Reason.BELOW_FLOOR);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PaidRounds.updateCount counts every refused round that has a spec",
+      withExceptions = MultipleFailuresError.class)
+  void unpaidProbationDoesNotCountAsAPaidRound() {
+    openProbation();
+    editCheckIn("c0", CheckIn.Builder::clearWithProbation);
+    assertThat(isAwaitingProbation()).isTrue();
+
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+
+    assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
+    assertSoftly(softly -> softly.assertThat(national.state.getUnservedPaidRounds()).isZero());
   }
 
   @Test
