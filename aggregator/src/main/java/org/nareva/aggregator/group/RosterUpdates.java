@@ -69,7 +69,7 @@ public final class RosterUpdates implements AutoCloseable {
           Thread.sleep(RETRY_DELAY);
           Signal changes = replica.applied.viewChanged;
           if (!changes.waitUntil(exchangeRequested::get, INTERVAL)) {
-            changes.waitUntil(this::mayLackRoster, IDLE_INTERVAL);
+            changes.waitUntil(() -> mayLackRoster() || hasUncommittedRoster(), IDLE_INTERVAL);
           }
         });
     if (replica.tier == Tier.NATIONAL) {
@@ -120,6 +120,12 @@ public final class RosterUpdates implements AutoCloseable {
         || !replica.group.isReady()
         || replica.group.findLeaderId().isEmpty()
         || replica.getRound().getRosterVersion() > replica.getRoster().getVersion();
+  }
+
+  /** The leader must fetch such a roster to commit it, and one announcement or fetch can fail. */
+  private boolean hasUncommittedRoster() {
+    return replica.tier == Tier.NATIONAL
+        && replica.getRoster().getVersion() > Rosters.getLast(replica.getState()).getVersion();
   }
 
   /** Commits a roster that may follow the last one. Repeating it succeeds. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,7 @@ import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.transport.Callers;
 import org.nareva.transport.Channels;
 import org.opentest4j.MultipleFailuresError;
 
@@ -43,8 +45,7 @@ class RosterAnnouncementTest {
       String groupId, String idPrefix, @TempDir Path path) throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
       publishRosterInPaidRound(federation);
-      String followerId =
-          idPrefix + (federation.getAggregator(idPrefix + 0).getStatus().getLeader() ? 1 : 0);
+      String followerId = idPrefix + (isLeader(federation, idPrefix + 0) ? 1 : 0);
       federation.stopNode(followerId);
       federation.startNode(followerId);
       for (Member member : federation.roster.getMembers()) {
@@ -82,19 +83,53 @@ class RosterAnnouncementTest {
     }
   }
 
-  /** Also installs the roster, since all nodes share one file. Leaves uploads blocked. */
+  @Test
+  void nationalFollowerAnnouncesAnInstalledRosterUntilItIsCommitted(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
+      federation.startNodes();
+      federation.getLatestVersion();
+      String followerId = "national-" + (isLeader(federation, "national-0") ? 1 : 0);
+      federation.stopNode(followerId);
+      installNextRoster(federation.directory);
+      var callCount = new AtomicInteger();
+      federation.isMethodBlocked =
+          method -> {
+            if (method.equals("GetRoster") && Callers.getCaller().id().equals(followerId)) {
+              callCount.incrementAndGet();
+            }
+            return method.equals("GetRoster");
+          };
+      federation.startNode(followerId);
+
+      // One announcement is at most 3 calls.
+      waitUntil(() -> callCount.get() > 6);
+      federation.isMethodBlocked = _ -> false;
+      waitUntil(() -> federation.getStartedConfig("national-2").getRoster().getVersion() == 2);
+    }
+  }
+
+  private static boolean isLeader(InProcessFederation federation, String id) {
+    return federation.getAggregator(id).getStatus().getLeader();
+  }
+
+  /** Returns the next roster, which each node uses from its next start: they share one file. */
+  private static ByteString installNextRoster(FederationDirectory directory) throws Exception {
+    var draft =
+        new RosterDraft(RootKey.load(directory.getRootKeyFile()), directory.getRosterFile());
+    Files.delete(directory.getRosterFile());
+    draft.signRoster(directory.getRosterFile());
+    return ByteString.copyFrom(Files.readAllBytes(directory.getRosterFile()));
+  }
+
+  /** Also installs the roster. Leaves uploads blocked. */
   private static void publishRosterInPaidRound(InProcessFederation federation) throws Exception {
-    FederationDirectory directory = federation.directory;
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
     federation.resumeTraining();
     waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
 
-    var draft =
-        new RosterDraft(RootKey.load(directory.getRootKeyFile()), directory.getRosterFile());
-    Files.delete(directory.getRosterFile());
-    draft.signRoster(directory.getRosterFile());
-    ByteString roster = ByteString.copyFrom(Files.readAllBytes(directory.getRosterFile()));
+    ByteString roster = installNextRoster(federation.directory);
     federation.control(ControlRequest.newBuilder().setPublishRoster(roster));
   }
 
