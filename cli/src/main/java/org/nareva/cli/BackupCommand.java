@@ -65,7 +65,7 @@ final class BackupCommand implements Callable<Integer> {
       names = "--keep",
       paramLabel = "N",
       defaultValue = "14",
-      description = "Keep the newest N snapshots, and the furthest in the log. Default: 14.")
+      description = "Keep the newest N snapshots, and any with data that they lack. Default: 14.")
   int keptCount;
 
   @Option(
@@ -123,7 +123,7 @@ final class BackupCommand implements Callable<Integer> {
           files.size() == 1 ? "file" : "files",
           files.values().stream().mapToLong(BlobId::size).sum());
       repository.pruneSnapshots(
-          keptCount, name, rankSnapshots(replica).selectRetained(copy.isConfirmed));
+          keptCount, name, selectRetained(repository, replica, copy.isConfirmed));
       if (replica.isPresent()) {
         repository.repairLogs();
       }
@@ -196,8 +196,12 @@ final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private static SnapshotRanking rankSnapshots(Optional<ReplicaBackup> replica) throws IOException {
-    return replica.isPresent() ? replica.get().rankSnapshots() : SnapshotRanking.EMPTY;
+  private static Set<String> selectRetained(
+      BackupRepository repository, Optional<ReplicaBackup> replica, boolean isNewestCurrent)
+      throws IOException {
+    return replica.isPresent()
+        ? replica.get().rankSnapshots().selectRetained(isNewestCurrent)
+        : LedgerCoverage.readSnapshots(repository).selectRetained();
   }
 
   /**
@@ -214,7 +218,7 @@ final class BackupCommand implements Callable<Integer> {
         repository.pruneSnapshots(
             keptCount,
             names.getLast(),
-            rankSnapshots(replica).selectRetained(/* isNewestCurrent= */ false));
+            selectRetained(repository, replica, /* isNewestCurrent= */ false));
       }
     } catch (IOException e) {
       spec.commandLine().getErr().println("Not pruning before the copy: " + e.getMessage());

@@ -52,7 +52,7 @@ final class RestoreCommand implements Callable<Integer> {
           "no such snapshot; " + options.directory + " has " + names);
     }
     Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
-    String name = snapshotName == null ? selectSnapshot(names, replica) : snapshotName;
+    String name = snapshotName == null ? selectSnapshot(repository, names, replica) : snapshotName;
     Path data = config.getDataDirectory();
     Extraction extraction;
     try (var _ = DirectoryLock.acquire(data)) {
@@ -82,12 +82,16 @@ final class RestoreCommand implements Callable<Integer> {
    * Prefers a snapshot of a replica that had caught up, since another may lack log entries. The
    * newest of those is skipped only for one that is known to be further in the log.
    */
-  private static String selectSnapshot(List<String> names, Optional<ReplicaBackup> replica)
+  private static String selectSnapshot(
+      BackupRepository repository, List<String> names, Optional<ReplicaBackup> replica)
       throws IOException {
+    if (replica.isEmpty()) {
+      LedgerCoverage coverage = LedgerCoverage.readSnapshots(repository);
+      return coverage.unreadableNames().contains(names.getLast())
+          ? names.getLast()
+          : coverage.findFurthest().orElse(names.getLast());
+    }
     for (String name : names.reversed()) {
-      if (replica.isEmpty()) {
-        return name;
-      }
       if (!replica.get().isStale(name)) {
         SnapshotRanking ranking = replica.get().rankSnapshots();
         return ranking.unreadableNames().contains(name)

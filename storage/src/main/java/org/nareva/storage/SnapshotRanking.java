@@ -14,8 +14,6 @@ import java.util.Set;
  */
 public record SnapshotRanking(
     Map<String, ReplicaProgress> progressByName, Set<String> unreadableNames) {
-  public static final SnapshotRanking EMPTY = new SnapshotRanking(Map.of(), Set.of());
-
   /** Returns the newest of the snapshots that are furthest in the log. */
   public Optional<String> findFurthest() {
     return findMaximum(Comparator.naturalOrder());

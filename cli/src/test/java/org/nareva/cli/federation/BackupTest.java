@@ -1,7 +1,6 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
@@ -10,12 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.DurableFiles;
-import org.opentest4j.MultipleFailuresError;
 
 class BackupTest {
   private static final String SITE_ID = "region-0-site-0";
@@ -81,9 +78,6 @@ class BackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a site's snapshots are pruned by age alone",
-      withExceptions = MultipleFailuresError.class)
   void pruningKeepsTheLastSnapshotOfEarlierReleases() throws Exception {
     Path snapshots = getBackups(SITE_ID).resolve("snapshots");
     try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
@@ -102,10 +96,15 @@ class BackupTest {
     InProcessFederation.copyDirectory(directory.resolve("old-disk"), getData(SITE_ID));
     assertThat(Ledger.readEntries(getData(SITE_ID))).isEmpty();
 
-    var result = runCommand("backup", getNode(SITE_ID), getBackups(SITE_ID), "--keep=1");
+    // The second run also prunes before its copy.
+    for (int count = 0; count < 2; count++) {
+      runSuccessfully("backup", getNode(SITE_ID), getBackups(SITE_ID), "--keep=1");
+      assertThat(BackupRepository.listNames(snapshots)).contains(completeName).hasSize(2);
+    }
 
-    List<String> names = BackupRepository.listNames(snapshots);
-    assertSoftly(softly -> softly.assertThat(names).as("%s", result).contains(completeName));
+    DurableFiles.deleteRecursively(getData(SITE_ID));
+    runSuccessfully("restore", getNode(SITE_ID), getBackups(SITE_ID));
+    assertThat(Ledger.readEntries(getData(SITE_ID))).isNotEmpty();
   }
 
   private void assertSpendIsUnconfirmed() {
