@@ -23,8 +23,10 @@ Comparing log indexes with the peers' would fail every stopped replica after an 
 **Cost.** Up to 10 s if a replica does not answer, and 30 s before the failure for one that lags. `backup` and `restore` replay each snapshot's log. Up to two snapshots are kept beyond `--keep`,
 and those with an unreadable log until a leader confirms a new one. The last replica of a group without a quorum must be stopped for a backup.
 
-**What remains.** If no replica answers and no earlier snapshot is further, nothing shows that a disk is old. A regional replica of 0.4.0 refuses the status request, and counts as silent.
+**A stopped group.** If no replica answered and no earlier snapshot was further, the backup of an old disk still exited with 0. No file can show that a disk is current: its peers may have run again after it stopped.
+So in a group of several replicas, exit status 0 now needs a leader's answer. Without one, the backup saves, prunes and verifies as before, and then exits with 1. It waits up to 30 s for a leader if any replica answers.
+The cost is that status for the current disk of a stopped group, and beside a regional leader of 0.4.0, which refuses the status request. A group of one replica has no other disk, and needs no leader.
 
-**Tests.** `LaggingBackupTest`, `SnapshotRankingTest`.
+**A region reported version 0.** A model developer suspected that. `latest_version` was read from the national tier's field, so a regional backup compared only rounds, and missed a version that was served after the round's opening. Both sides now use `WitnessPolicy.getServedCount`.
 
-`LaggingBackupTest.olderDiskOfAStoppedGroupFailsWithoutAFurtherSnapshot` is expected to fail. An exit status of 1 whenever no peer answers would satisfy it, but would also fail the backup of a current, stopped replica.
+**Tests.** `LaggingBackupTest`, with `olderDiskOfAStoppedGroupFailsWithoutAFurtherSnapshot` and `stoppedRegionalReplicaThatLacksAVersionFails`, and `SnapshotRankingTest`.

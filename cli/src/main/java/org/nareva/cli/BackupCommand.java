@@ -128,8 +128,19 @@ final class BackupCommand implements Callable<Integer> {
         repository.repairLogs();
       }
       requireIntactCopies(repository);
+      if (!copy.isConfirmed && hasPeers(config)) {
+        throw new IOException(
+            ("snapshot %s is complete, but may be outdated: no leader of group %s confirmed it."
+                    + " Try again once nareva status shows one")
+                .formatted(name, config.getSelf().group()));
+      }
     }
     return ExitCode.OK;
+  }
+
+  private static boolean hasPeers(NodeConfig config) {
+    return config.getSelf().role().isAggregator()
+        && config.getRoster().getReplicas(config.getSelf().group()).size() > 1;
   }
 
   /** Repeats the copy while it is behind the group, since a follower can lag briefly. */
@@ -165,8 +176,8 @@ final class BackupCommand implements Callable<Integer> {
   }
 
   /**
-   * Waits while the replica reports that it may be behind its group, which no file shows. A replica
-   * that has never answered counts as stopped.
+   * Waits while the replica reports that it may be behind its group, which no file shows, and while
+   * a running group has no leader. A replica that has never answered counts as stopped.
    */
   private static GroupProgress awaitCurrentReplica(NodeConfig config, Duration timeout)
       throws IOException, InterruptedException {
@@ -182,10 +193,12 @@ final class BackupCommand implements Callable<Integer> {
                 (replicaId, answer) -> answer.ifPresent(status -> statuses.put(replicaId, status)));
         var group = new GroupProgress(id, List.copyOf(statuses.values()));
         Optional<String> state = group.findLaggingState();
-        if (state.isEmpty()) {
+        boolean isLastAttempt = System.nanoTime() - endNanos >= 0;
+        boolean awaitsLeader = hasPeers(config) && !statuses.isEmpty() && !group.hasLeader();
+        if (state.isEmpty() && (isLastAttempt || !awaitsLeader)) {
           return group;
         }
-        if (System.nanoTime() - endNanos >= 0) {
+        if (state.isPresent() && isLastAttempt) {
           throw new IOException(
               ("%s is %s and may lack served versions, so no snapshot was saved; back up another"
                       + " replica, or try again once nareva status shows it as a leader or follower")

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.replication.PayloadArchive;
 import org.nareva.replication.consensus.LogReplay;
@@ -43,9 +44,7 @@ public record StoredReplica(Tier tier) implements ReplicaBackup.Format {
     boolean isNational = tier == Tier.NATIONAL;
     return new ReplicaProgress(
         isNational ? state.getRecovery().getGeneration() : state.getWitness().getGeneration(),
-        isNational
-            ? state.getRecovery().getWitnessed().getCount()
-            : state.getWitness().getWitnessedCount(),
+        WitnessPolicy.getServedCount(tier, state),
         state.getRound().getNumber(),
         last.term(),
         last.index());

@@ -124,7 +124,7 @@ public final class StatusHandlers {
                 : Rounds.countCheckedInSites(round))
         .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
         .addAllRecentRounds(RoundHistory.listRecentRounds(state))
-        .setLatestVersion(Math.max(0, state.getRecovery().getWitnessed().getCount() - 1))
+        .setLatestVersion(Math.max(0, WitnessPolicy.getServedCount(replica.tier, state) - 1))
         .setPaused(!state.getPauseCause().isEmpty())
         .setPauseCause(state.getPauseCause())
         .setFailureEvidence(TrainerFailures.getEvidence(state))

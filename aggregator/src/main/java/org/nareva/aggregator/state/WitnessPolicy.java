@@ -29,6 +29,13 @@ public final class WitnessPolicy {
 
   private WitnessPolicy() {}
 
+  /** Returns the number of versions that a replica of {@code tier} knows to be served. */
+  public static long getServedCount(Tier tier, GroupState state) {
+    return tier == Tier.NATIONAL
+        ? state.getRecovery().getWitnessed().getCount()
+        : state.getWitness().getWitnessedCount();
+  }
+
   /** Returns the update that stores {@code page}, whose last record is that of {@code head}. */
   public static ChainUpdate createUpdate(GroupState state, List<ByteString> page, ChainHead head) {
     RecoveryState recovery = state.getRecovery();

@@ -1,7 +1,6 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
@@ -22,7 +20,6 @@ import org.nareva.client.NodeStatuses;
 import org.nareva.protocol.config.Roster;
 import org.nareva.storage.BackupRepository;
 import org.nareva.storage.DurableFiles;
-import org.opentest4j.MultipleFailuresError;
 
 /** Each test starts with three running national replicas, and with one snapshot of the third. */
 @SuppressWarnings("NullAway.Init")
@@ -105,9 +102,6 @@ class LaggingBackupTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a peer or an earlier snapshot shows a disk's age",
-      withExceptions = MultipleFailuresError.class)
   void olderDiskOfAStoppedGroupFailsWithoutAFurtherSnapshot() throws Exception {
     federation.stopNode(NODE_ID);
     runSuccessfully("model", "republish", federation.directory.path(), 0, "--timeout=120");
@@ -115,7 +109,33 @@ class LaggingBackupTest {
 
     CommandResult result = runBackup(NODE_ID, backups);
 
-    assertSoftly(softly -> softly.assertThat(result.status()).as("%s", result).isOne());
+    assertThat(result.status()).as("%s", result).isOne();
+    assertThat(result.err()).contains(listSnapshots().getLast(), "may be outdated");
+  }
+
+  @Test
+  void stoppedCurrentReplicaBesideALeaderIsSaved() throws Exception {
+    federation.stopNode(NODE_ID);
+
+    runSuccessfully("backup", federation.directory.getNodeFile(NODE_ID), backups);
+  }
+
+  @Test
+  void stoppedRegionalReplicaThatLacksAVersionFails() throws Exception {
+    String id = "region-0-replica-2";
+    Path regionalBackups = directory.resolve("regional-backups");
+    waitUntil(() -> federation.getAggregator(id).getStatus().getReady());
+    runSuccessfully("backup", federation.directory.getNodeFile(id), regionalBackups);
+    federation.stopNode(id);
+    runSuccessfully("model", "republish", federation.directory.path(), 0, "--timeout=120");
+    // The region learns that the version is served after the command has returned.
+    waitUntil(
+        () -> federation.getAggregator("region-0-replica-0").getStatus().getLatestVersion() == 1);
+
+    CommandResult result = runBackup(id, regionalBackups);
+
+    assertThat(result.status()).as("%s", result).isOne();
+    assertThat(result.err()).contains("has reached version 1");
   }
 
   @Test
