@@ -6,8 +6,13 @@
 
 **Fix.** If that row lacks a column in use, it is invalid. The file is then rejected only by a complete row below it that is no annotation, unless the first header has been repeated in between. The patient unit is unchanged.
 
-**Limits.** A legend whose rows are padded to the header's field count still rejects the file, since they could be records.
-
 **Test.** `CsvTableLayoutTest.readsRecordsAboveAFooterWithColumnNames`.
 
-`CsvTableLayoutTest.readsRecordsAboveAPaddedLegend` is expected to fail, and shows the limit.
+## A padded legend
+
+A spreadsheet pads a legend to the header's field count, so its second row was complete and rejected the file. Below such a header, a row whose first cell is a column's name is now invalid instead.
+It gets no score, and any other complete row still rejects the file. So the rule changes only files that were rejected. `variants` gave the same results before and after, on 40 variants.
+
+**Limit.** The legend's rows count as skipped, so more than 5 that exceed 10% of the rows reject the file.
+
+**Test.** `CsvTableLayoutTest.readsRecordsAboveAPaddedLegend`.

@@ -142,7 +142,11 @@ final class CsvTable {
               .isPresent()) {
             rejectHeader(row, skippedRows);
           } else if (conflictingHeader != null && mayBeRecord(row)) {
-            rejectHeader(conflictingHeader, skippedRows);
+            if (repeatedHeaders.startsWithName(row.fields())) {
+              skippedRows.accept(new SkippedRow(row.line(), Kind.INVALID, null, "a legend"));
+            } else {
+              rejectHeader(conflictingHeader, skippedRows);
+            }
           } else {
             rows.acceptRow(row);
           }

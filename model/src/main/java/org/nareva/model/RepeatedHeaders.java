@@ -77,6 +77,15 @@ final class RepeatedHeaders {
     return names.containsAll(nameSet) ? Optional.of(names) : Optional.empty();
   }
 
+  /** Returns whether the first cell that is not blank is a column's name, as in a legend. */
+  boolean startsWithName(List<String> fields) {
+    return fields.stream()
+        .filter(field -> !field.isBlank())
+        .limit(1)
+        .map(CellText::normalizeColumnName)
+        .anyMatch(nameSet::contains);
+  }
+
   boolean hasSameNames(List<String> names) {
     return collectNames(names).equals(nameSet);
   }

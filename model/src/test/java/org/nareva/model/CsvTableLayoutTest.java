@@ -142,15 +142,12 @@ class CsvTableLayoutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a padded legend has the form of a second header above a record",
-      withExceptions = MultipleFailuresError.class)
-  void readsRecordsAboveAPaddedLegend(@TempDir Path directory) {
+  void readsRecordsAboveAPaddedLegend(@TempDir Path directory) throws IOException {
     String text = "mrn,sex,dx\n1,M,I10\nmrn,medical record number,\nsex,sex at birth,\n";
 
-    Throwable failure = catchThrowable(() -> readLines(directory, text));
-
-    assertSoftly(softly -> softly.assertThat(failure).isNull());
+    assertThat(readLines(directory, text)).containsExactly(2L);
+    assertThatThrownBy(() -> readLines(directory, text + "2,J44,F"))
+        .hasMessageContaining("line 3: the header is repeated");
   }
 
   @Test
