@@ -55,7 +55,7 @@ A model tester found two ways in which they let a site train on a half-written f
 | An export fails and deletes its file within one training run | The stamp returned to its accepted value | The stamp counts removals, except of locks and SQLite's files | `directoryStampCoversAFileThatWasCreatedAndDeleted` |
 | A reader and a writer that `/proc` hides open a file, and the writer stalls while it overwrites it | inotify coalesces equal events, so the open count was too low | `DescriptorTracker` is removed | `overwriteAfterAReaderClosesHasAWriter` |
 
-The cost: a trainer's own temporary file and a modification by path cause free declines again, so `modificationWithoutADescriptorHasNoWriter` is expected to fail.
+The cost: a trainer's own temporary file and a modification by path cause free declines again, until [a lease](k10-doctor-and-changing-records.md#a-write-that-no-close-follows) fixed the latter for the site's own files.
 A file that another machine creates and deletes within one training run still goes unnoticed.
 
 ## Another machine's file, links and open locks
@@ -73,7 +73,16 @@ and only then reads the events. `concurrentLocksNeverChangeTheDirectoryStamp` ch
 
 The cost: one more `stat` for each directory and two for each file in a walk, and an inotify watch for each linked file. As in 0.4.0, a lock that another machine creates causes a trial, and so does any lock if inotify is unavailable.
 
-What has no fix: a directory has one ctime, so a local lock hides another machine's file within the same poll (`directoryStampCoversAChangeWithoutAnEventBesideALock`). Counting the lock would bring back the endless declines of an SQLite reader.
+## A local lock hid another machine's file
+
+A directory has one ctime, so a local lock also explained another machine's file within the same poll. Counting every lock would bring back the endless declines of an SQLite reader.
+But only a shared file system can change without an event. A lock now explains a ctime only on a listed local type, such as ext4, XFS or tmpfs.
+
+A model developer checked it with `doctor` on a `bindfs` mount, whose backing directory stood for the other machine. With a lock and such a file in one trial, it passed before the fix and fails after it. A lock on ext4 passes in both.
+
+The cost: on a network or FUSE file system, every lock's creation or deletion causes a trial, as in 0.4.0. An unsandboxed trainer that creates one there makes its site decline every round, for free.
+
+Test: `directoryStampCoversAChangeWithoutAnEventBesideALock`, which now declares its directory shared.
 
 ## A trainer's cache has no fix
 

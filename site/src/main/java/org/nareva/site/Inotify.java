@@ -3,11 +3,12 @@ package org.nareva.site;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.nareva.site.CLibrary.callFunction;
+import static org.nareva.site.CLibrary.findFunction;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -24,8 +25,6 @@ final class Inotify {
   static final int DELETE = 0x200;
   static final int QUEUE_OVERFLOW = 0x4000;
 
-  private static final int NONBLOCK = 0x800;
-  private static final int CLOEXEC = 0x80000;
   private static final int EVENT_HEADER_SIZE = 4 * Integer.BYTES;
   private static final int BUFFER_SIZE = 16 * 1024;
 
@@ -44,7 +43,7 @@ final class Inotify {
         (int)
             callFunction(
                 findFunction("inotify_init1", FunctionDescriptor.of(JAVA_INT, JAVA_INT)),
-                NONBLOCK | CLOEXEC);
+                CLibrary.O_NONBLOCK | CLibrary.O_CLOEXEC);
     if (descriptor < 0) {
       throw new IOException("inotify_init1 failed; raise fs.inotify.max_user_instances");
     }
@@ -82,25 +81,5 @@ final class Inotify {
       }
     }
     return events;
-  }
-
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  private static MethodHandle findFunction(String name, FunctionDescriptor signature)
-      throws IOException {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker
-            .defaultLookup()
-            .find(name)
-            .orElseThrow(() -> new IOException("the C library has no " + name)),
-        signature);
-  }
-
-  private static long callFunction(MethodHandle function, Object... arguments) {
-    try {
-      return ((Number) function.invokeWithArguments(arguments)).longValue();
-    } catch (Throwable failure) {
-      throw new IllegalStateException("the native call " + function + " failed", failure);
-    }
   }
 }

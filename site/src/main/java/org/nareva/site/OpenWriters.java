@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.FileStamp;
@@ -27,13 +28,14 @@ import org.slf4j.LoggerFactory;
  * this user. A user has few inotify instances, so a process's sites share one. Thread-safe.
  */
 final class OpenWriters {
-  static final OpenWriters INSTANCE = new OpenWriters();
+  static final OpenWriters INSTANCE = new OpenWriters(ReadLease::isAvailable);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(OpenWriters.class);
   private static final int REMOVAL_MASK = Inotify.DELETE | Inotify.MOVED_FROM;
   private static final int ENTRY_MASK = REMOVAL_MASK | Inotify.CREATE | Inotify.MOVED_TO;
   private static final int EVENT_MASK = ENTRY_MASK | Inotify.MODIFY | Inotify.CLOSE_WRITE;
 
+  private final Predicate<Path> isClosed;
   private final Map<Path, Integer> watchIds = new HashMap<>();
   private final SetMultimap<Integer, String> unclosedNames = HashMultimap.create();
   private final Map<Integer, Long> removalCounts = new HashMap<>();
@@ -42,7 +44,13 @@ final class OpenWriters {
   private boolean hasLoggedFailure;
   private long overflowCount;
 
-  private OpenWriters() {}
+  /**
+   * {@code isClosed} may prove that a file has no writer. inotify reports a truncation by path, or
+   * a new mtime, as a write that no close follows.
+   */
+  OpenWriters(Predicate<Path> isClosed) {
+    this.isClosed = isClosed;
+  }
 
   /** Tracks the writes to the file that {@code path} names now, or to that directory's entries. */
   synchronized void watchPath(Path path) {
@@ -71,12 +79,12 @@ final class OpenWriters {
         // Whoever reads the path gets the cause.
       }
     }
-    return hasUnclosedWrite(realPaths)
-        || containsEntry(
+    // /proc is first, because closing a lease's descriptor releases this process's record locks.
+    return containsEntry(
             Path.of("/proc"),
             process ->
-                containsEntry(
-                    process.resolve("fd"), descriptor -> writesTo(descriptor, realPaths)));
+                containsEntry(process.resolve("fd"), descriptor -> writesTo(descriptor, realPaths)))
+        || hasUnclosedWrite(realPaths);
   }
 
   /** Returns a count that increases if {@code directory} loses an entry that could hold records. */
@@ -104,13 +112,15 @@ final class OpenWriters {
             .anyMatch(
                 path ->
                     unclosedNames.containsEntry(
-                        watchIds.get(path.getParent()), String.valueOf(path.getFileName())))
+                            watchIds.get(path.getParent()), String.valueOf(path.getFileName()))
+                        && !isClosed.test(path))
         || watchIds.entrySet().stream()
             .anyMatch(
                 watch ->
-                    unclosedNames.get(watch.getValue()).stream()
-                            .anyMatch(name -> !isReaderFile(watch.getKey(), name))
-                        && isWithin(watch.getKey(), realPaths));
+                    unclosedNames.containsKey(watch.getValue())
+                        && isWithin(watch.getKey(), realPaths)
+                        && unclosedNames.get(watch.getValue()).stream()
+                            .anyMatch(name -> mayHaveWriter(watch.getKey(), name)));
   }
 
   private static boolean isWithin(Path path, Set<Path> ancestors) {
@@ -118,13 +128,17 @@ final class OpenWriters {
   }
 
   /** An empty {@code name} stands for {@code path} itself. */
-  private static boolean isReaderFile(Path path, String name) {
+  private boolean mayHaveWriter(Path path, String name) {
     try {
       Path file = path.resolve(name);
-      return RecordsPath.isReaderFile(file.toString(), FileStamp.read(file).size());
+      return !isReaderFile(file) && !isClosed.test(file);
     } catch (InvalidPathException _) {
-      return false; // The locale cannot encode the name.
+      return true; // The locale cannot encode the name.
     }
+  }
+
+  private static boolean isReaderFile(Path file) {
+    return RecordsPath.isReaderFile(file.toString(), FileStamp.read(file).size());
   }
 
   private void applyEvents() {
@@ -154,7 +168,7 @@ final class OpenWriters {
     try {
       Path file = Files.readSymbolicLink(descriptor);
       return isWithin(file, realPaths)
-          && !isReaderFile(file, "")
+          && !isReaderFile(file)
           && Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
               .contains(PosixFilePermission.OWNER_WRITE);
     } catch (IOException _) {

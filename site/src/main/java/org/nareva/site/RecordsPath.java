@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.FileStamp;
@@ -26,7 +27,23 @@ import org.nareva.protocol.config.FileStamp;
 final class RecordsPath {
   private static final Set<String> EMPTY_FILE_SUFFIXES = Set.of("-wal", "-journal", ".lock");
 
+  /** Every change to these passes through this kernel, so it has an inotify event. */
+  private static final Set<String> LOCAL_FILE_SYSTEM_TYPES =
+      Set.of(
+          "bcachefs",
+          "btrfs",
+          "ext2",
+          "ext3",
+          "ext4",
+          "f2fs",
+          "overlay",
+          "ramfs",
+          "tmpfs",
+          "xfs",
+          "zfs");
+
   private final Path path;
+  private final Predicate<Path> isLocal;
 
   /** The result of the last walk, or null if the path was no directory. */
   private volatile @Nullable FileStamp directoryStamp;
@@ -44,7 +61,13 @@ final class RecordsPath {
       long readerEventCount, FileStamp stamp, FileStamp unexplainedStamp) {}
 
   RecordsPath(Path path) {
+    this(path, RecordsPath::isOnLocalFileSystem);
+  }
+
+  /** {@code isLocal} is false for a directory that another machine may change. */
+  RecordsPath(Path path, Predicate<Path> isLocal) {
     this.path = path;
+    this.isLocal = isLocal;
   }
 
   /** Returns the present stamp, and has {@link OpenWriters} track all later writes. */
@@ -88,6 +111,14 @@ final class RecordsPath {
         || (size == 0 && EMPTY_FILE_SUFFIXES.stream().anyMatch(name::endsWith));
   }
 
+  private static boolean isOnLocalFileSystem(Path directory) {
+    try {
+      return LOCAL_FILE_SYSTEM_TYPES.contains(Files.getFileStore(directory).type());
+    } catch (IOException _) {
+      return false; // The directory has been removed, or its mount is not listed.
+    }
+  }
+
   private final class StampVisitor extends SimpleFileVisitor<Path> {
     final Map<Path, DirectoryState> states = new HashMap<>();
     final List<Path> links = new ArrayList<>();
@@ -116,14 +147,17 @@ final class RecordsPath {
           failure == null ? removalCount + " " + updateUnexplainedStamp(directory) : "unreadable");
     }
 
-    /** Listing the directory has waited for its lock, so each change in its stamp has an event. */
+    /**
+     * Listing the directory has waited for its lock, so each local change in its stamp has an
+     * event. On a shared file system, such an event may coincide with another machine's change.
+     */
     private FileStamp updateUnexplainedStamp(Path directory) {
       DirectoryState state = Objects.requireNonNull(states.get(directory));
       DirectoryState previous = directoryStates.get(directory);
       if (previous != null
           && (previous.stamp().equals(state.stamp())
-              || previous.readerEventCount()
-                  != OpenWriters.INSTANCE.getReaderEventCount(directory))) {
+              || (previous.readerEventCount() != OpenWriters.INSTANCE.getReaderEventCount(directory)
+                  && isLocal.test(directory)))) {
         state =
             new DirectoryState(
                 state.readerEventCount(), state.stamp(), previous.unexplainedStamp());

@@ -189,19 +189,54 @@ class RecordsMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "inotify reports a change of the mtime alone as a write without a close",
-      withExceptions = MultipleFailuresError.class)
   void modificationWithoutADescriptorHasNoWriter(@TempDir Path records) throws Exception {
-    String part = Files.createFile(records.resolve("part.csv")).toString();
-    OpenWriters.INSTANCE.watchPath(records);
+    assertThat(hasWriterAfterANewModificationTime(OpenWriters.INSTANCE, records)).isFalse();
+  }
 
-    assertThat(new ProcessBuilder("touch", "-c", "-m", part).start().waitFor()).isZero();
-    boolean hasWriter = OpenWriters.INSTANCE.hasWriter(records);
+  @Test
+  @ExpectedToFail(
+      value = "inotify reports a new mtime as a write without a close, and a lease needs the owner",
+      withExceptions = MultipleFailuresError.class)
+  void modificationOfAnotherUsersFileWithoutADescriptorHasNoWriter(@TempDir Path records)
+      throws Exception {
+    boolean hasWriter = hasWriterAfterANewModificationTime(new OpenWriters(_ -> false), records);
 
-    assertThat(new ProcessBuilder("touch", part).start().waitFor()).isZero();
-    assertThat(OpenWriters.INSTANCE.hasWriter(records)).isFalse();
     assertSoftly(softly -> softly.assertThat(hasWriter).isFalse());
+  }
+
+  @Test
+  void fileWithANewModificationTimeIsUsed() throws Exception {
+    startMonitor(loadTrainer(ORIGINAL));
+    pollAfter(Duration.ZERO);
+
+    assertThat(new ProcessBuilder("touch", "-c", "-m", file.toString()).start().waitFor()).isZero();
+    pollAfter(Duration.ZERO);
+    pollAfter(ReloadPolicy.DEBOUNCE_DELAY);
+
+    assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+  }
+
+  /** Each open during a lease sends this process a signal. */
+  @Test
+  void writerThatOpensDuringALeaseDoesNotEndTheProcess(@TempDir Path records) throws Exception {
+    Path part = Files.createFile(records.resolve("part.csv"));
+    var writing =
+        new FutureTask<>(
+            () -> {
+              for (int count = 0; count < 1000; count++) {
+                Files.writeString(part, "1", StandardOpenOption.APPEND);
+                LockSupport.parkNanos(200_000);
+              }
+              return Files.size(part);
+            });
+    Thread.ofPlatform().start(writing);
+
+    while (!writing.isDone()) {
+      ReadLease.isAvailable(part);
+    }
+
+    assertThat(writing.get()).isEqualTo(1000);
+    assertThat(ReadLease.isAvailable(part)).isTrue();
   }
 
   /** A hard link hides the writer from /proc, and its open precedes the watch. */
@@ -254,18 +289,15 @@ class RecordsMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the local lock explains the directory's new time",
-      withExceptions = MultipleFailuresError.class)
   void directoryStampCoversAChangeWithoutAnEventBesideALock(@TempDir Path records)
       throws IOException {
-    var path = new RecordsPath(records);
+    var path = new RecordsPath(records, /* isLocal= */ _ -> false);
     FileStamp initialStamp = path.readStamp();
 
     advanceChangeTime(records);
     Files.delete(Files.createFile(records.resolve("records.lock")));
 
-    assertSoftly(softly -> softly.assertThat(path.readStamp()).isNotEqualTo(initialStamp));
+    assertThat(path.readStamp()).isNotEqualTo(initialStamp);
   }
 
   @Test
@@ -449,6 +481,19 @@ class RecordsMonitorTest {
 
     assertSoftly(
         softly -> softly.assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE));
+  }
+
+  private static boolean hasWriterAfterANewModificationTime(OpenWriters writers, Path records)
+      throws Exception {
+    String part = Files.createFile(records.resolve("part.csv")).toString();
+    writers.watchPath(records);
+
+    assertThat(new ProcessBuilder("touch", "-c", "-m", part).start().waitFor()).isZero();
+    boolean hasWriter = writers.hasWriter(records);
+
+    assertThat(new ProcessBuilder("touch", part).start().waitFor()).isZero();
+    assertThat(writers.hasWriter(records)).isFalse();
+    return hasWriter;
   }
 
   /** Setting both times is no write for inotify. The clock of a file system can be coarse. */
