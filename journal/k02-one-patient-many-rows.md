@@ -75,3 +75,20 @@ Release 0.3.0 read `1,A,1,` under `mrn,code,label`. Now a site pays on no record
 | Decline on a noised count | That is a further release, with its own cost and proof |
 
 A header with the same trailing separator removes the ambiguity. The site's log, its alert and `doctor` name that remedy before the first round.
+
+## A further attempt, and files with two meanings
+
+A model developer let the patient unit use the whole file's evidence for trailing separators, as the other readers do. It read 1,002 rows, and one more patient without the separator left 1. That moves the sum by 1,001 patients, so it was discarded.
+Reading the separators only in federations of 0.3.0 was rejected without a build: it would split patients in exactly those federations.
+
+Each file below was written twice, by the two exporters in its row, and the bytes were equal. `/` is a line break, and `→` a tab. The header is `mrn,code,label`, with the row's separator.
+
+| Rows | One exporter | The other | Test |
+| --- | --- | --- | --- |
+| `1,A,1,/2,A,0,` | A separator after each cell: patients 1 and 2 | `to_csv(index_label=False)` of pandas: patient `A` twice, without labels | `rowsThatEndWithASeparatorAreRead` |
+| `7→"a/1→5'10"→1` | No quoting: a broken line of patient 7, and patient 1 | Python's `csv`: patient 7 only | `unquotedTabFileKeepsARowWithAQuote` |
+| `7,"a,1/8,b,0/7,2",1` | No quoting: patients 7 and 8 | Python's `csv`: patient 7 only | `test_export_that_contradicts_its_header_keeps_other_patients` |
+| `7→"a/9→x→1/b"→1` | No quoting: patient 9 between broken lines | Python's `csv`: patient 7 only | The same |
+
+Each pattern can be repeated with `n` ids. The second exporter's file is then a neighbor of the empty one, so its sum is at most `B`, while the first's must hold `n` patients. No function of the bytes gives both.
+Only a declaration from outside the rows can, and the header is that declaration.

@@ -23,3 +23,24 @@ Such an overrun raised no alert, because it was reported as a success. It now co
 
 A model tester found that a hook's state still reached the next patient if the hook was a bound method or a `functools.partial`, whose arguments are in no `__dict__`.
 The snapshot now follows both. Test: `test_state_in_a_bound_hook_does_not_affect_the_next_patient`.
+
+## Closures: two attempts that failed
+
+A model developer built both, and ran them with PyTorch 2.13 on a loaded machine.
+
+**A `fork` for each patient** isolates all memory. For 1,000 patients on the example's network it took 31 to 41 s, against 0.12 to 0.20 s (three runs each). A site with 20,000 patients would train for over 10 minutes
+instead of 4 s, and a forked child cannot use its parent's CUDA context.
+
+**Restoring the closure of `compute_loss`**, either whole or only its variables of at most 10,000 elements:
+
+| The closure holds | Correct | Today | Whole | Small variables |
+| --- | --- | --- | --- | --- |
+| A list that enters the gradient, as in the test | 10, 3 | **10, 13** | 10, 3 | 10, 3 |
+| The same in a tensor of 65,536 values | 10, 3 | **10, 13** | 10, 3 | **10, 13** |
+| A row that the patients' generator fills | 10, 3 | 10, 3 | **1, 1** | **1, 1** |
+| A list of losses, whose mean is logged | 6.5 | 6.5 | **3** | **3** |
+| A table of 70,000 codes that is built on first use; 1,000 patients | | 0.07 s | **9.0 s** | **9.0 s** |
+| The records of 4,000 patients | | 0.26 s | **3.7 s**, quadratic | 0.22 s |
+
+Both pass the test, and both give correct trainers wrong results with no error. A snapshot for each patient would repair the generator's row. It cannot repair the logged mean or the table: those are the same writes as the leak's,
+and differ only in whether a patient's value later reaches a gradient, which no snapshot shows. Neither attempt was kept.

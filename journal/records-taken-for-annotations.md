@@ -14,3 +14,10 @@ A row of empty cells is still omitted, since spreadsheets append such rows.
 
 A model tester then found that a subtotal with categories, and a count in the id column, got a score. It has the form of the record above, so `predict` now lists both without a probability
 (`skipsTotalsWithACountInTheIdColumn`). Such a row is still a record if it has no caption (`skipsTotalsWithACountInTheIdColumnAndNoCaption`, expected to fail) or, outside `predict`, a valid label.
+
+## Totals without a caption have no fix
+
+That test's file is `site,mrn,sex,dx/A,101,F,I10/A,102,F,J44/,2,,`, where `/` is a line break. An export of three patients, of whom patient 2 has no site, sex or diagnosis, has the same bytes, and that patient must be scored.
+`readsPatientsWhoseIdentifierIsNotFirst` requires a score for such a row. Comparing the id with the number of rows above would drop patient 2 from that export, and under the patient unit would let other patients decide it.
+
+The same holds with a caption. `Total,2,M,I10,1` under `extent,mrn,sex,dx,y` is both a subtotal and patient 2's total resection, and `North Total` or `Mean` can be the name of a site.

@@ -14,3 +14,10 @@ A model tester also found that row names pass if the last used column is numeric
 That file is invalid in its true reading and valid in the other, so only refusing every trailing separator after a unique first column would catch it.
 
 **Test.** `CsvTableLayoutTest.readsTrailingSeparatorsOnlyIfRowNamesAreExcluded`.
+
+## That refusal was tried
+
+A model developer required a repeated first cell in every file with trailing separators. `rejectsRowNamesBeforeAnInvalidNumber` passed, but ordinary exports with one row for each patient were rejected:
+`CsvRecordsTest.labelledRowsThatEndWithASeparatorGiveTheSameRecords` and a case of `eachPatientHasItsOwnCellsOrAnError` failed. It was discarded.
+
+No rule passes both. Under `mrn,age,crp,comment`, pandas with `index_label=False` writes `1,101,70,positive,` for patient 101. An exporter that ends each cell with a separator writes the same bytes for patient 1, aged 101.
