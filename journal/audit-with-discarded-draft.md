@@ -9,7 +9,10 @@ the draft may be the server's, and would then undo a revocation. The cost is no 
 `SignatureAuditTest.storedDraftGivesNoVerdictOnAnotherRosterOfItsVersion` shows it.
 
 **Renewals.** The reader now adopts the server's roster if each national key is the stored one or its renewal, and those keys signed the record. A renewal names the certificate that it replaces,
-so such a key is newer than the stored roster's, which cannot have revoked it. The reverse change is still refused. So is a replaced machine: its key names no predecessor, and cannot be
-distinguished from a revoked one. This has no cost. `SignatureAuditTest.publishedRosterReplacesAStoredDraft` shows both directions.
+so such a key is newer than the stored roster's, which cannot have revoked it. The reverse change is still refused. This has no cost. `SignatureAuditTest.publishedRosterReplacesAStoredDraft` shows both directions.
 
-`SignatureAuditTest.publishedRosterWithANewMachineReplacesAStoredDraft` is expected to fail, and shows the replaced machine.
+**Replacements and revocations.** A new machine's key named no predecessor, so it could have been a revoked one. `roster sign` now lists a national replica's former keys, as it did a site's, and the reader
+accepts a key whose entry lists the stored one. They verify nothing. That costs 34 bytes for each change of a national key. `SignatureAuditTest.publishedRosterWithANewMachineReplacesAStoredDraft` shows both directions.
+
+**No verdict remains right** if the stored roster itself changed a national key that the server's lacks: a server that presents a draft to undo a revocation sends the same bytes.
+A replacement that 0.4.0 or earlier signed names no predecessor either.

@@ -3,8 +3,6 @@ package org.nareva.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +14,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.audit.ViolationException.Rule;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.Checkpoint;
@@ -37,7 +34,6 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.Version.Origin;
-import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -269,22 +265,10 @@ class SignatureAuditTest extends AuditFixture {
 
     assertThat(runAudit().state().getSigningRoster()).isEqualTo(published.toBytes());
 
-    // The replaced key does not count again.
-    Files.write(history.getFile("roster"), discarded.toBytes().toByteArray());
-    var formerIdentity = federationDirectory.loadNode("national-0").getIdentity();
-    editSignedRecord(
-        "latest",
-        signed ->
-            signed
-                .clearSignatures()
-                .addSignatures(VersionSignatures.sign(formerIdentity, signed.getRecord())));
-    assertThatThrownBy(this::runAudit).hasMessageContaining("another roster 2");
+    assertFormerKeyIsRefused(discarded);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new machine's key names no predecessor, so it may be a revoked one",
-      withExceptions = MultipleFailuresError.class)
   void publishedRosterWithANewMachineReplacesAStoredDraft() throws Exception {
     Roster discarded = RosterSigner.signVersion(federationDirectory, federation.getRoster(), 2);
     assertThat(runAuditWith(discarded).newVersionCount()).isEqualTo(2);
@@ -316,11 +300,21 @@ class SignatureAuditTest extends AuditFixture {
                   .addSignatures(VersionSignatures.sign(identity, signed.getRecord())));
     }
 
-    UnavailableException failure = catchThrowableOfType(UnavailableException.class, this::runAudit);
+    assertThat(runAudit().state().getSigningRoster()).isEqualTo(published.toBytes());
 
-    Files.delete(getStateFile());
-    assertThat(runAudit().newVersionCount()).as("without the stored draft").isEqualTo(2);
-    assertSoftly(softly -> softly.assertThat(failure).isNull());
+    assertFormerKeyIsRefused(discarded);
+  }
+
+  private void assertFormerKeyIsRefused(Roster discarded) throws IOException {
+    Files.write(history.getFile("roster"), discarded.toBytes().toByteArray());
+    var formerIdentity = federationDirectory.loadNode("national-0").getIdentity();
+    editSignedRecord(
+        "latest",
+        signed ->
+            signed
+                .clearSignatures()
+                .addSignatures(VersionSignatures.sign(formerIdentity, signed.getRecord())));
+    assertThatThrownBy(this::runAudit).hasMessageContaining("another roster 2");
   }
 
   private void publishSupplied(Consumer<Version.Builder> edit) throws IOException {

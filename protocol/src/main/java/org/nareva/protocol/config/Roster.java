@@ -225,7 +225,7 @@ public final class Roster {
   }
 
   /**
-   * Returns whether each national replica has its keys of {@code other}, or their renewal. This
+   * Returns whether each national replica has its keys of {@code other}, or their successors. This
    * roster then lists no national key that {@code other} has revoked or replaced.
    */
   public boolean continuesNationalKeysOf(Roster other) {
@@ -240,6 +240,7 @@ public final class Roster {
                         .filter(
                             known ->
                                 replica.signingKey().equals(known.signingKey())
+                                    || replica.isSuccessorOf(known)
                                     || (!known.isRevoked() && replica.isRenewalOf(known)))
                         .isPresent());
   }

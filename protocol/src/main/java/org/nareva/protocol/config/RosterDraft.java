@@ -161,7 +161,7 @@ public final class RosterDraft {
     RosterRules.requireSameGroup(current, next);
     RosterMember.Builder message =
         next.toMessage().toBuilder().setWeight(current.weight()).clearFormerSigningKeys();
-    if (current.role() == Role.SITE) {
+    if (current.role() == Role.SITE || current.role() == Role.NATIONAL) {
       message
           .addAllFormerSigningKeys(current.formerSigningKeys())
           .addFormerSigningKeys(current.signingKey());
