@@ -7,8 +7,9 @@
 **Fix.** The national leader has every region copy a pending roster, and `roster publish` waits up to 2 s for half of them. A recovery commits the highest copy that may follow its last roster. The region lists the copy
 among its versions' files, since a new kind of entry would stop a replica of 0.4.0.
 
-Rejected: an exit status of 1 without enough copies, as for `pause`. A roster that renews expired regions must be published while none can store it. The command prints that a restore would undo it.
+At first the command only printed that too few regions had a copy, and exited with 0. A model developer noted that a script then takes a revocation for durable. It now repeats the request until `--timeout`, and then exits with 1, as `pause` does.
+The roster stays published. One that renews expired regions gets that status until they have installed it.
 
-**Cost.** Each region downloads and stores the roster once more. `roster publish` takes 2 s longer without half of the regions. A regional leader of 0.4.0 makes no copy, and deletes one.
+**Cost.** Each region downloads and stores the roster once more. `roster publish` waits for its timeout without half of the regions. A regional leader of 0.4.0 makes no copy, and deletes one.
 
 **Test.** `RecoveryOutcomeTest.restoreKeepsARosterThatWasWaitingForTheRound`.

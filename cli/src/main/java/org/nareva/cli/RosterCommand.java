@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.UnavailableException;
 import org.nareva.protocol.CalibrationForecast;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
@@ -192,11 +193,10 @@ final class RosterCommand {
     public Integer call() throws InterruptedException {
       NodeConfig config = options.loadOperatorConfig();
       Roster roster = config.readRoster(file);
+      var request = ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build();
       ControlReply reply;
       try {
-        reply =
-            options.sendControl(
-                config, ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build());
+        reply = options.sendControl(config, request);
       } catch (RefusedException e) {
         throw e.getReason() == Reason.MALFORMED
             ? new ConfigException(file + ": " + e.getRefusal().getDetail(), e)
@@ -208,12 +208,27 @@ final class RosterCommand {
               "Published roster %d. It takes effect as soon as no round is in progress.%n",
               roster.getVersion());
       if (reply.getIsUnwitnessed()) {
-        spec.commandLine()
-            .getOut()
-            .println(
-                "Too few regions store it yet, so a restore of the national group would undo it. Repeat this command to check again.");
+        awaitRegions(request);
       }
       return ExitCode.OK;
+    }
+
+    /** The leader delays each reply while too few regions store the roster. */
+    private void awaitRegions(ControlRequest request) throws InterruptedException {
+      String message =
+          "the roster is published, but too few regions are known to store it, so a restore of the"
+              + " national group would undo it; repeat this command once half of them run";
+      long deadlineNanos = System.nanoTime() + options.getTimeout().toNanos();
+      try {
+        // The roster may have renewed the operator's own certificate.
+        while (options.sendControl(options.loadOperatorConfig(), request).getIsUnwitnessed()) {
+          if (System.nanoTime() - deadlineNanos > 0) {
+            throw new IllegalStateException(message);
+          }
+        }
+      } catch (RefusedException | UnavailableException e) {
+        throw new IllegalStateException(message + ". The last check failed: " + e.getMessage(), e);
+      }
     }
   }
 

@@ -115,7 +115,7 @@ class CertificateRenewalTest {
     ids.addAll(List.of("keyholder-0", "keyholder-1", "keyholder-2", "north-site-1"));
     pauseTraining();
     Path roster = signExpiredCertificates(ids);
-    runSuccessfully("roster", "publish", operator, roster, "--timeout=120");
+    Consortium.publishWithoutRegions(operator, roster);
     installRoster(ids);
 
     JsonNode status = awaitStatus(each -> listServerIds(each, "expired").size() == 6);

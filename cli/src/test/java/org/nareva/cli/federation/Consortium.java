@@ -173,4 +173,11 @@ final class Consortium {
                 each instanceof List<?> list ? Stream.of(flatten(list.toArray())) : Stream.of(each))
         .toArray();
   }
+
+  /** Publishes a roster that the regions may be unable to store, and returns the last result. */
+  static CommandResult publishWithoutRegions(Path operator, Path roster) throws Exception {
+    return InProcessFederation.waitUntil(
+        () -> CommandResult.runCommand("roster", "publish", operator, roster, "--timeout=3"),
+        result -> result.out().contains("Published roster"));
+  }
 }

@@ -522,14 +522,14 @@ class NationalRestoreTest {
     return RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty);
   }
 
-  private void publishRoster(Object... changes) {
+  private void publishRoster(Object... changes) throws Exception {
     Path rosterFile = directory.resolve("roster-2");
     runSuccessfully(
         List.of("roster", "sign", "-o", rosterFile),
         List.of("--root-key", federation.directory.getRootKeyFile()),
         List.of("--from", federation.directory.getRosterFile()),
         List.of(changes));
-    runSuccessfully("roster", "publish", federation.directory.path(), rosterFile, "--timeout=120");
+    Consortium.publishWithoutRegions(federation.directory.path(), rosterFile);
   }
 
   private void claimGeneration(long generation) throws InterruptedException {

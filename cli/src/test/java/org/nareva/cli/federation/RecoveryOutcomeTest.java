@@ -132,12 +132,11 @@ class RecoveryOutcomeTest {
         List.of("--from", federation.directory.getRosterFile()));
     Path operator = federation.directory.path();
     federation.isMethodBlocked = List.of("RecordHeaders", "CopyVersion")::contains;
-    assertThat(runCommand("roster", "publish", operator, rosterFile).out())
-        .contains("would undo it");
+    var unwitnessed = Consortium.publishWithoutRegions(operator, rosterFile);
+    assertThat(unwitnessed.status()).as("%s", unwitnessed).isOne();
+    assertThat(unwitnessed.err()).contains("would undo it");
     federation.isMethodBlocked = "RecordHeaders"::equals;
-    waitUntil(
-        () -> runCommand("roster", "publish", operator, rosterFile).out(),
-        text -> text.contains("Published roster 2") && !text.contains("would undo it"));
+    runSuccessfully("roster", "publish", operator, rosterFile, "--timeout=120");
     assertThat(federation.getStartedConfig(REGION_0).getRoster().getVersion()).isEqualTo(1);
 
     restoreNationalReplica();
