@@ -25,7 +25,15 @@ An upgrade from 0.3.0 or earlier refuses a replica that was down since it lost i
 `HistoryCheckTest` listed the second kind as accepted. That row now expects the refusal, since a disk from before a rebuild gives the same reports.
 
 **What remains.** A disk that never learned of the commit of its extra entries is, bit for bit, one with uncommitted entries. Refusing it would need an operator after ordinary failovers.
-A disk that 0.4.0 wrote has no `commit-index`, so this includes its last commit.
+A disk that 0.4.0 wrote has no `commit-index`, so this includes its last commit. It [keeps the files](files-deleted-during-a-recovery.md) of every version that the group has or recovers.
+
+| Case | Why no rule on the reports is right |
+| --- | --- |
+| A format-3 disk ends in entry 10 of term 1, and the group's term 2 begins at 10 | After a failover, that entry was never committed. After a restore under 0.3.0 from a backup that ends at 9, it was served. `HistoryCheckTest` gives both the same reports, in `deposedLeaderOfFormat3WithAnUncommittedEntryIsAccepted` and in the second row of `unverifiableDiskIsRefusedAndStillRaisesMarks`. A wrong refusal costs a rebuild of one replica, and a wrong admission a served entry. |
+| The same with a disk of 0.4.0, or one that missed the last commit | A restore leaves no trace in the Raft log, so again the reports are equal. Here the disk is admitted, since every failover can produce it. |
+
+Marking the first term after a restore in the log would separate the second case, for restores from now on. It needs a new entry type, which stops a replica of 0.4.0, and was not built.
+It would not have saved the files either: a follower stores them before it has the entry, and its log is then a prefix of the group's.
 
 **Tests.** `HistoryCheckTest.format3DiskFromBeforeARestoreIsRefused` and `unverifiableDiskIsRefusedAndStillRaisesMarks`, `ForeignDiskTest.diskWithOneCommitAfterBackupIsRefused`,
 `ForcedElectionTest.foreignDiskIsNotAdmittedDuringElectionOfItsLastTerm`, `FenceTest.probeRepeatsAfterElectionBetweenTwoAnswers`.

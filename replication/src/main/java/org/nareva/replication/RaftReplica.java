@@ -46,6 +46,9 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final AtomicBoolean stopping = new AtomicBoolean();
 
+  /** A full disk must free the space of its unused payloads, or it could never catch up. */
+  private volatile boolean hasFailedWrite;
+
   @FunctionalInterface
   private interface Step {
     void run() throws IOException, InterruptedException;
@@ -55,7 +58,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     Deque<AutoCloseable> resources = new ArrayDeque<>();
     try {
       RaftReplica replica = new RaftReplica(config, application, resources);
-      replica.startServices();
+      replica.startServices(application);
       return replica;
     } catch (IOException | RuntimeException e) {
       closeAll(resources);
@@ -88,7 +91,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
             store, network.getPeers(), config.getMajority(), node.getState(), application);
   }
 
-  private void startServices() throws IOException {
+  private void startServices(ReplicatedState application) throws IOException {
     Map<PeerMethod, PeerNetwork.Handler> handlers = node.start();
     var payloadService = new PayloadService(store);
     var barrier = new PushBarrier(config.selfId(), node, network, payloads);
@@ -103,7 +106,14 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
           "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
     }
     var maintenance =
-        new PayloadMaintenance(config.selfId(), store, payloads, backlog, barrier, node);
+        new PayloadMaintenance(
+            config.selfId(),
+            store,
+            payloads,
+            backlog,
+            barrier,
+            node,
+            () -> application.mayRecoverCommands() && !hasFailedWrite);
     startThread("repair", maintenance::runRepair);
     startThread("deletion", maintenance::runDeletion);
     startThread("scrub", maintenance::runScrub);
@@ -264,7 +274,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
 
   private void handlePayloadWriteFailure(IOException failure) {
     // An interrupt closes a file channel, and says nothing about the disk.
-    if (!Thread.currentThread().isInterrupted() && health.reportWriteFailure()) {
+    if (Thread.currentThread().isInterrupted()) {
+      return;
+    }
+    hasFailedWrite = true;
+    if (health.reportWriteFailure()) {
       LOGGER.error("{}: cannot store or read a payload: {}", config.selfId(), failure.toString());
     }
   }

@@ -46,6 +46,14 @@ public interface ReplicatedState {
   }
 
   /**
+   * Returns whether the state may still learn of lost commands. Until then the replica keeps the
+   * payloads that it had at its start, which may be their last copies. It must not block.
+   */
+  default boolean mayRecoverCommands() {
+    return false;
+  }
+
+  /**
    * Follows every change of the term, {@link ReplicaGroup#isLeader} or {@link
    * ReplicaGroup#isReady}.
    */

@@ -56,6 +56,7 @@ public final class AppliedState implements ReplicatedState {
   private final BooleanSupplier isLeader;
   private volatile Supplier<byte[]> attachmentSource = () -> new byte[0];
   private volatile Consumer<byte[]> attachmentSink = _ -> {};
+  private volatile boolean hasConfirmedTerm;
   private final Object timesLock = new Object();
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
@@ -174,6 +175,17 @@ public final class AppliedState implements ReplicatedState {
   @Override
   public PayloadArchive getArchive() {
     return files.archive;
+  }
+
+  /** Reports that this state has every served version. */
+  public void markConfirmed() {
+    hasConfirmedTerm = true;
+  }
+
+  /** A national recovery adds the regions' records, whose files only this disk may have. */
+  @Override
+  public boolean mayRecoverCommands() {
+    return tier == Tier.NATIONAL && !hasConfirmedTerm;
   }
 
   @Override

@@ -73,6 +73,7 @@ public final class TermConfirmation {
     hasMajorityLostData = false;
     clearWaivers();
     detail = DEFAULT_DETAIL;
+    applied.markConfirmed();
     applied.stateChanged.raise();
   }
 

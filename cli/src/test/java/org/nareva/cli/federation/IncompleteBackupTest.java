@@ -18,11 +18,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
+import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
 /**
@@ -74,6 +76,39 @@ class IncompleteBackupTest {
     startWithoutFiles();
 
     assertThat(federation.getLatestVersion()).isEqualTo(version);
+    assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
+  }
+
+  /** A follower stores a version's files before its log has the record. */
+  @Test
+  void filesAheadOfTheLogAreKeptUntilTheRecoveryEnds() throws Exception {
+    Path data = getDataDirectory(NATIONAL_ID);
+    Path backup = directory.resolve("backup");
+    federation.stopNode(NATIONAL_ID);
+    InProcessFederation.copyDirectory(data, backup);
+    federation.startNode(NATIONAL_ID);
+    Version version = trainVersion();
+    federation.stopNode(NATIONAL_ID);
+    DurableFiles.deleteRecursively(backup.resolve("payloads"));
+    Files.move(data.resolve("payloads"), backup.resolve("payloads"));
+    DurableFiles.deleteRecursively(data);
+    Files.move(backup, data);
+    byte[] content = {1, 2};
+    String unusedName = BlobId.compute(content).toFileName();
+    Path unusedFile = Files.write(data.resolve("payloads").resolve(unusedName), content);
+    // Its deletion shows that a pass has considered every file.
+    String uploadName = BlobId.compute(new byte[2]).toFileName();
+    Path upload = Files.write(data.resolve("uploads").resolve(uploadName), new byte[1]);
+
+    federation.isMethodBlocked = List.of("ReadChain", "Download")::contains;
+    federation.startNode(NATIONAL_ID);
+    waitUntil(() -> Files.notExists(upload));
+
+    assertThat(data.resolve("payloads").resolve(Blobs.toId(version.getKeySum()).toFileName()))
+        .exists();
+    federation.isMethodBlocked = "Download"::equals;
+    assertThat(federation.getLatestVersion()).isEqualTo(version);
+    waitUntil(() -> Files.notExists(unusedFile));
     assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
   }
 

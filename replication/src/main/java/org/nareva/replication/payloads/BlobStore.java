@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.nareva.replication.PayloadArchive;
@@ -44,6 +45,8 @@ public final class BlobStore {
 
   /** The keys of {@link #slots}, without those found in the archive since their last pin. */
   private final Set<BlobId> deletionCandidates = Collections.synchronizedSet(new LinkedHashSet<>());
+
+  private final Set<BlobId> initialIds;
 
   /** A payload and its protection. The fields are guarded by the slot's monitor. */
   private static final class Slot {
@@ -123,6 +126,13 @@ public final class BlobStore {
         }
       }
     }
+    initialIds =
+        slots.keySet().stream().filter(this::contains).collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns whether {@code id} was complete on this disk at the start. */
+  boolean isInitial(BlobId id) {
+    return initialIds.contains(id);
   }
 
   private void loadFile(Path file) throws IOException {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.nareva.replication.Payloads;
 import org.nareva.replication.consensus.RaftNode;
 import org.nareva.replication.consensus.StateAdapter.PayloadUsage;
@@ -42,6 +43,7 @@ public final class PayloadMaintenance {
   private final PayloadBacklog backlog;
   private final PushBarrier barrier;
   private final RaftNode node;
+  private final BooleanSupplier keepsInitialPayloads;
   private long nextFallbackNanos = System.nanoTime();
 
   public PayloadMaintenance(
@@ -50,7 +52,9 @@ public final class PayloadMaintenance {
       Payloads payloads,
       PayloadBacklog backlog,
       PushBarrier barrier,
-      RaftNode node) {
+      RaftNode node,
+      BooleanSupplier keepsInitialPayloads) {
+    this.keepsInitialPayloads = keepsInitialPayloads;
     this.selfId = selfId;
     this.store = store;
     this.payloads = payloads;
@@ -137,8 +141,12 @@ public final class PayloadMaintenance {
   }
 
   private List<BlobId> findUnused(long sinceNanos) {
+    // Read first, so that the usage includes every recovered command.
+    boolean keepsInitial = keepsInitialPayloads.getAsBoolean();
     PayloadUsage usage = backlog.refreshUsage();
-    return store.findUnused(backlog.archive, usage.inUse(), usage.reserved(), sinceNanos);
+    return store.findUnused(backlog.archive, usage.inUse(), usage.reserved(), sinceNanos).stream()
+        .filter(id -> !keepsInitial || !store.isInitial(id))
+        .toList();
   }
 
   /** Obtains every missing payload, whether it never arrived, disappeared or is corrupt. */
