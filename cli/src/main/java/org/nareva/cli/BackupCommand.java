@@ -128,7 +128,7 @@ final class BackupCommand implements Callable<Integer> {
         repository.repairLogs();
       }
       requireIntactCopies(repository);
-      if (!copy.isConfirmed && hasPeers(config)) {
+      if (!copy.isConfirmed && BackupOptions.hasPeers(config)) {
         throw new IOException(
             ("snapshot %s is complete, but may be outdated: no leader of group %s confirmed it."
                     + " Try again once nareva status shows one")
@@ -136,11 +136,6 @@ final class BackupCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
-  }
-
-  private static boolean hasPeers(NodeConfig config) {
-    return config.getSelf().role().isAggregator()
-        && config.getRoster().getReplicas(config.getSelf().group()).size() > 1;
   }
 
   /** Repeats the copy while it is behind the group, since a follower can lag briefly. */
@@ -194,7 +189,8 @@ final class BackupCommand implements Callable<Integer> {
         var group = new GroupProgress(id, List.copyOf(statuses.values()));
         Optional<String> state = group.findLaggingState();
         boolean isLastAttempt = System.nanoTime() - endNanos >= 0;
-        boolean awaitsLeader = hasPeers(config) && !statuses.isEmpty() && !group.hasLeader();
+        boolean awaitsLeader =
+            BackupOptions.hasPeers(config) && !statuses.isEmpty() && !group.hasLeader();
         if (state.isEmpty() && (isLastAttempt || !awaitsLeader)) {
           return group;
         }

@@ -38,10 +38,16 @@ final class BackupOptions {
   static Optional<ReplicaBackup> createReplicaBackup(
       NodeConfig config, BackupRepository repository) {
     Role role = config.getSelf().role();
-    var format = new StoredReplica(role == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL);
+    var format =
+        new StoredReplica(role == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL, hasPeers(config));
     return role.isAggregator()
         ? Optional.of(new ReplicaBackup(config.getDataDirectory(), repository, format))
         : Optional.empty();
+  }
+
+  static boolean hasPeers(NodeConfig config) {
+    return config.getSelf().role().isAggregator()
+        && config.getRoster().getReplicas(config.getSelf().group()).size() > 1;
   }
 
   static String describePayloads(List<BlobId> ids) {

@@ -17,7 +17,7 @@ import org.nareva.storage.ReplicaBackup;
 import org.nareva.storage.ReplicaProgress;
 
 /** Interprets the data directory of a replica of {@code tier} for a backup. */
-public record StoredReplica(Tier tier) implements ReplicaBackup.Format {
+public record StoredReplica(Tier tier, boolean hasPeers) implements ReplicaBackup.Format {
   @Override
   public List<String> listStaleMarkers() {
     return tier == Tier.NATIONAL
@@ -27,7 +27,7 @@ public record StoredReplica(Tier tier) implements ReplicaBackup.Format {
 
   @Override
   public long readCommitIndex(Path dataDirectory) throws IOException {
-    return LogReplay.readCommitIndex(dataDirectory);
+    return LogReplay.readCommitIndex(dataDirectory, hasPeers);
   }
 
   @Override

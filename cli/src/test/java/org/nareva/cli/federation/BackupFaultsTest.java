@@ -131,6 +131,18 @@ class BackupFaultsTest {
     assertThat(newBackups.resolve("snapshots")).isEmptyDirectory();
   }
 
+  @Test
+  void logOfASingleReplicaWithAnUnreadableCommitIndexIsNotSaved() throws IOException {
+    zeroLogTail(findSegment());
+    Files.delete(data.resolve("commit-index"));
+    Files.createDirectory(data.resolve("commit-index"));
+    Path newBackups = backups.resolve("new");
+
+    assertFailure(runCommand("backup", node, newBackups), "commit-index");
+
+    assertThat(newBackups.resolve("snapshots")).isEmptyDirectory();
+  }
+
   /** Zeroes the second half of the entries. Each has a varint size, a message and a checksum. */
   private static void zeroLogTail(Path segment) throws IOException {
     byte[] content = Files.readAllBytes(segment);

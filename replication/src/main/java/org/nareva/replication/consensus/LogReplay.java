@@ -26,8 +26,8 @@ public final class LogReplay {
   public record LastEntry(long term, long index) {}
 
   /** Returns an index that the replica has recorded as committed, or -1. It may be running. */
-  public static long readCommitIndex(Path dataDirectory) throws IOException {
-    return new CommitIndexFile(dataDirectory, /* hasPeers= */ true)
+  public static long readCommitIndex(Path dataDirectory, boolean hasPeers) throws IOException {
+    return new CommitIndexFile(dataDirectory, hasPeers)
         .readIndex()
         .orElse(RaftLog.INVALID_LOG_INDEX);
   }
