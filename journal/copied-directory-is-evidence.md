@@ -8,6 +8,9 @@
 
 **Cost.** After a national majority has moved to other disks by copying, its first recovery needs every region or a confirmed majority. On a file system whose inode numbers change at each mount, every such restart does.
 
+**Older formats.** A model tester then extracted `tar` archives from before an upgrade from 0.3.0, and `latest` went back from 10 to 4. Formats 1 to 3 have no `format-inode`, so such a directory now counts as a copy.
+The first recovery after an upgrade from them therefore needs every region. `RecoveryMajorityTest.dataDirectoryOfAnOlderFormatIsEvidenceOfALoss` shows it.
+
 **No fix for a volume snapshot,** or for a copy that leaves `format` in place. Take one execution in which the national group and region B restart, and region C is down. In the other, B and C first store one more record, and the group and B
 then get their snapshots. Every running node has the same disk in both. P8 requires a version without C in the first, which `MissingRegionTest.trainingNeedsNoOperatorWhileOneRegionIsDown` checks, and that version reuses the number in the second.
 Only a wait for every region after each power failure avoids it. `RecoveryQuorumTest.plainCopiesInBothTiersWaitForTheLastWitness` stays an expected failure.

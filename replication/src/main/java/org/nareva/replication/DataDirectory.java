@@ -43,11 +43,23 @@ public final class DataDirectory {
    * Returns whether the files of {@code directory} were copied since its replica's last start. A
    * copy may be old. It preserves neither their inodes nor their creation times.
    */
-  public static boolean isCopy(Path directory) throws IOException {
+  private static boolean isCopy(Path directory) throws IOException {
     Path file = directory.resolve(INODE_FILE_NAME);
     return Files.exists(file)
         && Files.exists(directory.resolve("format"))
         && !Arrays.equals(Files.readAllBytes(file), describeInode(directory));
+  }
+
+  /** Returns whether {@code directory} is a copy, or has a format in which none is recognized. */
+  public static boolean mayBeCopy(Path directory) throws IOException {
+    Path file = directory.resolve("format");
+    if (Files.notExists(file)) {
+      return false;
+    }
+    String marker = Files.readString(file);
+    return isCopy(directory)
+        || IntStream.range(1, FORMAT_VERSION)
+            .anyMatch(format -> marker.startsWith(formatPrefix(format)));
   }
 
   private static void detectCopy(Path directory) throws IOException {
@@ -75,6 +87,10 @@ public final class DataDirectory {
   }
 
   private static String formatMarker(int formatVersion, GroupConfig config) {
-    return "nareva-replica " + formatVersion + " " + config.groupId() + " " + config.selfId();
+    return formatPrefix(formatVersion) + config.groupId() + " " + config.selfId();
+  }
+
+  private static String formatPrefix(int formatVersion) {
+    return "nareva-replica " + formatVersion + " ";
   }
 }

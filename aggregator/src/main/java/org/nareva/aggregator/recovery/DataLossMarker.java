@@ -24,7 +24,7 @@ public final class DataLossMarker {
   /** Must precede the start of the replica, which creates the log's directory. */
   public DataLossMarker(Path dataDirectory) throws IOException {
     this.dataDirectory = dataDirectory;
-    if (Files.notExists(dataDirectory.resolve("raft")) || DataDirectory.isCopy(dataDirectory)) {
+    if (Files.notExists(dataDirectory.resolve("raft")) || DataDirectory.mayBeCopy(dataDirectory)) {
       DurableFiles.createDirectories(dataDirectory);
       writeMarker(dataDirectory);
     }

@@ -110,6 +110,21 @@ class RecoveryMajorityTest {
     assertThat(awaitProgress(() -> getStatus(NATIONAL_ID))).contains("may have the only copy");
   }
 
+  @Test
+  void dataDirectoryOfAnOlderFormatIsEvidenceOfALoss() throws Exception {
+    startFederation(1, 1);
+    federation.stopNode(NATIONAL_ID);
+    federation.stopNode("region-2-replica-0");
+    restartNode("region-0-replica-0");
+    Path dataDirectory = getDataDirectory(NATIONAL_ID);
+    Files.delete(dataDirectory.resolve("format-inode"));
+    Files.writeString(dataDirectory.resolve("format"), "nareva-replica 3 national " + NATIONAL_ID);
+
+    federation.startNode(NATIONAL_ID);
+
+    assertThat(awaitProgress(() -> getStatus(NATIONAL_ID))).contains("may have the only copy");
+  }
+
   /** Stops region 2 and the national group, and returns the id of region 0's leader. */
   private String prepareRestore() throws Exception {
     startFederation(3, 1);
