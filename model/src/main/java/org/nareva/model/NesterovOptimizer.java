@@ -67,7 +67,8 @@ public final class NesterovOptimizer {
    * statistics round can also follow a first version of the {@link ServerOptimizer}.
    *
    * @param schema null for synthetic records
-   * @param isMechanism3 reproduces a stored version, which differs in its evaluation and schedule
+   * @param mechanism that of the round's spec. 3 has another evaluation and schedule than 4, and 5
+   *     evaluates the final model in the last two rounds, so that either may be refused.
    */
   public static Checkpoint applyStep(
       FloatTensors previous,
@@ -76,8 +77,11 @@ public final class NesterovOptimizer {
       int siteCount,
       long remainingRounds,
       @Nullable RecordSchema schema,
-      boolean isMechanism3)
+      int mechanism)
       throws InvalidTensorFileException {
+    boolean isMechanism3 = mechanism == 3;
+    int finalRoundCount = mechanism < 5 ? 1 : 2;
+    boolean isNextRoundFinal = remainingRounds >= 1 && remainingRounds <= finalRoundCount;
     int dimension = calibration.dimension();
     var query = new StatisticsQuery(dimension, schema);
     NesterovState state = NesterovState.readFrom(previous, dimension, query.getLength());
@@ -97,7 +101,7 @@ public final class NesterovOptimizer {
       state.isStatisticsDue =
           !isMechanism3
               && isTrained
-              && remainingRounds == 1
+              && isNextRoundFinal
               && optimizer.canEvaluate(query, statistics);
       return state.createCheckpoint(statistics);
     }
@@ -109,10 +113,11 @@ public final class NesterovOptimizer {
               state.evaluation.gradientRoundsSince() + 1, state.evaluation.groups());
     }
     boolean evaluatesLastModel = optimizer.canEvaluate(query, statistics);
-    // The last round replaces a periodic one just before it, which would score the same weights.
-    boolean isPostponed = !isMechanism3 && evaluatesLastModel && remainingRounds == 2;
+    // The final rounds replace a periodic one just before them, which would score the same weights.
+    boolean isPostponed =
+        !isMechanism3 && evaluatesLastModel && remainingRounds == finalRoundCount + 1;
     state.isStatisticsDue =
-        (evaluatesLastModel && remainingRounds == 1)
+        (evaluatesLastModel && isNextRoundFinal)
             || (state.stepCount % GRADIENT_ROUND_COUNT == 0 && !isPostponed);
     return state.createCheckpoint(statistics);
   }

@@ -14,9 +14,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
@@ -25,6 +28,7 @@ import org.opentest4j.MultipleFailuresError;
 
 class NesterovOptimizerTest {
   private static final int SITE_COUNT = 8;
+  private static final int MECHANISM = 5;
 
   @TempDir Path directory;
 
@@ -83,7 +87,7 @@ class NesterovOptimizerTest {
   void finalModelIsEvaluatedUnderEveryPlanAndApproval() throws IOException {
     for (int roundCount = 3; roundCount <= 24; roundCount++) {
       for (int approvalRound = 0; approvalRound < roundCount; approvalRound++) {
-        Checkpoint last = runPlan(roundCount, approvalRound, /* isMechanism3= */ false);
+        Checkpoint last = runPlan(roundCount, Set.of(), approvalRound, MECHANISM);
 
         assertThat(PrivateEvaluation.find(last.weights().metadata()))
             .as("%d rounds, approval after round %d", roundCount, approvalRound)
@@ -92,45 +96,63 @@ class NesterovOptimizerTest {
     }
   }
 
-  /** The hash is from release 0.3.0. */
-  @Test
-  void mechanism3KeepsItsEvaluationAndSchedule() throws Exception {
+  /** The hashes are from releases 0.3.0 and 0.4.0. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, d533fbffbd46fe74a881454565db2648c595c725f2155b8ea56b09994c35b65c",
+    "4, 7002e5061144a0b04ef13c65579f2738e94e983b92c8a19aea00a01cef83ea0a"
+  })
+  void earlierMechanismKeepsItsEvaluationAndSchedule(int mechanism, String expectedHash)
+      throws Exception {
     var digest = MessageDigest.getInstance("SHA-256");
     Safetensors.writeFloats(
         new DigestOutputStream(OutputStream.nullOutputStream(), digest),
-        runPlan(12, 0, /* isMechanism3= */ true).optimizerState());
+        runPlan(12, Set.of(), 0, mechanism).optimizerState());
 
-    assertThat(HexFormat.of().formatHex(digest.digest()))
-        .isEqualTo("d533fbffbd46fe74a881454565db2648c595c725f2155b8ea56b09994c35b65c");
+    assertThat(HexFormat.of().formatHex(digest.digest())).isEqualTo(expectedHash);
+  }
+
+  @Test
+  void finalModelIsEvaluatedAlthoughTheLastPaidRoundIsRefused() throws IOException {
+    assertThat(hasCurrentEvaluation(runPlan(8, Set.of(8), 0, MECHANISM))).isTrue();
+  }
+
+  @Test
+  void finalModelIsEvaluatedWhicheverRoundIsRefused() throws IOException {
+    for (int roundCount = 4; roundCount <= 24; roundCount++) {
+      for (int refusedRound = 1; refusedRound <= roundCount; refusedRound++) {
+        for (int approvalRound : List.of(0, roundCount - 3, roundCount - 2, roundCount - 1)) {
+          Checkpoint last = runPlan(roundCount, Set.of(refusedRound), approvalRound, MECHANISM);
+
+          assertThat(hasCurrentEvaluation(last))
+              .as(
+                  "%d rounds, %d refused, approval after %d",
+                  roundCount, refusedRound, approvalRound)
+              .isTrue();
+        }
+      }
+    }
   }
 
   @Test
   @ExpectedToFail(
-      value = "only the last planned round evaluates the final model",
+      value = "only the last two planned rounds evaluate the final model",
       withExceptions = MultipleFailuresError.class)
-  void finalModelIsEvaluatedAlthoughTheLastPaidRoundIsRefused() throws IOException {
-    Checkpoint last = runPlan(8, 7, 0, /* isMechanism3= */ false);
+  void finalModelIsEvaluatedAlthoughTheLastTwoRoundsAreRefused() throws IOException {
+    boolean isEvaluated = hasCurrentEvaluation(runPlan(8, Set.of(7, 8), 0, MECHANISM));
 
-    var staleRoundCount =
-        PrivateEvaluation.find(last.weights().metadata())
-            .map(PrivateEvaluation::gradientRoundsSince);
+    assertSoftly(softly -> softly.assertThat(isEvaluated).isTrue());
+  }
 
-    assertSoftly(
-        softly ->
-            softly
-                .assertThat(staleRoundCount.filter(count -> count == 0))
-                .as("an evaluation of the final model")
-                .isPresent());
+  private static boolean hasCurrentEvaluation(Checkpoint checkpoint) throws IOException {
+    return PrivateEvaluation.find(checkpoint.weights().metadata())
+        .filter(evaluation -> evaluation.gradientRoundsSince() == 0)
+        .isPresent();
   }
 
   /** An approval's version has no training copy, so a statistics round follows it. */
-  private static Checkpoint runPlan(int roundCount, int approvalRound, boolean isMechanism3)
-      throws IOException {
-    return runPlan(roundCount, roundCount, approvalRound, isMechanism3);
-  }
-
   private static Checkpoint runPlan(
-      int roundCount, int savedRoundCount, int approvalRound, boolean isMechanism3)
+      int roundCount, Set<Integer> refusedRounds, int approvalRound, int mechanism)
       throws IOException {
     int dimension = 100;
     RecordSchema schema =
@@ -146,9 +168,14 @@ class NesterovOptimizerTest {
             "id",
             new EvaluationSettings(0.5, Map.of()));
     Checkpoint checkpoint = ServerOptimizer.createInitial(dimension);
-    for (int round = 1; round <= savedRoundCount; round++) {
-      boolean trains =
-          round > 1 && round != approvalRound + 1 && TrainingCopy.encode(checkpoint).isPresent();
+    boolean isStatisticsDue = true;
+    for (int round = 1; round <= roundCount; round++) {
+      isStatisticsDue |= round == approvalRound + 1;
+      if (refusedRounds.contains(round)) {
+        continue;
+      }
+      boolean trains = !isStatisticsDue && TrainingCopy.encode(checkpoint).isPresent();
+      isStatisticsDue = false;
       int[] aggregate = new int[Release.getLength(dimension)];
       Arrays.fill(aggregate, trains ? 10 : 100_000_000);
       Query query = trains ? Query.PATIENT_GRADIENT : Query.PATIENT_STATISTICS;
@@ -160,7 +187,7 @@ class NesterovOptimizerTest {
               SITE_COUNT,
               roundCount - round,
               schema,
-              isMechanism3);
+              mechanism);
     }
     return checkpoint;
   }
@@ -193,7 +220,7 @@ class NesterovOptimizerTest {
               SITE_COUNT,
               9,
               schema,
-              /* isMechanism3= */ false);
+              MECHANISM);
     }
     return checkpoint;
   }

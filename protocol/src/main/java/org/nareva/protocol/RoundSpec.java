@@ -14,6 +14,7 @@ import org.nareva.masking.Mask;
 import org.nareva.masking.Modulus;
 import org.nareva.masking.Packing;
 import org.nareva.masking.Ring;
+import org.nareva.model.RecordSchema;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
@@ -36,8 +37,11 @@ import org.nareva.protocol.v1.Version;
  * allowance.
  */
 public final class RoundSpec {
-  /** The only mechanism that sites release under. */
+  /** The oldest mechanism that sites release under. */
   public static final int CURRENT_MECHANISM = 4;
+
+  /** Differs from {@link #CURRENT_MECHANISM} only in the rounds that evaluate the final model. */
+  static final int EVALUATION_MECHANISM = 5;
 
   /** Its evaluation has a narrower AUC interval, and can omit the final model. */
   static final int FORMAT_3_MECHANISM = 3;
@@ -88,12 +92,21 @@ public final class RoundSpec {
         : Query.PATIENT_GRADIENT;
   }
 
+  /** Nodes of 0.4.0 refuse mechanism 5, so only a roster with an evaluation gets it. */
+  static int selectMechanism(Settings settings) {
+    RecordSchema records = settings.records();
+    return records == null || records.evaluation() == null
+        ? CURRENT_MECHANISM
+        : EVALUATION_MECHANISM;
+  }
+
   /** Returns a serialized spec for training from {@code base}, under the roster's privacy unit. */
   public static ByteString create(
       Roster roster, long round, Version base, int checkedIn, List<Signed> roundKeys) {
     Query query = selectQuery(roster.getSettings().unit(), base);
     ByteString modelHash = Versions.getTrainingModel(base).getHash();
-    return deriveTerms(roster, CURRENT_MECHANISM, query, round, modelHash, checkedIn, roundKeys)
+    int mechanism = selectMechanism(roster.getSettings());
+    return deriveTerms(roster, mechanism, query, round, modelHash, checkedIn, roundKeys)
         .message()
         .toByteString();
   }
@@ -137,7 +150,12 @@ public final class RoundSpec {
         actual.getRosterVersion(),
         roster.getVersion());
     require(
-        List.of(FORMAT_1_MECHANISM, FORMAT_2_MECHANISM, FORMAT_3_MECHANISM, CURRENT_MECHANISM)
+        List.of(
+                FORMAT_1_MECHANISM,
+                FORMAT_2_MECHANISM,
+                FORMAT_3_MECHANISM,
+                CURRENT_MECHANISM,
+                EVALUATION_MECHANISM)
             .contains(actual.getMechanism()),
         Reason.INVALID_SPEC,
         "the spec has the unknown mechanism %d",

@@ -101,7 +101,7 @@ public final class ServerStep {
       long remainingRounds) {
     return new ServerStep(
         settings,
-        RoundSpec.CURRENT_MECHANISM,
+        RoundSpec.selectMechanism(settings),
         meanWeight * calibration.rosterSize(),
         calibration,
         aggregate,
@@ -124,7 +124,7 @@ public final class ServerStep {
           siteCount,
           turnout.remainingRounds(),
           settings.records(),
-          mechanism == RoundSpec.FORMAT_3_MECHANISM);
+          mechanism);
     }
     if (!CalibratedOptimizer.ownsState(previousState)) {
       return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);

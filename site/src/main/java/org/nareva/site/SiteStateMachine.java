@@ -260,10 +260,10 @@ public final class SiteStateMachine {
       throw new RefusedException(
           Reason.INVALID_SPEC, "the spec's model_hash is not that of the downloaded model");
     }
-    if (spec.getMessage().getMechanism() != RoundSpec.CURRENT_MECHANISM) {
+    if (spec.getMessage().getMechanism() < RoundSpec.CURRENT_MECHANISM) {
       throw new RefusedException(
           Reason.INVALID_SPEC,
-          "the spec has mechanism %d, expected %d"
+          "the spec has mechanism %d, expected at least %d"
               .formatted(spec.getMessage().getMechanism(), RoundSpec.CURRENT_MECHANISM));
     }
     Calibration calibration = spec.getCalibration();

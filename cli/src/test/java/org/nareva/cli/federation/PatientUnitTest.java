@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class PatientUnitTest {
-  private static final int ROUND_COUNT = 6;
+  private static final int ROUND_COUNT = 7;
 
   @Test
   void consentingSitesTrainAModelThatPassesTheAudit(@TempDir Path directory) throws Exception {
@@ -46,7 +46,7 @@ class PatientUnitTest {
         """
         name = "test"
         privacy = { unit = "patient", epsilon = 20, planned_rounds = 10, min_sites = 8 }
-        schedule = { period = "0s", max_rounds = 6, start_paused = true }
+        schedule = { period = "0s", max_rounds = 7, start_paused = true }
         model.dimension = 1000
         records = { label = "readmitted", patient_id = "id", categorical = ["ward"], numeric = ["stay"], evaluation = { held_out_fraction = 0.25, subgroups = { stay = ["3", "99"] } } }
         regions = [{ id = "north", sites = 9 }]
@@ -82,6 +82,8 @@ class PatientUnitTest {
       assertThat(runCommand("model", "report", nodes).out())
           .containsPattern("stay = 99 .*too noisy");
       assertThat(fetchJson(federation, "/v1/models/latest/evaluation")).isEqualTo(report);
+      JsonNode previous = fetchJson(federation, "/v1/models/" + (ROUND_COUNT - 1) + "/evaluation");
+      assertThat(previous.get("gradient_rounds_since").asInt()).isZero();
 
       assertThat(runCommand("doctor", consenting).out()).contains("the records resemble");
       Files.writeString(csv, "id,ward,stay,readmitted\n" + "1,ICU,72,0\n".repeat(200));
