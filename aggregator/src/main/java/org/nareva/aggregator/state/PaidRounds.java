@@ -2,11 +2,14 @@ package org.nareva.aggregator.state;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Spec;
 
 /** The rules that keep sites from paying for rounds that cannot produce a served version. */
 public final class PaidRounds {
@@ -58,11 +61,22 @@ public final class PaidRounds {
         && Rounds.isInProgress(before.getRound())
         && round.hasRefusal()
         && round.getRefusal().getReason() != Reason.INTEGRITY_FAILURE // These have their own limit.
-        && !round.getSpec().isEmpty()) {
+        && !round.getSpec().isEmpty()
+        && !isUnpaidProbation(after)) {
       count++;
     }
     return count == after.getUnservedPaidRounds()
         ? after
         : after.toBuilder().setUnservedPaidRounds(count).build();
+  }
+
+  /** Returns whether the spec counts on sites on {@link Probation}, and no header was recorded. */
+  private static boolean isUnpaidProbation(GroupState state) {
+    Round round = state.getRound();
+    Spec spec = Rounds.parseSpec(round);
+    int countedSiteCount = Rounds.sumChildren(round, Child::getCheckedInSiteCount);
+    return countedSiteCount < Math.min(spec.getCheckedIn(), spec.getFloor())
+        && state.getHighestHeadersMap().values().stream()
+            .noneMatch(header -> SiteHeader.parse(header).getRound() == round.getNumber());
   }
 }

@@ -2,12 +2,12 @@ package org.nareva.aggregator.state;
 
 import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
@@ -31,10 +30,11 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
-import org.opentest4j.MultipleFailuresError;
 
 class NationalPolicyTest {
   private static final Duration PERIOD = Duration.ofMinutes(20);
@@ -333,9 +333,6 @@ class NationalPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PaidRounds.updateCount counts every refused round that has a spec",
-      withExceptions = MultipleFailuresError.class)
   void unpaidProbationDoesNotCountAsAPaidRound() {
     openProbation();
     editCheckIn("c0", CheckIn.Builder::clearWithProbation);
@@ -344,7 +341,37 @@ class NationalPolicyTest {
     national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
 
     assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
-    assertSoftly(softly -> softly.assertThat(national.state.getUnservedPaidRounds()).isZero());
+    assertThat(national.state.getUnservedPaidRounds()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1"})
+  void expiredProbationCountsOnlyWithARecordedHeader(int headerCount, int expectedCount) {
+    openProbation();
+    Header header = Header.newBuilder().setSiteId("site").setRound(1).build();
+    Signed signed = Signed.newBuilder().setBody(header.toByteString()).build();
+    var batch =
+        HeaderBatch.newBuilder()
+            .setRound(1)
+            .addAllHeaders(Collections.nCopies(headerCount, signed));
+    national.apply(Commands.forRound(1).setRecordHeaders(batch));
+
+    national.apply(getOnlyProposal(decideActions(DEADLINE)).toBuilder());
+    national.apply(getOnlyProposal(decideActions(DEADLINE, GRACE)).toBuilder());
+
+    assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
+    assertThat(national.state.getUnservedPaidRounds()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void ordinarySpecCountsAsPaidWithoutARecordedHeader() {
+    openAndReport(true, 10, 10);
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+    national.recordAnswer(0, createRegionRefusal());
+
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+
+    assertThat(national.state.getUnservedPaidRounds()).isOne();
   }
 
   @Test
