@@ -1,6 +1,6 @@
-# A site whose reservations are lost pays in every round
+# A site whose reservations were lost paid in every round
 
-**Found by** a model tester. **Open.**
+**Found by** a model tester.
 
 ## How it showed
 
@@ -9,12 +9,22 @@ against 8 of 30 for a site whose [upload fails](probation-with-failed-uploads.md
 
 ## Cause
 
-`DeliveryFailures.computeRecords` detects a payment only by a reservation. Without one, the site resembles a site that hangs before it pays.
+`DeliveryFailures.computeRecords` detected a payment only by a reservation. Without one, the site resembled a site that hangs before it pays.
 
 ## Fix
 
-None was attempted, for lack of time. The site's heartbeat has its total spend, but only for display. A region could start the backoff when that total rises without a delivery.
+A site's heartbeat has its total spend. For a site with a failure, the opening now stores that total, and a higher one later counts as a payment. A site that is disconnected at an opening keeps its earlier
+total, so a payment just before a crash is seen when it returns. No transition reads the field, so replicas of 0.4.0 keep the same state.
 
-## Test
+The cost: each retry of such a site costs the sites that depend on it a release, as after a failed upload. A total that rises because a site recovered its ledger starts one needless wait.
 
-`DeliveryFailuresTest.siteWhoseReservationsAreLostPaysAtDoublingIntervals` is expected to fail.
+## Still open
+
+The backoff only stops counting a site. If its region and the floor can spare it, it still gets every spec, as in 0.4.0, and pays while its uploads fail.
+Withholding the spec was not built. The region would await such a site until the deadline unless it is refused, and a refusal restarts its wait in the opening's transition, which replicas of 0.4.0 share.
+It would also keep a repaired site out for up to 64 rounds, where it now returns at once.
+
+## Tests
+
+`DeliveryFailuresTest.siteWhoseReservationsAreLostPaysAtDoublingIntervals`, `paymentThatIsReportedAfterTheNextOpeningStartsTheBackoff` and `siteThatPaidInAnEarlierRoundStaysOnProbation`.
+`spareSiteWhoseUploadsFailPaysAtDoublingIntervals` is expected to fail.

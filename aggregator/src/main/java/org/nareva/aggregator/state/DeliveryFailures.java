@@ -10,6 +10,7 @@ import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 
@@ -35,6 +36,8 @@ final class DeliveryFailures {
           Reason.FINGERPRINT_MISMATCH,
           Reason.INVALID_SIGNATURE);
 
+  private static final Liveness NO_REPORTS = new Liveness(Map.of(), Set.of(), Set.of());
+
   private DeliveryFailures() {}
 
   /** Copies the sites' records from {@code previous}. A new roster or a resume clears them. */
@@ -42,7 +45,7 @@ final class DeliveryFailures {
     if (previous.getRosterVersion() != next.getRosterVersion()) {
       return;
     }
-    Map<String, Child> records = computeRecords(previous);
+    Map<String, Child> records = computeRecords(previous, NO_REPORTS);
     for (int index = 0; index < next.getChildrenCount(); index++) {
       Child record = records.get(next.getChildren(index).getId());
       if (record != null && record.getLastFailedRound() > resumedRound) {
@@ -54,11 +57,21 @@ final class DeliveryFailures {
   }
 
   /** Marks the sites of {@code next} whose last failure up to {@code ended} wasted a release. */
-  static void markPaidFailures(Round ended, Open.Builder next) {
-    Map<String, Child> records = computeRecords(ended);
+  static void markPaidFailures(Round ended, Open.Builder next, Liveness liveness) {
+    Map<String, Child> records = computeRecords(ended, liveness);
     for (Child.Builder site : next.getChildrenBuilderList()) {
-      site.setHasPaidFailure(
-          records.getOrDefault(site.getId(), Child.getDefaultInstance()).getHasPaidFailure());
+      Child record = records.get(site.getId());
+      if (record == null) {
+        continue;
+      }
+      site.setHasPaidFailure(record.getHasPaidFailure());
+      ChildReport report = liveness.getReport(site.getId());
+      if (report.hasBudget()) {
+        site.setOpeningTotalSpent(report.getBudget().getTotalSpent());
+      } else if (record.hasOpeningTotalSpent() && !record.hasOffer()) {
+        // A payment that the disconnected site has not reported is detected in a later round.
+        site.setOpeningTotalSpent(record.getOpeningTotalSpent());
+      }
     }
   }
 
@@ -67,15 +80,16 @@ final class DeliveryFailures {
   }
 
   /** Returns the sites that are on probation after the outcome of {@code round} so far. */
-  static Set<String> findProbationIds(Round round) {
-    return Maps.filterValues(computeRecords(round), DeliveryFailures::isOnProbation).keySet();
+  static Set<String> findProbationIds(Round round, Liveness liveness) {
+    return Maps.filterValues(computeRecords(round, liveness), DeliveryFailures::isOnProbation)
+        .keySet();
   }
 
   /** Maps each site whose backoff covers the next spec to the round that may count it again. */
-  static SortedMap<String, Long> findUncountedSites(Round round) {
+  static SortedMap<String, Long> findUncountedSites(Round round, Liveness liveness) {
     long specRound = round.getNumber() + (round.getPhase() == Phase.PHASE_OPEN ? 0 : 1);
     SortedMap<String, Long> retryRounds = new TreeMap<>();
-    for (Child site : computeRecords(round).values()) {
+    for (Child site : computeRecords(round, liveness).values()) {
       int exponent = site.getFailedDeliveryCount() - FAILURE_LIMIT;
       if (exponent >= 0 && site.getHasPaidFailure()) {
         long retryRound =
@@ -89,7 +103,7 @@ final class DeliveryFailures {
   }
 
   /** Returns the sites that have a failure, including the outcome of {@code round} so far. */
-  private static Map<String, Child> computeRecords(Round round) {
+  private static Map<String, Child> computeRecords(Round round, Liveness liveness) {
     Reason reason = round.getRefusal().getReason();
     boolean hasSummaryFailed = SUMMARY_FAILURES.contains(reason);
     // A round that ends early for another site's decline says nothing about the undecided sites.
@@ -111,7 +125,7 @@ final class DeliveryFailures {
       int failureCount = site.getFailedDeliveryCount() + (hasFailed && site.getIsCounted() ? 1 : 0);
       // A probation's spec counts no site, so its refusal may record no failure.
       boolean hasWastedRelease =
-          (site.hasOffer() || site.getAccepted()) && (hasFailed || round.hasRefusal());
+          hasPaid(site, liveness.getReport(site.getId())) && (hasFailed || round.hasRefusal());
       if (failureCount > 0 && (hasFailed || !site.getAccepted())) {
         records.put(
             site.getId(),
@@ -123,5 +137,13 @@ final class DeliveryFailures {
       }
     }
     return records;
+  }
+
+  /** Only its reported total shows the payment of a site whose reservation was lost. */
+  private static boolean hasPaid(Child site, ChildReport report) {
+    return site.hasOffer()
+        || site.getAccepted()
+        || (site.hasOpeningTotalSpent()
+            && report.getBudget().getTotalSpent() > site.getOpeningTotalSpent());
   }
 }

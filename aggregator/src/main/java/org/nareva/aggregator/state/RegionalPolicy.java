@@ -78,7 +78,7 @@ public final class RegionalPolicy {
         Rounds.isInProgress(previous)
             ? GroupTransitions.supersedeRound(state, builder.getRound()).getRound()
             : previous;
-    DeliveryFailures.markPaidFailures(ended, builder.getOpenBuilder());
+    DeliveryFailures.markPaidFailures(ended, builder.getOpenBuilder(), inputs.liveness());
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
     return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);
@@ -87,14 +87,15 @@ public final class RegionalPolicy {
   /** Returns what the region tells the national tier with each heartbeat. */
   public static ChildReport createReport(Round round, Inputs inputs) {
     boolean isOpen = round.getPhase() == Phase.PHASE_OPEN;
-    Set<String> probationIds = DeliveryFailures.findProbationIds(round);
+    Set<String> probationIds = DeliveryFailures.findProbationIds(round, inputs.liveness());
     // The national tier ends a probation once too few of its sites remain in the round.
     Set<String> refusedIds =
         round.getChildrenList().stream()
             .filter(site -> site.hasRefusal() && (isOpen || probationIds.contains(site.getId())))
             .map(Child::getId)
             .collect(Collectors.toSet());
-    Set<String> uncountedIds = DeliveryFailures.findUncountedSites(round).keySet();
+    Set<String> uncountedIds =
+        DeliveryFailures.findUncountedSites(round, inputs.liveness()).keySet();
     CheckIn.Builder checkIn = CheckIn.newBuilder();
     CheckIn.Builder withProbation = CheckIn.newBuilder();
     boolean isComplete = true;
@@ -239,7 +240,7 @@ public final class RegionalPolicy {
   /** Maps each site whose check-in does not count for the national spec to the cause. */
   private static Map<String, String> findUncountedSites(Round round, Inputs inputs) {
     Map<String, String> causes = new TreeMap<>();
-    DeliveryFailures.findUncountedSites(round)
+    DeliveryFailures.findUncountedSites(round, inputs.liveness())
         .forEach(
             (id, retryRound) ->
                 causes.put(

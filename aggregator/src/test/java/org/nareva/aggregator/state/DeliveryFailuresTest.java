@@ -146,13 +146,7 @@ class DeliveryFailuresTest {
     checkInSites(8);
     runRounds(crashCount, Fault.CRASH);
 
-    int releaseCount = 0;
-    while (view.getRound() < 30) {
-      runRounds(1, Fault.FAILED_UPLOAD);
-      releaseCount += region.getRound().getChildren(0).hasOffer() ? 1 : 0;
-    }
-
-    assertThat(releaseCount).isEqualTo(expectedCount);
+    assertThat(countReleasesUntilRound30()).isEqualTo(expectedCount);
   }
 
   @Test
@@ -277,9 +271,6 @@ class DeliveryFailuresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the region detects a payment only by its reservation",
-      withExceptions = MultipleFailuresError.class)
   void siteWhoseReservationsAreLostPaysAtDoublingIntervals() {
     checkInSites(8);
 
@@ -288,7 +279,55 @@ class DeliveryFailuresTest {
     assertThat(paidRounds).startsWith(1L, 2L, 3L, 4L);
     long releaseCount = reports.get(getSiteId(0)).getBudget().getTotalSpent() / TestGroup.COST;
     // The backoff of a failed upload allows rounds 1 to 4, 6, 9, 14 and 23.
+    assertThat(releaseCount).isLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void paymentThatIsReportedAfterTheNextOpeningStartsTheBackoff() {
+    checkInSites(8);
+    runRounds(1, Fault.LOST_RESERVATION);
+    runRounds(4, Fault.CRASH);
+    ChildReport report = reports.remove(getSiteId(0));
+    openRound();
+    reports.put(getSiteId(0), report);
+    assertThat(createCheckIn().hasWithProbation()).isTrue();
+
+    payWithoutReservation();
+
+    assertThat(createCheckIn().hasWithProbation()).isFalse();
+  }
+
+  @Test
+  void siteThatPaidInAnEarlierRoundStaysOnProbation() {
+    checkInSites(8);
+    runRounds(2, Fault.LOST_RESERVATION);
+    runRounds(2, Fault.CRASH);
+    paidRounds.clear();
+
+    runRounds(20, Fault.CRASH);
+
+    assertThat(paidRounds).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a site that does not count still gets every spec that its region offers",
+      withExceptions = MultipleFailuresError.class)
+  void spareSiteWhoseUploadsFailPaysAtDoublingIntervals() {
+    checkInSites(9);
+
+    long releaseCount = countReleasesUntilRound30();
+
     assertSoftly(softly -> softly.assertThat(releaseCount).isLessThanOrEqualTo(8));
+  }
+
+  private int countReleasesUntilRound30() {
+    int releaseCount = 0;
+    while (view.getRound() < 30) {
+      runRounds(1, Fault.FAILED_UPLOAD);
+      releaseCount += region.getRound().getChildren(0).hasOffer() ? 1 : 0;
+    }
+    return releaseCount;
   }
 
   private void checkInSites(int siteCount) {

@@ -3,6 +3,7 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Round;
@@ -28,6 +29,7 @@ class LateSummaryTest {
                     .setFailedDeliveryCount(3))
             .build();
 
-    assertThat(DeliveryFailures.findUncountedSites(round)).isEqualTo(Map.of("site", 6L));
+    var liveness = new Liveness(Map.of(), Set.of(), Set.of());
+    assertThat(DeliveryFailures.findUncountedSites(round, liveness)).isEqualTo(Map.of("site", 6L));
   }
 }
