@@ -1,6 +1,6 @@
 # The search for a faulty site affects honest sites
 
-**Open.** [The search's own seeded runs](faulty-site-search.md) showed three costs. `FaultSearchTest` expects a failure for each.
+[The search's own seeded runs](faulty-site-search.md), by a model developer, showed three costs. The third is [fixed](#a-transient-fault). `FaultSearchTest` expects a failure for the other two.
 
 | Test | Result | Cause and options |
 | --- | --- | --- |
@@ -10,7 +10,7 @@
 
 ## Attempts
 
-Each variant of `FaultSearchPolicy` ran on 100 seeds of the test's 1,400 sites. None was kept.
+Each variant of `FaultSearchPolicy` ran on 100 seeds of the test's 1,400 sites.
 
 | Three faulty sites | Refused rounds: mean, most | Seeds above 45 |
 | --- | --- | --- |
@@ -27,6 +27,19 @@ No variant shortens the tail: under the floor, a round omits all three with a pr
 | After 28, once every site is cleared | 9.3, 10 | 13.4, 30 |
 | Once every site is cleared | 9.7, 11 | 14.5, 37 |
 
-Both pass the condition of the transient fault's test. But a failure in a round without exclusions narrows nothing, so each trades free exclusions for rounds that all sites pay for, and budget ranks higher.
+Both pass the condition of the transient fault's test. A failure in a round without exclusions narrows nothing, so both were rejected at first.
 
 The region of 8 has no fix: a list has all 8 of its sites or none, so every outcome is the same whichever of them is faulty.
+
+## A transient fault
+
+The exclusions are not free: the sites that remain pay in full for a total with half the signal. So the limit of 28 was adopted, after a larger comparison on 400 seeds. It is in the leader's policy, and no transition changed.
+
+| 1,400 sites | Exclusions for 72 rounds | For 28 |
+| --- | --- | --- |
+| Sites excluded after one transient failure, summed over the rounds | 50,400 | 19,600 |
+| Refused rounds for one site that fails in 30% of its rounds, with 10% dropouts: mean, most | 9.4, 11 | 9.4, 11 |
+| In 10% | 13.2, 34 | 13.8, 35 |
+| In 3%, within 1,000 rounds | 15.7, 22 | 16.8, 24 |
+
+No run barred an honest site. So a rarely failing site costs up to one more paid round, and a transient failure 44 fewer rounds of half the sites. The search stays open until round 72, so a second failure still narrows it.

@@ -26,6 +26,9 @@ final class FaultSearchPolicy {
   /** Above the failures that one faulty site among 1,400 causes. */
   private static final int FAILURE_LIMIT_FOR_ONE_SITE = 16;
 
+  /** Each suspect is tested about 8 times in this many saved rounds. */
+  private static final int TRANSIENT_FAULT_ROUND_COUNT = 28;
+
   private FaultSearchPolicy() {}
 
   /**
@@ -38,10 +41,17 @@ final class FaultSearchPolicy {
     int plannedRounds = Ints.saturatedCast(roster.getSettings().budget().plannedRounds());
     open.setIntegrityFailureLimit(
         Math.clamp(FAILURE_LIMIT_FOR_ONE_SITE, plannedRounds / 20, plannedRounds / 3));
-    if (state.getFaultSearch().getSuspectsCount() > 0) {
+    if (state.getFaultSearch().getSuspectsCount() > 0 && !isTransient(state.getFaultSearch())) {
       selectExclusions(state, roster, round, availableCount)
           .forEach(id -> open.putSuspendedSites(id, 0));
     }
+  }
+
+  /** Returns whether every site has passed since a failure that no other has narrowed. */
+  private static boolean isTransient(FaultSearch search) {
+    return search.getSuspectsCount() == search.getBaselineSiteCount()
+        && search.getUnclearedSitesCount() == 0
+        && search.getSavedRoundCount() >= TRANSIENT_FAULT_ROUND_COUNT;
   }
 
   /** Returns how many suspects, from the first, take part in the next round. */

@@ -157,9 +157,6 @@ class FaultSearchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a transient fault is searched for as an intermittent one",
-      withExceptions = MultipleFailuresError.class)
   void transientFaultExcludesNobodyOnceEverySiteIsCleared() {
     var run = new Run(smallRoster, 0, 1, 0);
     run.faultyIds.add("region-1-site-0");
@@ -170,7 +167,7 @@ class FaultSearchTest {
 
     Open.Builder open = run.createOpening();
 
-    assertSoftly(softly -> softly.assertThat(open.getSuspendedSitesMap()).isEmpty());
+    assertThat(open.getSuspendedSitesMap()).isEmpty();
   }
 
   private static Roster createRoster(

@@ -197,7 +197,7 @@ final class ProblemFinder {
         national.getDetails().getSuspectsList().stream().sorted(),
         "A total failed its checks, and the search for the faulty site has",
         "suspect",
-        "It needs no action, and leaves some sites out of each round.");
+        "It needs no action, and may leave some sites out of each round.");
   }
 
   private void checkTraining(List<String> downRegionIds, Instant now) {
