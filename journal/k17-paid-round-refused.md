@@ -16,8 +16,12 @@ A region now computes its share without the largest other region that the floor 
 so that the wait delayed no opening. That traded paid releases for speed, and the condition is gone. The cost: in a small federation, a dropout delays the version, and under a short period the next round, by up to 27 s.
 The tests are `RegionalPolicyTest.silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion` and `silentSiteIsAwaitedForTheFloorUnderAShortPeriod`.
 
-The loss of two regions can still waste such a round. A sealed list cannot reopen, since two sums would expose their difference. So the only complete rule
-awaits every silent site for 30 s, which triples a back-to-back round of the main job.
+The loss of two regions still wasted such a round. A sealed list cannot reopen, since two sums would expose their difference. So under a `period` of a minute or more, which includes the default, the share now
+allows for the largest set of other regions that the floor can spare. With many regions, that awaits nearly every silent site, and a dropout delays the version by up to 27 s.
+The tests are `silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutTwoRegions` and `silentSiteIsAwaitedOnlyIfSomeLossOfRegionsNeedsIt`.
+
+A shorter period keeps the rule for one region. There the wait delays the next round too, and would triple each round of the main job, whose every region has dropouts. The wait saves a round only if several regions fail in it,
+and a silent site also returns within 30 s.
 
 ## A replaced replica
 
@@ -27,4 +31,4 @@ The cost: the new machine joins its group after the round. The test is `RosterAn
 
 ## Open
 
-`RegionalPolicyTest.silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutTwoRegions` is expected to fail, and shows the early seal before the loss of two regions.
+`RegionalPolicyTest.silentSiteIsAwaitedForTwoRegionsUnderAShortPeriod` is expected to fail, and shows the early seal before the loss of two regions.

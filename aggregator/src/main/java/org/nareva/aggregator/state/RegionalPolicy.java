@@ -2,6 +2,8 @@ package org.nareva.aggregator.state;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
@@ -27,6 +30,9 @@ import org.nareva.protocol.v1.Spec;
 
 /** Decides what a regional leader does next. It affects progress only, never safety. */
 public final class RegionalPolicy {
+  /** From this period on, waiting for a silent site normally delays no opening. */
+  private static final Duration LONG_PERIOD = FailureDetector.ABSENCE_TIMEOUT.multipliedBy(2);
+
   /**
    * What the leader knows beyond the replicated state.
    *
@@ -303,7 +309,7 @@ public final class RegionalPolicy {
 
   /**
    * Returns whether the accepted sites are fewer than 8, or than this region's proportional share
-   * of the floor. The round reaches its floor if every region but one delivers that share.
+   * of the floor. The round reaches its floor if the regions that do not fail deliver that share.
    */
   private static boolean needsSilentSites(Round round, int possibleCount, Inputs inputs) {
     long acceptedCount = Rounds.countAcceptedSites(round);
@@ -315,15 +321,22 @@ public final class RegionalPolicy {
   }
 
   /**
-   * Returns the size of the largest other region without which the round can reach its floor. A
-   * sealed list cannot grow once that region fails.
+   * Returns the most sites in other regions without which the round can reach its floor: those of
+   * any set of regions, or under a short period of one. A sealed list cannot grow once they fail.
    */
   private static int countDispensableSites(Spec spec, Inputs inputs) {
     Roster roster = inputs.roster();
-    return roster.getRegionIds().stream()
-        .filter(id -> !id.equals(inputs.regionId()))
-        .mapToInt(id -> roster.getSites(id).size())
-        .filter(size -> size <= spec.getCheckedIn() - spec.getFloor())
+    boolean isLongPeriod = roster.getSettings().schedule().period().compareTo(LONG_PERIOD) >= 0;
+    // Bit n is set if such regions have n sites.
+    BigInteger siteCounts = BigInteger.ONE;
+    for (String id : roster.getRegionIds()) {
+      if (!id.equals(inputs.regionId())) {
+        BigInteger addends = isLongPeriod ? siteCounts : BigInteger.ONE;
+        siteCounts = siteCounts.or(addends.shiftLeft(roster.getSites(id).size()));
+      }
+    }
+    return IntStream.rangeClosed(0, spec.getCheckedIn() - spec.getFloor())
+        .filter(siteCounts::testBit)
         .max()
         .orElse(0);
   }

@@ -36,6 +36,9 @@ import org.opentest4j.MultipleFailuresError;
 
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final Schedule SHORT_SCHEDULE =
+      new Schedule(Duration.ofSeconds(30), TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 0, false);
   private static Roster roster;
 
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
@@ -210,23 +213,38 @@ class RegionalPolicyTest {
 
   @Test
   void silentSiteIsAwaitedForTheFloorUnderAShortPeriod(@TempDir Path directory) {
-    Duration timeout = Duration.ofMinutes(1);
-    var schedule =
-        new Schedule(Duration.ofSeconds(30), timeout, timeout, timeout, timeout, 0, false);
-
     List<Command> proposals =
-        decideWithSilentSite(new TestRoster(directory, schedule).roster, 34, 23);
+        decideWithSilentSite(new TestRoster(directory, SHORT_SCHEDULE).roster, 34, 23);
 
     assertThat(proposals).doesNotContain(Commands.createSeal(1));
   }
 
   /** This region's 8 delivered sites and one other region's 10 would miss the floor of 19. */
   @Test
-  @ExpectedToFail(
-      value = "a region's share of the floor allows for the loss of only one other region",
-      withExceptions = MultipleFailuresError.class)
   void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutTwoRegions(@TempDir Path directory) {
     Roster fourRegions = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 10, 10, 10)).roster;
+
+    List<Command> proposals = decideWithSilentSite(fourRegions, 39, 19);
+
+    assertThat(proposals).doesNotContain(Commands.createSeal(1));
+  }
+
+  /** The floor can spare three regions of 10, which leaves 19 sites. */
+  @ParameterizedTest
+  @CsvSource({"17, 0", "16, 1"})
+  void silentSiteIsAwaitedOnlyIfSomeLossOfRegionsNeedsIt(
+      int floor, int expectedSealCount, @TempDir Path directory) {
+    var fixture = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 10, 10, 10, 10));
+
+    assertThat(decideWithSilentSite(fixture.roster, 49, floor)).hasSize(expectedSealCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under a short period, a region's share allows for the loss of only one other region",
+      withExceptions = MultipleFailuresError.class)
+  void silentSiteIsAwaitedForTwoRegionsUnderAShortPeriod(@TempDir Path directory) {
+    Roster fourRegions = new TestRoster(directory, SHORT_SCHEDULE, List.of(9, 10, 10, 10)).roster;
 
     List<Command> proposals = decideWithSilentSite(fourRegions, 39, 19);
 
