@@ -20,4 +20,7 @@ An overrun's files may still exist at that time, and a failure leaves one more l
 Declining only after a failure was rejected, since a full disk would then show whether the trainer had failed. For the same reason, a disk that is free again by that time still costs the release:
 only the failure shows it (`paysNothingIfTheDiskIsFullOnlyDuringTraining`).
 
+Sampling the free space throughout the training duration was examined too. It would see a disk that stays full for a while, but a trainer's `HOME` is on that disk until the run ends. A cache that grows with the records
+would then cause a visible decline, where today it is hidden by noise. A sample at the trainer's exit would also show when it exited. The site cannot tell the test's trainer from one that reports a full disk for one patient's row, so no fix keeps that failure hidden.
+
 Test: `SiteRoundTest.declinesAtNoCostIfTheDiskFillsDuringTraining`.
