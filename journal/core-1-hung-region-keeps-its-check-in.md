@@ -21,11 +21,15 @@ A leader sends heartbeats without its disk. It withdrew its check-in only after 
 
 After a missed floor, the spec follows the opening by the regions' openings, for at most 3 s if the floor can spare the rest.
 
-A check-in is made ahead. So the first round after the fault can still be wasted, if it opens within about 40 s or the region has one replica, which runs no probe. Awaiting each region's
-opening in every round would prevent that, and put the slowest model download before every spec.
+A check-in is made ahead. So the first round after the fault could still be wasted, if it opened within about 40 s or the region had one replica, which ran no probe.
+Between rounds, every regional leader with connected sites now tries its disk every 5 s, and its check-in is withdrawn within about 20 s of a hang. A failed trial also starts the comparison with its peers, so a
+healthy one leads before that. The cost is two fsyncs of one byte every 5 s.
+
+Those 20 s remain, and a crash just after the opening wastes the same round. At the opening, a hung region sends the same reports as a healthy one, so only a wait for each region's opening separates them.
+That puts the slowest model download before every spec. Or, if the wait ends after the test's 3 s, it leaves each slower region out of the count, which lowers the floor and adds noise in every round.
 
 ## Tests
 
-`EarlySpecTest.regionThatCannotOpenARoundIsNotCounted` and `regionsThatMissedTheLastOpeningAreNoWitnesses`.
+`EarlySpecTest.regionThatCannotOpenARoundIsNotCounted` and `regionsThatMissedTheLastOpeningAreNoWitnesses`. `FailingWorkTest.onlyReplicaWhoseDiskHangsBetweenRoundsIsNotCounted` shows the trial between rounds.
 
 `EarlySpecTest.regionWhoseDisksHangAfterItsCheckInIsNotCounted` is expected to fail, and shows the limit.

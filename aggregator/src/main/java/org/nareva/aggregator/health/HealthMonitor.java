@@ -22,6 +22,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.replication.HealthProbes;
 
@@ -39,6 +40,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private static final long TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long COOLDOWN_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(250);
+  private static final Duration IDLE_DISK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration UNLOADING_TIME = Duration.ofSeconds(2);
 
@@ -55,6 +57,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private final AtomicBoolean slowStepReported = new AtomicBoolean();
   private final AtomicReference<Object> lastState = new AtomicReference<>(this);
   private final Thread thread;
+  private final Thread idleDiskThread;
   private volatile long lastChangeNanos = System.nanoTime();
   private volatile long cooldownEndNanos = lastChangeNanos;
   private volatile boolean isWaitingForChange;
@@ -74,6 +77,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     probes.setListener(this);
     replica.applied.stateChanged.addListener(this::handleStateChange);
     thread = Thread.ofPlatform().name("health-monitor").daemon().start(this::run);
+    idleDiskThread = Thread.ofVirtual().name("idle-disk").start(() -> monitorIdleDisk(children));
   }
 
   @SuppressWarnings("ReferenceEquality") // Each commit makes a new state, and equals walks it.
@@ -157,6 +161,31 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         }
         if (isElected()) {
           checkSteps(selectDueSteps());
+        }
+      }
+    } catch (InterruptedException _) {
+      // The node is closing.
+    }
+  }
+
+  /**
+   * A region's check-in is made ahead, and is withdrawn while a disk operation is overdue. Between
+   * rounds, only a trial is such an operation. This also runs in a group of one.
+   */
+  private void monitorIdleDisk(ChildMonitor children) {
+    try {
+      boolean wasOverdue = false;
+      while (replica.tier == Tier.REGIONAL) {
+        Thread.sleep(IDLE_DISK_INTERVAL);
+        boolean isOverdue = replica.work.hasOverdueOperation();
+        if (isOverdue || wasOverdue) {
+          replica.applied.stateChanged.raise();
+        }
+        wasOverdue = isOverdue;
+        if (!Rounds.isInProgress(replica.getRound())
+            && !children.getReports().isEmpty()
+            && !checkStep(LeaderStep.DISK)) {
+          handleSlowStep(); // A healthy peer takes over before the check-in is withdrawn.
         }
       }
     } catch (InterruptedException _) {
@@ -308,6 +337,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   @Override
   public void close() {
     thread.interrupt();
+    idleDiskThread.interrupt();
     trials.close();
     steps.close();
   }

@@ -1,11 +1,13 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,6 +110,34 @@ class FailingWorkTest {
           .extracting(RoundResult::getSiteCount)
           .containsExactly(19, 19);
       assertThat(Spec.parseFrom(status.getView().getSpec()).getCheckedIn()).isEqualTo(19);
+    }
+  }
+
+  @Test
+  void onlyReplicaWhoseDiskHangsBetweenRoundsIsNotCounted() throws Exception {
+    var schedule = new Schedule(Duration.ZERO, TIMEOUT, TIMEOUT, null, null, 1, true);
+    Settings settings =
+        Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 2), 8, schedule);
+    var plan = FederationFile.createLocal(settings, List.of(8, 8), 1, 1);
+    try (var federation = new InProcessFederation(Provisioner.create(plan, directory))) {
+      federation.startNodes();
+      federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 16);
+      Path data = federation.getStartedConfig("region-1-replica-0").getDataDirectory();
+      // Opening a named pipe for writing blocks until it has a reader.
+      Path pipe = data.resolve("pipe");
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      Path probeFile =
+          Files.move(pipe, data.resolve("latency-probe"), StandardCopyOption.ATOMIC_MOVE);
+
+      try {
+        federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 8);
+      } finally {
+        try (var _ = new RandomAccessFile(probeFile.toFile(), "rw")) {
+          Files.delete(probeFile);
+        }
+      }
+
+      federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 16);
     }
   }
 
