@@ -17,11 +17,20 @@ It gave `null` for the calibrated model of `PatientUnitTest`, whose scores fill 
 The audit repeats the server step, so the last two changes are mechanism 4, and versions of mechanism 3 keep their bytes. The cost is a wider AUC interval, which is `null` if nearly all scores share two adjacent bins,
 and one gradient round fewer after an approval two rounds before the end.
 
-If the last round is paid for and then refused, no budget remains to repeat it. The report then says how many rounds old it is.
-
-Evaluating in both of the last two rounds was built, and passes `finalModelIsEvaluatedAlthoughTheLastPaidRoundIsRefused`. It was not kept. It changes the bytes of a plan without any refusal, so it
-needs mechanism 5, which sites of 0.4.0 check in for and then decline, and which their `audit` refuses. It also costs every plan a gradient round, and two refused rounds defeat it.
-The leader cannot choose the evaluation instead: while the base version has a training copy, the step ignores the sites' scores. The bug stays open.
-
 `EvaluationQueryTest.subgroupHasOnlyItsOwnValue` and `aucIntervalCoversAtAnyCalibrationSlope`, and `NesterovOptimizerTest.finalModelIsEvaluatedUnderEveryPlanAndApproval` show the three.
-`mechanism3KeepsItsEvaluationAndSchedule` compares a hash with that of release 0.3.0.
+`earlierMechanismKeepsItsEvaluationAndSchedule` compares hashes with those of releases 0.3.0 and 0.4.0.
+
+## A refused round at the end
+
+If one of the last two rounds was paid for and then refused, the final model had no evaluation: either no budget remained to repeat it, or the last round took the gradient step instead.
+The leader cannot choose the evaluation by itself, since the step ignores the sites' scores while the base version has a training copy.
+
+Both of the last two rounds now evaluate. That changes the step's bytes, so it is mechanism 5. Nodes and the `audit` of 0.4.0 refuse it, so only a roster with `records.evaluation` gets it. Sites accept 4 and 5,
+whose releases are the same. Without an evaluation the two steps are equal.
+
+It costs such a plan one gradient round.
+
+`finalModelIsEvaluatedAlthoughTheLastPaidRoundIsRefused` and `finalModelIsEvaluatedWhicheverRoundIsRefused` fail under mechanism 4. `PatientUnitTest` checks both evaluations and the audit on real sockets.
+
+Two refusals among the last three rounds still defeat it, and the report then says how many rounds old it is. Sites can score weights only after their publication, so any `k` reserved rounds fail to `k` refusals.
+`finalModelIsEvaluatedAlthoughTheLastTwoRoundsAreRefused` is expected to fail.
