@@ -59,7 +59,9 @@ final class StatusCommand implements Callable<Integer> {
         status.federation(),
         status.rosterVersion(),
         Objects.toString(status.latestVersion(), "unknown"),
-        status.paused() ? ", paused (" + Output.toSingleLine(status.pauseCause()) + ")" : "");
+        Boolean.TRUE.equals(status.paused())
+            ? ", paused (" + Output.toSingleLine(status.pauseCause()) + ")"
+            : "");
     if (status.problems().isEmpty()) {
       out.println("Healthy: every server answers and every site is online.");
     }

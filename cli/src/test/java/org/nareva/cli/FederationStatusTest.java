@@ -134,6 +134,29 @@ class FederationStatusTest {
   }
 
   @Test
+  void latestVersionAndPauseAreUnknownWithoutANationalLeader() {
+    replicas.put(
+        "national-0", createLeader(Phase.PHASE_ENDED).setLatestVersion(5).setPaused(true).build());
+    assertThat(createStatus().latestVersion()).isEqualTo(5);
+    assertThat(createStatus().paused()).isTrue();
+
+    // A replica at the start-up fence has applied nothing.
+    replicas.put("national-0", ReplicaStatus.newBuilder().setAppliedIndex(-1).build());
+    failProbe("national-1", State.DOWN);
+    failProbe("national-2", State.DOWN);
+    assertThat(createStatus().latestVersion()).isNull();
+    assertThat(createStatus().paused()).isNull();
+  }
+
+  @Test
+  void expiredCertificatesAreTheFirstProblem() {
+    List.of("national-0", "national-1").forEach(id -> failProbe(id, State.EXPIRED));
+
+    assertThat(createStatus().problems().getFirst().summary())
+        .isEqualTo("The certificate has expired on 2 servers: national-0, national-1.");
+  }
+
+  @Test
   void unreadyReplicaIsAProblem() {
     replicas.put("national-2", ReplicaStatus.getDefaultInstance());
 

@@ -42,7 +42,7 @@ public record FederationStatus(
     String federation,
     long rosterVersion,
     @Nullable Long latestVersion,
-    boolean paused,
+    @Nullable Boolean paused,
     String pauseCause,
     @Nullable String finishCause,
     @Nullable String delayCause,
@@ -123,8 +123,9 @@ public record FederationStatus(
 
   public static FederationStatus create(NodeStatuses replies, Instant now) {
     Roster roster = replies.roster();
-    Optional<ReplicaStatus> newest = replies.findNewest(roster.getReplicas(Roster.NATIONAL_GROUP));
-    ReplicaStatus national = newest.orElse(ReplicaStatus.getDefaultInstance());
+    ReplicaStatus national = replies.getNewest(Roster.NATIONAL_GROUP);
+    // Any other replica may lag, and one at the start-up fence reports an empty state.
+    Optional<ReplicaStatus> leader = Optional.of(national).filter(ReplicaStatus::getLeader);
     Map<String, ReplicaStatus> regions =
         Maps.toMap(roster.getRegionIds(), id -> replies.getNewest(id));
     Budget budget = roster.getSettings().budget();
@@ -143,11 +144,14 @@ public record FederationStatus(
     return new FederationStatus(
         roster.getFederation(),
         roster.getVersion(),
-        newest
+        leader
             .filter(status -> status.getRecoveryProgress().isEmpty())
             .map(ReplicaStatus::getLatestVersion)
             .orElse(null),
-        national.getPaused(),
+        leader
+            .filter(status -> status.getPaused() || status.getRecoveryProgress().isEmpty())
+            .map(ReplicaStatus::getPaused)
+            .orElse(null),
         national.getPauseCause(),
         national.getFinishCause().isEmpty() ? null : national.getFinishCause(),
         national.getDelayCause().isEmpty() ? null : national.getDelayCause(),

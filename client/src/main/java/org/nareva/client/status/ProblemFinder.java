@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.nareva.client.NodeStatuses;
+import org.nareva.client.ProbeFailure;
 import org.nareva.client.status.Problem.Severity;
 import org.nareva.client.status.SiteStatus.State;
 import org.nareva.protocol.config.CertificateExpiry;
@@ -60,6 +61,14 @@ final class ProblemFinder {
   }
 
   private void checkServers(List<String> downRegionIds) {
+    addProblem(
+        CRITICAL,
+        replies.failures().keySet().stream()
+            .filter(id -> replies.getFailure(id).state() == ProbeFailure.State.EXPIRED)
+            .sorted(),
+        "The certificate has expired on",
+        "server",
+        "A restart does not help. Run 'nareva enrol renew' on each, and install the next roster.");
     if (!national.getLeader()) {
       problems.add(
           new Problem(
