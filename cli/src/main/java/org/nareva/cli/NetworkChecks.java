@@ -61,7 +61,6 @@ final class NetworkChecks {
     Member self = config.getSelf();
     Roster roster = config.getRoster();
     List<Callable<Diagnosis>> checks = new ArrayList<>();
-    List<Member> targets = new ArrayList<>();
     if (self.role().isServer()) {
       checks.add(() -> checkListener("api_listen", config.getApiListenAddress()));
     }
@@ -72,16 +71,20 @@ final class NetworkChecks {
           .filter(peer -> !peer.equals(self))
           .forEach(peer -> checks.add(() -> checkRaftPort(peer)));
     }
-    if (self.role() != Role.KEY_HOLDER) {
-      targets.addAll(
-          roster.getReplicas(self.role() == Role.SITE ? self.group() : Roster.NATIONAL_GROUP));
-    }
-    if (self.role() == Role.NATIONAL || self.role() == Role.OPERATOR) {
-      targets.addAll(roster.getKeyHolders());
-    }
-    targets.remove(self);
-    targets.forEach(target -> checks.add(() -> checkMember(target)));
+    roster.getMembers().stream()
+        .filter(target -> !target.equals(self) && isDialed(self, target))
+        .forEach(target -> checks.add(() -> checkMember(target)));
     return checks;
+  }
+
+  private static boolean isDialed(Member caller, Member target) {
+    boolean isOwnRegion = target.role() == Role.REGION && target.group().equals(caller.group());
+    return switch (caller.role()) {
+      case SITE -> isOwnRegion;
+      case REGION -> isOwnRegion || target.role() == Role.NATIONAL;
+      case NATIONAL, OPERATOR -> target.role().isServer();
+      case KEY_HOLDER -> false;
+    };
   }
 
   private Diagnosis checkListener(String key, Address address) {

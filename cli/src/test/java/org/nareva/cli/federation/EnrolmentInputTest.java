@@ -23,6 +23,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.RosterWatcher;
 import org.nareva.protocol.config.EnrolmentRequest;
@@ -243,6 +245,13 @@ class EnrolmentInputTest {
     Path pending = requestElsewhere("a", consortium.rootPublicKey, "north").getParent();
     assertThat(runCommand("doctor", pending).out())
         .contains("FAIL  configuration", "enrol install");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"national-0", "north-replica-0", "operator"})
+  void doctorChecksTheApiPortOfRegionalReplicas(String id) {
+    assertThat(runCommand("doctor", consortium.getNode(id)).out())
+        .containsPattern("FAIL  north-replica-1 at .*no connection");
   }
 
   @Test
