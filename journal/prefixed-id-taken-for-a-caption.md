@@ -9,3 +9,15 @@
 **Cost.** A note such as `Rows exported: 250` is an id again, as in 0.4.0.
 
 **Test.** The shared case "ids with a prefix" in `patient-cases.json`.
+
+## That fix was wrong in both directions
+
+A model tester showed both on running federations. A site with ids such as `Site 3: 101A` paid on no records. The subtotal `Patient total: 2001` was a second patient, who moved the total by up to 1.95 sensitivities.
+
+**Cause.** The text after the colon decided, but it is a patient's id in both.
+
+**Fix.** The words before the colon decide. They must end with a word for totals, as in `Patient total:` or `Sum for:`, or with that of a note, as in `Exported by:` or `Report date:`. After `ALL`, any one word with a digit is an id.
+
+**Cost.** A note with other words is an id, as in 0.4.0. The built-in trainer still needs a valid label in its row.
+
+**Tests.** The shared cases "ids with a prefix, letters and hyphens" and "caption before a colon and an id".

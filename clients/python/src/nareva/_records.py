@@ -30,8 +30,10 @@ _CAPTION_ID = re.compile(
     r".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
     r"|.*[0-9] (?:sum|summe|mean|min|max)"
     r"|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
-    r"|all (?![0-9-]+$).*"
-    r"|[^: ]* [^:]*: (?![a-z]*[0-9]+$).*"
+    r"|all (?!(?=[^0-9]*[0-9])[a-z0-9_./-]+$).*"
+    r"|(?:.* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average|mean"
+    r"|median|min|max|sum|summe|summary)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?:.*"
+    r"|[^:]*(?:ed (?:by|on|at|from)| date| source| note): .*"
 )
 
 

@@ -38,9 +38,11 @@ final class PatientGrouper {
           ".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
               + "|.*[0-9] (?:sum|summe|mean|min|max)"
               + "|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
-              // "ALL 101" and "Site 3: 101" are ids with a prefix.
-              + "|all (?![0-9-]++$).*"
-              + "|[^: ]*+ [^:]*+: (?![a-z]*+[0-9]++$).*");
+              // "ALL A101" and "Site 3: 101A" are ids with a prefix.
+              + "|all (?!(?=[^0-9]*+[0-9])[a-z0-9_./-]++$).*"
+              + "|(?:.* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average|mean"
+              + "|median|min|max|sum|summe|summary)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?:.*"
+              + "|[^:]*(?:ed (?:by|on|at|from)| date| source| note): .*");
 
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
