@@ -137,6 +137,35 @@ def test_freezes_the_running_statistics_of_a_detached_state(tmp_path: Path) -> N
     assert read_frozen_names(tmp_path / "model") == ["norm.running_var"]
 
 
+class Parameter(FakeTensor):
+    data_ptr = object
+    device = shape = dtype = None
+    is_leaf = True
+
+    def stride(self) -> None: ...
+
+    def is_floating_point(self) -> bool:
+        return False
+
+    def detach(self) -> "Parameter":
+        return self
+
+    cpu = detach
+
+
+def test_one_parameter_freezes_no_detached_tensor(tmp_path: Path) -> None:
+    state = {**FakeModule().state_dict(), "body.weight": Parameter(True)}
+    with pytest.warns(UserWarning, match="pass the module itself"):
+        nareva.save_weights(state, tmp_path / "model")
+    assert read_frozen_names(tmp_path / "model") == ["norm.running_var"]
+
+
+@pytest.mark.filterwarnings("error")
+def test_freezes_the_untrained_parameters_of_a_mapping(tmp_path: Path) -> None:
+    nareva.save_weights({"body": Parameter(False), "head": Parameter(True)}, tmp_path / "model")
+    assert read_frozen_names(tmp_path / "model") == ["body"]
+
+
 def test_freezes_a_tied_tensor_under_its_stored_name(tmp_path: Path) -> None:
     nareva.save_weights({**MODEL, "alias": MODEL["weight"]}, tmp_path / "model", frozen=["weight"])
     assert read_frozen_names(tmp_path / "model") == ["alias"]

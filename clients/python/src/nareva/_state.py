@@ -42,7 +42,7 @@ class StateSnapshot:
             if type(value) not in _SCALAR_TYPES and id(value) not in visited:
                 visited[id(value)] = value
                 pending += self._save_elements(value) + self._save_attributes(value)
-                if _is_parameter(value):
+                if is_parameter(value):
                     data = value.data
                     self._parameters.append((value, data, data.clone(), value.requires_grad))
 
@@ -118,7 +118,7 @@ def _is_array(value: Any) -> bool:
     )
 
 
-def _is_parameter(value: Any) -> bool:
+def is_parameter(value: Any) -> bool:
     """Return whether value is a Parameter or a trainable leaf, registered with a module or not."""
     return _is_tensor(value) and (
         (value.requires_grad and value.is_leaf)
@@ -130,7 +130,7 @@ def _needs_copy(value: Any) -> bool:
     """Return whether value is a writable array, or a tensor that is no parameter."""
     if isinstance(value, np.ndarray):
         return bool(value.flags.writeable)
-    return _is_array(value) and not _is_parameter(value)
+    return _is_array(value) and not is_parameter(value)
 
 
 def _copy_arrays(value: Any, copies: dict[int, Any]) -> Any:

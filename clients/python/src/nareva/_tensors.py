@@ -16,6 +16,8 @@ import numpy as np
 import safetensors.numpy
 from numpy.typing import ArrayLike, NDArray
 
+from nareva._state import is_parameter
+
 Weights = dict[str, NDArray[np.float32]]
 
 _TIED_WEIGHTS_KEY = "tied_weights"
@@ -103,15 +105,18 @@ def is_tied(first: ArrayLike, second: ArrayLike) -> bool:
 def _find_untrained(weights: Mapping[str, Any], is_module: bool) -> set[str]:
     """Return the names of the PyTorch buffers and parameters that have no gradient."""
     names = {name for name, tensor in weights.items() if not getattr(tensor, "requires_grad", True)}
-    has_gradient = any(getattr(tensor, "requires_grad", False) for tensor in weights.values())
-    if is_module or has_gradient or not names:
+    if is_module:
         return names
-    warnings.warn(
-        "state_dict() does not show which tensors are trained, so every tensor except running"
-        " statistics will receive privacy noise; pass the module itself, or set frozen",
-        stacklevel=4,
-    )
-    return set()
+    has_gradient = any(getattr(tensor, "requires_grad", False) for tensor in weights.values())
+    # In a mapping, a buffer cannot be distinguished from a detached parameter.
+    parameter_names = {name for name in names if has_gradient and is_parameter(weights[name])}
+    if names != parameter_names:
+        warnings.warn(
+            "state_dict() does not show which tensors are trained, so its tensors, except running"
+            " statistics, will receive privacy noise; pass the module itself, or set frozen",
+            stacklevel=4,
+        )
+    return parameter_names
 
 
 def _find_ties(weights: Mapping[str, ArrayLike], names: Collection[str]) -> dict[str, str]:
