@@ -14,3 +14,9 @@ A site reports a payment only at the fixed end of its release schedule, so the r
 **What remains.** Nobody can know of a release whose site was cut off as it paid, until that site returns.
 
 **Tests.** `DashboardTest.budgetCardAndSiteListEqualTheLedgersAfterAPaidRefusedRound` and `ProblemsTest.siteReportsItsOwnCapButCannotLowerItsSpend`.
+
+## Raised caps
+
+A model tester raised every site's cap after the budget had ended. The card said "0 rounds" and "ε 3.99 of 3 spent", while each site had 19 rounds left.
+The card took the minimum of the sites' counts and the roster's. The roster's now counts only if the site list lacks the highest spend, and revoked sites do not count.
+Sites do not report their caps, so beyond the plan the card names the roster's epsilon as a plan. Test: `DashboardTest.budgetCardFollowsTheSitesRaisedCaps`.

@@ -77,15 +77,22 @@ record DashboardJson(
             .mapToLong(site -> RoundHistory.getTotalSpent(state, site.id()))
             .reduce(state.getHistory().getHighestTotalSpent(), Math::max);
     double epsilon = Accountant.computeEpsilonForUnits(spent, budget.delta());
-    long remainingCount = Math.max(0, budget.getCap() - spent) / budget.getAllowance();
-    for (SiteStatus site : status.sites()) {
-      epsilon = Math.max(epsilon, Objects.requireNonNullElse(site.epsilonSpent(), epsilon));
-      remainingCount =
-          Math.min(
-              remainingCount, Objects.requireNonNullElse(site.remainingReleases(), remainingCount));
-    }
+    long rosterCount = Math.max(0, budget.getCap() - spent) / budget.getAllowance();
+    double listedEpsilon =
+        status.sites().stream()
+            .mapToDouble(site -> Objects.requireNonNullElse(site.epsilonSpent(), 0.0))
+            .reduce(0, Math::max);
+    long listedCount =
+        status.sites().stream()
+            .filter(site -> site.state() != SiteStatus.State.REVOKED)
+            .mapToLong(site -> Objects.requireNonNullElse(site.remainingReleases(), rosterCount))
+            .min()
+            .orElse(rosterCount);
+    // A site's cap may exceed the roster's, which bounds only a spend that the list lacks.
+    long remainingCount =
+        listedEpsilon < epsilon ? Math.min(listedCount, rosterCount) : listedCount;
     json.put("epsilon_cap", budget.epsilon())
-        .put("epsilon_spent", epsilon)
+        .put("epsilon_spent", Math.max(epsilon, listedEpsilon))
         .put("planned_releases", budget.plannedRounds())
         .put("remaining_releases", remainingCount);
   }

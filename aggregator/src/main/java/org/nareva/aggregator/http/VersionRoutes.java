@@ -27,7 +27,7 @@ import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
 
-/** The paths under {@code /v1}. Clients may cache a numbered version, and never the latest. */
+/** The paths under {@code /v1}. A cache must revalidate a numbered version, and store no other. */
 final class VersionRoutes implements AutoCloseable {
   private static final Pattern PATH = Pattern.compile("/v1/models/([^/]+)(?:/([^/]+))?/?");
 
@@ -70,7 +70,8 @@ final class VersionRoutes implements AutoCloseable {
         isNumbered ? versions.findRecord(number.getAsLong()) : Optional.empty();
     ByteString record = local.isPresent() ? local.get() : versions.getVersion(number).getRecord();
     if (isNumbered) {
-      headers.put(HttpHeader.CACHE_CONTROL, "max-age=31536000, immutable");
+      // The URL names no federation, and another may later have this address.
+      headers.put(HttpHeader.CACHE_CONTROL, "no-cache");
     }
     return switch (name) {
       case "" -> getDescription(record, isNumbered, headers);

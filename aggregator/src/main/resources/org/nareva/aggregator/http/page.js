@@ -111,14 +111,15 @@ function renderSummary() {
     state.version_saved_at_millis && ["Saved ", createTime(state.version_saved_at_millis)],
   );
   Object.assign(document.getElementById("download"), {
-    href: createUrl(`v1/models/${state.latest_version}/weights`),
+    href: createLatestUrl("weights"),
     download: `${state.federation}-version-${state.latest_version}.safetensors`,
   });
   setContent("budget", formatCount(budget.remaining_releases, "round"));
+  const exceedsPlan = budget.remaining_releases > budget.planned_releases || budget.epsilon_spent > budget.epsilon_cap;
   setLines(
     "budget-note",
-    `of ${budget.planned_releases.toLocaleString("en")} planned`,
-    `${formatEpsilon(budget.epsilon_spent)} of ${budget.epsilon_cap} spent`,
+    exceedsPlan ? `by the sites' own caps; the roster plans ε ${budget.epsilon_cap}` : `of ${budget.planned_releases.toLocaleString("en")} planned`,
+    `${formatEpsilon(budget.epsilon_spent)}${exceedsPlan ? "" : ` of ${budget.epsilon_cap}`} spent`,
     timeline.budget_ends_at && `Ends ${formatDate(timeline.budget_ends_at)}`,
   );
   const end = timeline.training_ends_at;
@@ -195,6 +196,8 @@ function renderPage() {
 
 /** A request fails if its URL inherits a user name from the page's address; the origin has none. */
 const createUrl = (path) => new URL(path, location.origin + location.pathname);
+/** The query separates federations at one address, whose files earlier releases let browsers keep for a year. */
+const createLatestUrl = (file) => createUrl(`v1/models/${state.latest_version}/${file}?saved_at=${state.version_saved_at_millis}`).href;
 
 const evaluationTable = new Table("evaluation", 8, (group) => [
   group.name,
@@ -203,22 +206,26 @@ const evaluationTable = new Table("evaluation", 8, (group) => [
     estimate ? `${estimate.value.toFixed(3)} ± ${estimate.margin.toFixed(3)}` : "too noisy",
   ),
 ]);
-let evaluatedVersion = null;
+let evaluationUrl = null;
 
 /** Requests each version's private evaluation once, and again at the next poll after a failure. */
 async function fetchEvaluation() {
-  if (!state.has_evaluation || state.latest_version === evaluatedVersion) return;
-  const version = (evaluatedVersion = state.latest_version);
+  const url = state.has_evaluation ? createLatestUrl("evaluation") : null;
+  if (!url) document.getElementById("evaluation-section").hidden = true;
+  if (url === evaluationUrl) return;
+  evaluationUrl = url;
+  if (!url) return;
+  const version = state.latest_version;
   try {
-    const response = await fetch(createUrl(`v1/models/${version}/evaluation`), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+    const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
     if (!response.ok && response.status !== 404) throw new Error(`status ${response.status}`);
     const { groups = [], gradient_rounds_since: age = 0 } = await response.json();
-    if (version !== evaluatedVersion) return;
+    if (url !== evaluationUrl) return;
     document.getElementById("evaluation-section").hidden = groups.length === 0;
     evaluationTable.renderRows(groups);
     setContent("evaluation-note", `Measured ${age ? `${formatCount(age, "training round")} before` : "on"} version ${version}. The 95% intervals include the privacy noise.`);
   } catch {
-    evaluatedVersion = null;
+    evaluationUrl = null;
   }
 }
 

@@ -13,6 +13,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.Level;
@@ -23,6 +24,7 @@ import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.model.Evaluation;
 import org.nareva.model.ModelFile;
+import org.nareva.privacy.Accountant;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
@@ -215,6 +217,33 @@ class DashboardTest {
             .as(key)
             .containsOnly(ledger.findValue(key));
       }
+    }
+  }
+
+  @Test
+  void budgetCardFollowsTheSitesRaisedCaps() throws Exception {
+    try (var federation =
+        new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken)) {
+      double epsilon = Accountant.computeEpsilon(Accountant.computeRho(8, 1e-6) * 3.01, 1e-6);
+      for (int index = 0; index < 8; index++) {
+        Files.writeString(
+            federation
+                .directory
+                .getNodeFile("region-0-site-" + index)
+                .resolveSibling("policy.toml"),
+            "epsilon = %s\ndelta = 1e-6\nplanned_rounds = 3\nmin_sites = 8".formatted(epsilon));
+      }
+      federation.startNodes();
+
+      JsonNode state =
+          waitUntil(
+              () -> fetchState(federation, "national-0"),
+              each ->
+                  each.get("sites")
+                      .findValuesAsString("remaining_releases")
+                      .equals(Collections.nCopies(8, "3")));
+
+      assertThat(state.at("/budget/remaining_releases").asInt()).isEqualTo(3);
     }
   }
 

@@ -48,6 +48,10 @@ class ReadApiTest {
       for (URI base : List.of(federation.getHttpUri("national-0"), region)) {
         HttpResponse<byte[]> latest = fetchResource(client, base, "latest", null);
         assertThat(latest.headers().firstValue("Cache-Control")).hasValue("no-store");
+        // Another federation may later have this address and version number.
+        assertThat(fetchResource(client, base, "1/weights", null).headers().map())
+            .containsEntry("Cache-Control", List.of("no-cache"))
+            .containsKey("ETag");
         JsonNode json = JsonMapper.shared().readTree(latest.body());
         assertThat(json.get("version").asInt()).isEqualTo(1);
         assertThat(json.get("contributions")).hasSize(8);
