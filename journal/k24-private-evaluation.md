@@ -28,9 +28,10 @@ The leader cannot choose the evaluation by itself, since the step ignores the si
 Both of the last two rounds now evaluate. That changes the step's bytes, so it is mechanism 5. Nodes and the `audit` of 0.4.0 refuse it, so only a roster with `records.evaluation` gets it. Sites accept 4 and 5,
 whose releases are the same. Without an evaluation the two steps are equal.
 
-It costs such a plan one gradient round.
+It costs such a plan one gradient round. In one `simulate` run on Diabetes 130 with 20 rounds, the last gradient round that remained added 0.0001 to the AUC.
 
 `finalModelIsEvaluatedAlthoughTheLastPaidRoundIsRefused` and `finalModelIsEvaluatedWhicheverRoundIsRefused` fail under mechanism 4. `PatientUnitTest` checks both evaluations and the audit on real sockets.
+With `nareva up` killed just after a site had paid for round 5 of 5, `model report` had no evaluation before the fix, and one of the final weights after it.
 
 Two refusals among the last three rounds still defeat it, and the report then says how many rounds old it is. Sites can score weights only after their publication, so any `k` reserved rounds fail to `k` refusals.
 `finalModelIsEvaluatedAlthoughTheLastTwoRoundsAreRefused` is expected to fail.
