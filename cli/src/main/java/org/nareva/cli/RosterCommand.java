@@ -234,17 +234,27 @@ final class RosterCommand {
 
   static void printWarnings(PrintWriter out, Roster roster) {
     for (String regionId : roster.getRegionIds()) {
-      int siteCount = roster.getSites(regionId).size();
+      long siteCount = countUnrevoked(roster.getSites(regionId));
       if (siteCount < Roster.MIN_REGION_SITES) {
         out.printf(
-            "Region %s has %d sites, fewer than %d, so no round will include it.%n",
+            "Region %s has %d sites with keys, fewer than %d, so no round will include it.%n",
             regionId, siteCount, Roster.MIN_REGION_SITES);
       }
     }
     if (!RosterRules.canReachFloor(roster)) {
       out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
     }
+    long holderCount = countUnrevoked(roster.getKeyHolders());
+    if (holderCount < Roster.KEY_THRESHOLD) {
+      out.printf(
+          "Only %d key holders have keys, fewer than %d, so no round can run.%n",
+          holderCount, Roster.KEY_THRESHOLD);
+    }
     CalibrationForecast.findWarning(roster).ifPresent(out::println);
+  }
+
+  private static long countUnrevoked(List<Member> members) {
+    return members.stream().filter(member -> !member.isRevoked()).count();
   }
 
   private static List<EnrolmentRequest> readRequests(List<Path> files) {

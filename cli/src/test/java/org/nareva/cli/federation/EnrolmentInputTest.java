@@ -28,11 +28,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.RosterWatcher;
 import org.nareva.protocol.config.EnrolmentRequest;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.RootKey;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterDraft;
+import org.nareva.protocol.config.RosterFiles;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Tls;
 
@@ -225,6 +227,45 @@ class EnrolmentInputTest {
           });
     }
     assertThat(versions).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void oneRosterMovesAndRenewsASite() throws IOException {
+    String id = "north-site-3";
+    Path request =
+        NodeDirectory.open(consortium.getNode(id)).renewKeys(Instant.now().plusSeconds(3600));
+    Path file =
+        consortium.signRoster(
+            "--add",
+            consortium.requestRegion("west", 1, 0),
+            "--replace",
+            request,
+            "--move",
+            id + "=west");
+
+    Member moved =
+        RosterFiles.load(file, RootKey.parsePublicKey(consortium.rootPublicKey))
+            .findMember(id)
+            .orElseThrow();
+    assertThat(moved.group()).isEqualTo("west");
+    assertThat(moved.signingKey()).isEqualTo(EnrolmentRequest.read(request).member().signingKey());
+  }
+
+  @Test
+  void signingNamesARevocationThatStopsRounds() {
+    CommandResult result =
+        consortium.trySign(
+            consortium.createPath(),
+            "--revoke",
+            "north-site-0",
+            "north-site-1",
+            "keyholder-0",
+            "keyholder-1",
+            "keyholder-2");
+
+    assertThat(result.status()).isZero();
+    assertThat(result.out())
+        .contains("Region north has 7 sites with keys", "Only 4 key holders have keys");
   }
 
   @Test

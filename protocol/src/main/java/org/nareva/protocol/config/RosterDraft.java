@@ -56,9 +56,22 @@ public final class RosterDraft {
     members.put(member.id(), member);
   }
 
-  /** Gives a member the request's keys and addresses. A site keeps its weight. */
+  /**
+   * Gives a member the request's keys and addresses. A site keeps its weight, and a move in this
+   * draft, although its request names the region that it leaves.
+   */
   public void replaceMember(EnrolmentRequest request) {
-    putReplacement(acceptRequest(request));
+    Member next = acceptRequest(request);
+    if (previous != null
+        && previous
+            .findMember(next.id())
+            .filter(old -> old.group().equals(next.group()))
+            .isPresent()) {
+      String groupId = getMember(next.id()).group();
+      putReplacement(Member.fromMessage(next.toMessage().toBuilder().setGroup(groupId).build()));
+    } else {
+      putReplacement(next);
+    }
   }
 
   /** Lists keys that nobody has, so that the member keeps its id until it is replaced. */
