@@ -3,6 +3,8 @@ package org.nareva.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -144,12 +146,24 @@ class NamedFailureTest {
   }
 
   private Workload runWorkload(String fileName) throws IOException {
-    Path historyFile = WorkloadRunner.runWorkload(fileName, directory);
+    Path file = Path.of("..", "workloads", fileName);
+    Path historyFile = directory.resolve("history.jsonl");
+    var output = new StringWriter();
+    int status =
+        BenchMain.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(output))
+            .execute(
+                "bench",
+                file.toString(),
+                "--history=" + historyFile,
+                "--work-dir=" + directory.resolve("run"));
+    assertThat(status).as(output.toString()).isZero();
     history =
         History.read(historyFile).stream()
             .sorted(Comparator.comparingLong(HistoryEntry::sequence))
             .toList();
-    return WorkloadParser.parse(WorkloadParser.readFile(WorkloadRunner.getFile(fileName)));
+    return WorkloadParser.parse(WorkloadParser.readFile(file));
   }
 
   /** Each site drew and paid once in {@code round}, and its total grew by exactly that cost. */
