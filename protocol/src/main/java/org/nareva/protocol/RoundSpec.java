@@ -92,7 +92,7 @@ public final class RoundSpec {
         : Query.PATIENT_GRADIENT;
   }
 
-  /** Nodes of 0.4.0 refuse mechanism 5, so only a roster with an evaluation gets it. */
+  /** An audit of 0.4.0 rejects mechanism 5, so only a roster with an evaluation gets it. */
   static int selectMechanism(Settings settings) {
     RecordSchema records = settings.records();
     return records == null || records.evaluation() == null

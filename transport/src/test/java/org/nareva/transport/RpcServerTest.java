@@ -23,6 +23,7 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.grpc.netty.shaded.io.netty.handler.ssl.OpenSsl;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.StreamObserver;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -317,6 +318,19 @@ class RpcServerTest {
     assertThatThrownBy(() -> getStatus(openCustomChannel(createClientTls(identity), List.of())))
         .hasMessageContaining("PROTOCOL_MISMATCH")
         .hasMessageEndingWith("upgrade Nareva on " + SITE_ID);
+    assertThat(admittedCallCount).hasValue(0);
+  }
+
+  /** Its key holders would refuse a spec of mechanism 5 only after the sites have paid. */
+  @Test
+  void refusesClientOfProtocolVersion4() throws SSLException {
+    SslContext tls = createClientTls(federation.loadNode(SITE_ID).getIdentity());
+    var headers = new Metadata();
+    headers.put(Metadata.Key.of("nareva-protocol", Metadata.ASCII_STRING_MARSHALLER), "4");
+    var channel =
+        openCustomChannel(tls, List.of(MetadataUtils.newAttachHeadersInterceptor(headers)));
+
+    assertThatThrownBy(() -> getStatus(channel)).hasMessageContaining("PROTOCOL_MISMATCH");
     assertThat(admittedCallCount).hasValue(0);
   }
 

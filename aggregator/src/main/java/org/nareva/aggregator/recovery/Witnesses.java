@@ -243,7 +243,7 @@ public final class Witnesses {
               .callLeader(WitnessGrpc.getCopyVersionMethod(), request, ROSTER_TIMEOUT);
       replica.confirmation.recordStoredRoster(regionId, pending.getVersion());
     } catch (RefusedException | UnavailableException e) {
-      // A region of 0.4.0 refuses the call, and must still get the chain.
+      // The region must still get the chain.
       replica.listener.accept(new AggregatorEvent.StepFailed("CopyRoster", e));
     }
   }
