@@ -54,11 +54,21 @@ final class RestoreCommand implements Callable<Integer> {
     Optional<ReplicaBackup> replica = BackupOptions.createReplicaBackup(config, repository);
     String name = snapshotName == null ? selectSnapshot(repository, names, replica) : snapshotName;
     Path data = config.getDataDirectory();
+    // Only the national tier recovers its records, and with them the use of the payloads.
+    boolean omitsLog =
+        config.getSelf().role() == Role.NATIONAL && !replica.orElseThrow().hasIntactLog();
     Extraction extraction;
     try (var _ = DirectoryLock.acquire(data)) {
       DurableFiles.deleteRecursively(data.resolve(STAGING_NAME));
       requireNoData(config);
-      extraction = restoreFiles(repository, name, data, replica);
+      extraction = restoreFiles(repository, name, data, replica, omitsLog);
+    }
+    if (omitsLog) {
+      throw new IOException(
+          ("restored snapshot %s to %s without its log, of which no snapshot has an intact copy."
+                  + " Start the node: a group without a log recovers its records from the regions,"
+                  + " and uses the restored files")
+              .formatted(name, data));
     }
     if (extraction.replayFailure().isPresent()) {
       throw new IOException(
@@ -121,7 +131,11 @@ final class RestoreCommand implements Callable<Integer> {
   }
 
   private static Extraction restoreFiles(
-      BackupRepository repository, String name, Path data, Optional<ReplicaBackup> replica)
+      BackupRepository repository,
+      String name,
+      Path data,
+      Optional<ReplicaBackup> replica,
+      boolean omitsLog)
       throws IOException {
     Path staging = data.resolve(STAGING_NAME);
     try {
@@ -130,7 +144,11 @@ final class RestoreCommand implements Callable<Integer> {
         repository.extractSnapshot(name, staging);
         Ledger.markRestored(staging);
       } else {
-        extraction = replica.get().extractSnapshot(name, staging);
+        if (omitsLog) {
+          replica.get().extractWithoutLog(name, staging);
+        } else {
+          extraction = replica.get().extractSnapshot(name, staging);
+        }
         DataLossMarker.writeMarker(staging);
         new StaleMarker(staging).writeCause("was restored from a backup");
       }

@@ -177,6 +177,32 @@ public final class ReplicaBackup {
     return new Extraction(content.missingIds, replayFailure);
   }
 
+  /** Returns whether some snapshot has an intact copy of every file that is not a payload. */
+  public boolean hasIntactLog() throws IOException {
+    for (String name : repository.listSnapshots().reversed()) {
+      try {
+        if (BackupRepository.selectMutableFiles(repository.readSnapshot(name)).values().stream()
+            .allMatch(repository::hasObject)) {
+          return true;
+        }
+      } catch (IOException _) {
+        // A snapshot whose list of files is unreadable cannot be restored either.
+      }
+    }
+    return false;
+  }
+
+  /** Writes the snapshot's intact files under {@code target}, except those of its log. */
+  public void extractWithoutLog(String snapshotName, Path target) throws IOException {
+    Map<String, BlobId> files = repository.readSnapshot(snapshotName);
+    files
+        .entrySet()
+        .removeIf(
+            file -> file.getKey().startsWith("raft/") || !repository.hasObject(file.getValue()));
+    DurableFiles.createDirectories(target);
+    repository.extractFiles(files, target);
+  }
+
   private Content completeContent(Map<String, BlobId> files) throws IOException {
     return completeContent(files, readLog(files).payloads);
   }

@@ -122,6 +122,19 @@ class BackupFaultsTest {
   }
 
   @Test
+  void snapshotWithADamagedLogIsRefusedWhileAnotherIsIntact() throws IOException {
+    Files.write(findSegment(), new byte[1], StandardOpenOption.APPEND); // Padding, as Ratis adds.
+    runSuccessfully("backup", node, backups);
+    for (String name : List.of("objects", "duplicates")) {
+      flipBit(backups.resolve(name).resolve(BlobId.compute(findSegment()).toFileName()));
+    }
+
+    assertFailure(runRestore(), "is damaged or missing");
+
+    runSuccessfully("restore", node, backups, "--snapshot", listSnapshots().getFirst());
+  }
+
+  @Test
   void logWithZeroedTailIsNotSaved() throws IOException {
     zeroLogTail(findSegment());
     Path newBackups = backups.resolve("new");

@@ -24,6 +24,7 @@ import org.nareva.protocol.Hashes;
 import org.nareva.protocol.v1.ChainPageRequest;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.storage.BackupRepository;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 
@@ -109,6 +110,29 @@ class IncompleteBackupTest {
     federation.isMethodBlocked = "Download"::equals;
     assertThat(federation.getLatestVersion()).isEqualTo(version);
     waitUntil(() -> Files.notExists(unusedFile));
+    assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
+  }
+
+  @Test
+  void backupWithoutAnIntactLogSuppliesTheFiles() throws Exception {
+    Version version = trainVersion();
+    federation.stopNode(NATIONAL_ID);
+    Path node = federation.directory.getNodeFile(NATIONAL_ID);
+    Path backups = directory.resolve("backups");
+    Consortium.runSuccessfully("backup", node, backups);
+    for (String name : BackupRepository.listNames(backups.resolve("duplicates"))) {
+      Files.delete(backups.resolve("duplicates").resolve(name));
+      Files.writeString(backups.resolve("objects").resolve(name), "damaged");
+    }
+    DurableFiles.deleteRecursively(getDataDirectory(NATIONAL_ID));
+
+    CommandResult result = CommandResult.runCommand("restore", node, backups);
+
+    assertThat(result.status()).as("%s", result).isOne();
+    assertThat(result.err()).contains("without its log");
+    federation.isMethodBlocked = "Download"::equals;
+    federation.startNode(NATIONAL_ID);
+    assertThat(federation.getLatestVersion()).isEqualTo(version);
     assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
   }
 
