@@ -24,6 +24,7 @@ Comparing log indexes with the peers' would fail every stopped replica after an 
 and those with an unreadable log until a leader confirms a new one. The last replica of a group without a quorum must be stopped for a backup.
 
 **A stopped group.** If no replica answered and no earlier snapshot was further, the backup of an old disk still exited with 0. No file can show that a disk is current: its peers may have run again after it stopped.
+A model tester got the same result from a running replica whose certificate had expired, so that no peer answered it.
 So in a group of several replicas, exit status 0 now needs a leader's answer. Without one, the backup saves, prunes and verifies as before, and then exits with 1. It waits up to 30 s for a leader if any replica answers.
 The cost is that status for the current disk of a stopped group, and beside a regional leader of 0.4.0, which refuses the status request. A group of one replica has no other disk, and needs no leader.
 
