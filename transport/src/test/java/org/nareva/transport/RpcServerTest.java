@@ -324,7 +324,7 @@ class RpcServerTest {
   /** Its key holders would refuse a spec of mechanism 5 only after the sites have paid. */
   @Test
   void refusesClientOfProtocolVersion4() throws SSLException {
-    SslContext tls = createClientTls(federation.loadNode(SITE_ID).getIdentity());
+    SslContextBuilder tls = createClientTls(federation.loadNode(SITE_ID).getIdentity());
     var headers = new Metadata();
     headers.put(Metadata.Key.of("nareva-protocol", Metadata.ASCII_STRING_MARSHALLER), "4");
     var channel =
