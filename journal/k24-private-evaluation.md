@@ -35,3 +35,19 @@ With `nareva up` killed just after a site had paid for round 5 of 5, `model repo
 
 Two refusals among the last three rounds still defeat it, and the report then says how many rounds old it is. Sites can score weights only after their publication, so any `k` reserved rounds fail to `k` refusals.
 `finalModelIsEvaluatedAlthoughTheLastTwoRoundsAreRefused` is expected to fail.
+
+## Rounds after the forecast end
+
+A model tester stopped 5 of 20 sites for one round, and 5 others for the next. Those 10 paid for a sixth round of a plan of 5, which trained, so the final model had no evaluation.
+
+**Cause.** The step forecast the rounds that this round's floor could pay for, but the floor falls to `min_sites` as sites finish.
+
+**Fix.** Under mechanism 5, once that forecast is 0, the step forecasts for the lowest floor. A second evaluation of the same weights by fewer sites would be noisier, so one with under 90% of the records is discarded.
+Forecasting for the lowest floor throughout was rejected: only the smallest cohort would evaluate. So was evaluating in every round after a forecast of 0: sites that raise their caps would never train again.
+
+**Cost.** Up to two of those later rounds evaluate instead of training.
+
+**What remains.** The audited step has only the roster and the listed headers. They are the same whether or not an absent site can pay, and whether or not a site's own cap differs from the roster's.
+In those cases the last round can still train, and `model report` gives the evaluation's age: `ServerStepTest.evaluationCountsTheRoundThatAbsentSitesCanPayFor` is expected to fail.
+
+**Tests.** `ServerStepTest.evaluationCountsTheRoundsThatOnlyMinSitesCanPayFor` and `NesterovOptimizerTest.evaluationOfFewerRecordsDoesNotReplaceOneOfTheSameWeights`.

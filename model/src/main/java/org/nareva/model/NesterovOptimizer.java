@@ -26,6 +26,9 @@ public final class NesterovOptimizer {
   /** Between two statistics rounds, which so get a tenth of the budget. */
   private static final int GRADIENT_ROUND_COUNT = 9;
 
+  /** The share of an evaluation's records that a later one of the same weights must cover. */
+  private static final double MIN_REEVALUATED_FRACTION = 0.9;
+
   /** Bounds a weight's change in one step. */
   private static final double MAX_CHANGE = 1;
 
@@ -94,8 +97,7 @@ public final class NesterovOptimizer {
         query
             .findEvaluation()
             .ifPresent(
-                evaluation ->
-                    optimizer.evaluateWeights(evaluation, query.getLength(), isMechanism3));
+                evaluation -> optimizer.evaluateWeights(evaluation, query.getLength(), mechanism));
       }
       FeatureStatistics statistics = optimizer.addStatistics(query);
       state.isStatisticsDue =
@@ -133,12 +135,21 @@ public final class NesterovOptimizer {
     return IntStream.range(0, state.dimension).allMatch(index -> state.values[index] == 0);
   }
 
-  private void evaluateWeights(EvaluationQuery query, int firstIndex, boolean isMechanism3) {
+  private void evaluateWeights(EvaluationQuery query, int firstIndex, int mechanism) {
     double[] sums =
         Arrays.stream(aggregate, firstIndex, firstIndex + query.getLength())
             .mapToDouble(value -> unit * value)
             .toArray();
-    state.evaluation = query.estimateQuality(sums, noise, isMechanism3);
+    PrivateEvaluation previous = state.evaluation;
+    PrivateEvaluation next = query.estimateQuality(sums, noise, /* isMechanism3= */ mechanism == 3);
+    // The last rounds may have few sites, whose estimate of the same weights is noisier.
+    boolean keepsPrevious =
+        mechanism >= 5
+            && previous != null
+            && previous.gradientRoundsSince() == 0
+            && next.groups().getFirst().recordCount()
+                < MIN_REEVALUATED_FRACTION * previous.groups().getFirst().recordCount();
+    state.evaluation = keepsPrevious ? previous : next;
   }
 
   private FeatureStatistics addStatistics(StatisticsQuery query) {

@@ -29,6 +29,7 @@ import org.opentest4j.MultipleFailuresError;
 class NesterovOptimizerTest {
   private static final int SITE_COUNT = 8;
   private static final int MECHANISM = 5;
+  private static final int PLAN_DIMENSION = 100;
 
   @TempDir Path directory;
 
@@ -144,6 +145,19 @@ class NesterovOptimizerTest {
     assertSoftly(softly -> softly.assertThat(isEvaluated).isTrue());
   }
 
+  @Test
+  void evaluationOfFewerRecordsDoesNotReplaceOneOfTheSameWeights() throws IOException {
+    Checkpoint previous = runPlan(8, Set.of(8), 0, MECHANISM);
+    PrivateEvaluation expected =
+        PrivateEvaluation.find(previous.weights().metadata()).orElseThrow();
+    int[] aggregate = new int[Release.getLength(PLAN_DIMENSION)];
+    Arrays.fill(aggregate, 50_000_000);
+
+    Checkpoint last = applyPlanStep(previous, aggregate, Query.PATIENT_STATISTICS, 0, MECHANISM);
+
+    assertThat(PrivateEvaluation.find(last.weights().metadata())).hasValue(expected);
+  }
+
   private static boolean hasCurrentEvaluation(Checkpoint checkpoint) throws IOException {
     return PrivateEvaluation.find(checkpoint.weights().metadata())
         .filter(evaluation -> evaluation.gradientRoundsSince() == 0)
@@ -154,7 +168,26 @@ class NesterovOptimizerTest {
   private static Checkpoint runPlan(
       int roundCount, Set<Integer> refusedRounds, int approvalRound, int mechanism)
       throws IOException {
-    int dimension = 100;
+    Checkpoint checkpoint = ServerOptimizer.createInitial(PLAN_DIMENSION);
+    boolean isStatisticsDue = true;
+    for (int round = 1; round <= roundCount; round++) {
+      isStatisticsDue |= round == approvalRound + 1;
+      if (refusedRounds.contains(round)) {
+        continue;
+      }
+      boolean trains = !isStatisticsDue && TrainingCopy.encode(checkpoint).isPresent();
+      isStatisticsDue = false;
+      int[] aggregate = new int[Release.getLength(PLAN_DIMENSION)];
+      Arrays.fill(aggregate, trains ? 10 : 100_000_000);
+      Query query = trains ? Query.PATIENT_GRADIENT : Query.PATIENT_STATISTICS;
+      checkpoint = applyPlanStep(checkpoint, aggregate, query, roundCount - round, mechanism);
+    }
+    return checkpoint;
+  }
+
+  private static Checkpoint applyPlanStep(
+      Checkpoint previous, int[] aggregate, Query query, long remainingRounds, int mechanism)
+      throws IOException {
     RecordSchema schema =
         RecordSchema.fromJson(
             "y",
@@ -167,29 +200,14 @@ class NesterovOptimizerTest {
             3,
             "id",
             new EvaluationSettings(0.5, Map.of()));
-    Checkpoint checkpoint = ServerOptimizer.createInitial(dimension);
-    boolean isStatisticsDue = true;
-    for (int round = 1; round <= roundCount; round++) {
-      isStatisticsDue |= round == approvalRound + 1;
-      if (refusedRounds.contains(round)) {
-        continue;
-      }
-      boolean trains = !isStatisticsDue && TrainingCopy.encode(checkpoint).isPresent();
-      isStatisticsDue = false;
-      int[] aggregate = new int[Release.getLength(dimension)];
-      Arrays.fill(aggregate, trains ? 10 : 100_000_000);
-      Query query = trains ? Query.PATIENT_GRADIENT : Query.PATIENT_STATISTICS;
-      checkpoint =
-          NesterovOptimizer.applyStep(
-              checkpoint.optimizerState(),
-              aggregate,
-              Calibration.compute(query, dimension, SITE_COUNT, SITE_COUNT, 1L << 33),
-              SITE_COUNT,
-              roundCount - round,
-              schema,
-              mechanism);
-    }
-    return checkpoint;
+    return NesterovOptimizer.applyStep(
+        previous.optimizerState(),
+        aggregate,
+        Calibration.compute(query, PLAN_DIMENSION, SITE_COUNT, SITE_COUNT, 1L << 33),
+        SITE_COUNT,
+        remainingRounds,
+        schema,
+        mechanism);
   }
 
   private FloatTensors readCopy(byte[] copy, int dimension) throws IOException {

@@ -159,15 +159,20 @@ public final class ServerStep {
    * Returns how many more rounds a floor of the listed sites can pay for, within max_rounds. Their
    * totals include rounds that were refused after the release.
    */
-  private static long countRemainingRounds(
-      Settings settings, RoundSpec spec, List<Header> headers) {
+  static long countRemainingRounds(Settings settings, RoundSpec spec, List<Header> headers) {
+    long roundCount = countAffordableRounds(settings, spec, headers, spec.getCalibration().floor());
+    if (roundCount > 0 || spec.getMessage().getMechanism() < RoundSpec.EVALUATION_MECHANISM) {
+      return roundCount;
+    }
+    // Sites that missed rounds continue under a lower floor, so the final model is a later one.
+    int minFloor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), 0);
+    return countAffordableRounds(settings, spec, headers, minFloor);
+  }
+
+  private static long countAffordableRounds(
+      Settings settings, RoundSpec spec, List<Header> headers, int floor) {
     long totalSpent =
-        headers.stream()
-            .mapToLong(Header::getTotalSpent)
-            .sorted()
-            .limit(spec.getCalibration().floor())
-            .max()
-            .orElseThrow();
+        headers.stream().mapToLong(Header::getTotalSpent).sorted().limit(floor).max().orElseThrow();
     long affordableRounds = (settings.budget().getCap() - totalSpent) / spec.getCost();
     long maxRounds = settings.schedule().maxRounds();
     return Math.max(

@@ -2,6 +2,7 @@ package org.nareva.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,20 +10,32 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.Checkpoint;
+import org.nareva.model.EvaluationSettings;
 import org.nareva.model.InterceptQuery;
+import org.nareva.model.RecordSchema;
 import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingSettings;
+import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Release;
+import org.nareva.protocol.config.Optimizer;
+import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.testing.TestFederation;
+import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Version;
+import org.opentest4j.MultipleFailuresError;
 
 class ServerStepTest {
   private static final int DIMENSION = 4096;
@@ -103,5 +116,77 @@ class ServerStepTest {
       areFinal.add(InterceptQuery.findIn(next.weights()).orElseThrow().share() == 1);
     }
     assertThat(areFinal).containsExactly(false, true);
+  }
+
+  @Test
+  void evaluationCountsTheRoundsThatOnlyMinSitesCanPayFor(@TempDir Path directory) {
+    RoundSpecFixture fixture = new RoundSpecFixture(directory);
+
+    assertThat(fixture.countRemainingRounds(4, 8, 24)).as("the floor can pay").isEqualTo(1);
+    assertThat(fixture.countRemainingRounds(5, 8, 24)).isEqualTo(1);
+    assertThat(fixture.countRemainingRounds(5, 7, 24)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the step knows only the spend of the listed sites",
+      withExceptions = MultipleFailuresError.class)
+  void evaluationCountsTheRoundThatAbsentSitesCanPayFor(@TempDir Path directory) {
+    long roundCount = new RoundSpecFixture(directory).countRemainingRounds(5, 0, 16);
+
+    assertSoftly(softly -> softly.assertThat(roundCount).isPositive());
+  }
+
+  /** 24 sites with an evaluation and 5 planned rounds. The floor is 16, and min_sites is 8. */
+  private static final class RoundSpecFixture {
+    private final Settings settings;
+    private final RoundSpec spec;
+
+    RoundSpecFixture(Path directory) {
+      var evaluation = new EvaluationSettings(0.5, Map.of());
+      settings =
+          new Settings(
+              DIMENSION,
+              new Budget(8, 1e-6, 5),
+              SITE_COUNT,
+              Settings.DEFAULT_FLOOR_FRACTION,
+              1,
+              1,
+              Optimizer.NESTEROV,
+              TrainingSettings.DEFAULT,
+              new RecordSchema(
+                  "y",
+                  List.of("1"),
+                  List.of("0"),
+                  List.of("a"),
+                  List.of(),
+                  List.of(),
+                  Map.of(),
+                  4,
+                  "id",
+                  evaluation),
+              Schedule.DEFAULT,
+              null,
+              PrivacyUnit.PATIENT);
+      var federation = new TestFederation(directory, settings, List.of(24));
+      Roster roster = federation.getRoster();
+      Version base =
+          Version.newBuilder()
+              .setWeights(BlobRef.newBuilder().setHash(TestFederation.MODEL_HASH))
+              .build();
+      spec =
+          RoundSpec.verify(
+              RoundSpec.create(roster, 1, base, 24, federation.createRoundKeys(1)), roster);
+    }
+
+    /** Each listed site has paid {@code paidCount} times, or once less if it is a dropout. */
+    long countRemainingRounds(int paidCount, int dropoutCount, int listedCount) {
+      List<Header> headers =
+          IntStream.range(0, listedCount)
+              .mapToLong(index -> spec.getCost() * (paidCount - (index < dropoutCount ? 1 : 0)))
+              .mapToObj(totalSpent -> Header.newBuilder().setTotalSpent(totalSpent).build())
+              .toList();
+      return ServerStep.countRemainingRounds(settings, spec, headers);
+    }
   }
 }
