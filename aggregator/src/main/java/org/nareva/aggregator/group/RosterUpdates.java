@@ -131,9 +131,7 @@ public final class RosterUpdates implements AutoCloseable {
   /** Commits a roster that may follow the last one. Repeating it succeeds. */
   public void publishRoster(ByteString content) throws IOException, InterruptedException {
     GroupState state = replica.readLinearizable();
-    if (state.getRostersCount() == 0) {
-      throw new RefusedException(Reason.ROUND_NOT_READY, "the first roster is not committed yet");
-    }
+    Rosters.requireCommitted(state, replica.getRoster().getVersion());
     Roster next;
     try {
       next = replica.config.verifyRoster(content);

@@ -94,6 +94,14 @@ public final class Rosters {
     return state.toBuilder().addRosters(roster).build();
   }
 
+  /** The leader's first or installed roster is the predecessor of the next published one. */
+  public static void requireCommitted(GroupState state, long ownVersion) {
+    if (ownVersion > getLast(state).getVersion()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "roster " + ownVersion + " is not committed yet");
+    }
+  }
+
   static void requireLast(GroupState state, long version) {
     if (state.getRostersCount() > 0 && version != getLast(state).getVersion()) {
       throw new RefusedException(

@@ -227,7 +227,9 @@ class CertificateRenewalTest {
   /** Waits until every server answers under the last roster, and a new version has all sites. */
   private static JsonNode awaitTraining() throws Exception {
     long version =
-        awaitStatus(CertificateRenewalTest::isEveryServerCurrent).get("latest_version").asLong();
+        awaitStatus(status -> isEveryServerCurrent(status) && status.hasNonNull("latest_version"))
+            .get("latest_version")
+            .asLong();
     return awaitStatus(
         status ->
             status
