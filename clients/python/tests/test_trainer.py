@@ -237,6 +237,17 @@ def test_lines_of_one_patient_add_one_clipped_update(
     assert float(load_file(output)["scale"]) == pytest.approx(1 + 0.99)
 
 
+def test_sums_a_sparse_gradient(output: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
+    sparse = Mock(is_sparse=True, shape=(2, 3), indices=lambda: [[1]], values=lambda: [[0.5, 0, 0]])
+    sparse.detach().cpu.return_value = sparse.coalesce.return_value = sparse
+
+    nareva.run_patient_trainer(lambda _: [{"weight": sparse}])
+
+    assert load_file(output)["weight"].tolist() == [[0, 0, 0], [0.5, 0, 0]]
+
+
 def test_read_patients_names_a_missing_id_column(tmp_path: Path) -> None:
     records = tmp_path / "records.csv"
     records.write_text("mrn;value\n1;2\n")

@@ -141,6 +141,13 @@ def convert_tensor(tensor: Any) -> NDArray[Any]:
     """Return an array or a PyTorch tensor as a NumPy array."""
     if hasattr(tensor, "data_ptr"):
         tensor = tensor.detach().cpu()
+        if getattr(tensor, "is_sparse", False):
+            # to_dense of PyTorch 2.13 returns zeros for a single value with stride 0.
+            tensor = tensor.coalesce()
+            values = convert_tensor(tensor.values())
+            dense = np.zeros(tuple(tensor.shape), values.dtype)
+            dense[tuple(convert_tensor(tensor.indices()))] = values
+            return dense
         # NumPy has no bfloat16.
         return np.asarray(tensor.float() if tensor.is_floating_point() else tensor)
     return np.asarray(tensor)
