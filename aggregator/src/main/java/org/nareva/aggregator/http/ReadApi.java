@@ -2,6 +2,7 @@ package org.nareva.aggregator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -145,7 +146,9 @@ public final class ReadApi implements AutoCloseable {
   /** Returns the bearer token, or the password that a browser sends with any user name. */
   private static String readToken(Request request) {
     String header = String.valueOf(request.getHeaders().get(HttpHeader.AUTHORIZATION));
-    if (header.startsWith("Basic ")) {
+    // The scheme is case-insensitive.
+    String lowerCaseHeader = Ascii.toLowerCase(header);
+    if (lowerCaseHeader.startsWith("basic ")) {
       try {
         String pair =
             new String(Base64.getDecoder().decode(header.substring("Basic ".length())), UTF_8);
@@ -154,7 +157,7 @@ public final class ReadApi implements AutoCloseable {
         return "";
       }
     }
-    return header.startsWith("Bearer ") ? header.substring("Bearer ".length()) : "";
+    return lowerCaseHeader.startsWith("bearer ") ? header.substring("Bearer ".length()) : "";
   }
 
   private static Reply createRefusalReply(Reason reason, String detail, Response response) {

@@ -99,6 +99,7 @@ class DashboardTest {
             List.of("Bearer wrong", "Basic dXNlcjp3cm9uZw==", "Basic !", "x")) {
           assertThat(fetch(base.resolve(path), credential).statusCode()).isEqualTo(401);
         }
+        assertThat(fetch(base.resolve(path), "bearer " + TOKEN).statusCode()).isNotEqualTo(401);
         assertThat(
                 fetch(base.resolve(path), "Bearer " + TOKEN)
                     .headers()
