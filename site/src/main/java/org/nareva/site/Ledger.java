@@ -291,6 +291,16 @@ public final class Ledger implements AutoCloseable {
     database.checkpointLog(/* waitForReaders= */ false);
   }
 
+  /** Commits a transaction that changes no value. SQLite would skip an UPDATE to the same value. */
+  synchronized void probeLog() throws IOException {
+    database.executeUpdate("PRAGMA user_version = " + database.selectValue("PRAGMA user_version"));
+  }
+
+  /** Copies the commit of {@link #probeLog} into the database file, unless a reader prevents it. */
+  synchronized void probeDatabase() throws IOException {
+    database.checkpointLog(/* waitForReaders= */ false);
+  }
+
   @Override
   public synchronized void close() throws IOException {
     database.close();

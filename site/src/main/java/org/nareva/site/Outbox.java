@@ -48,10 +48,30 @@ final class Outbox {
   }
 
   void syncPayload(long round) throws IOException {
-    try (FileChannel channel = FileChannel.open(getPath(round), StandardOpenOption.WRITE)) {
+    syncFile(getPath(round));
+    syncDirectory();
+  }
+
+  /** Writes, fsyncs and deletes a file of one byte. */
+  void probeFile() throws IOException {
+    SiteStorage.restoreSubdirectory(directory);
+    Path file = directory.resolve("probe");
+    try {
+      Files.write(file, new byte[1]);
+      syncFile(file);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  void syncDirectory() throws IOException {
+    DurableFiles.syncDirectory(directory);
+  }
+
+  private static void syncFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       channel.force(true);
     }
-    DurableFiles.syncDirectory(directory);
   }
 
   /** Deletes the payload of the header's round unless it has the header's hash. */

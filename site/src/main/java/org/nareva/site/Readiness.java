@@ -7,7 +7,7 @@ public enum Readiness {
   TRAINER_FAILED,
   /** The public training duration does not fit the roster's deadline. */
   DURATION_TOO_LONG,
-  /** The data directory is not writable, or lacks the space for a round's files. */
+  /** The data directory fails or blocks writes, or lacks the space for a round's files. */
   STORAGE_UNAVAILABLE,
   /** The policy file no longer permits all that the running site's policy does. */
   POLICY_OUTDATED

@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -12,7 +13,6 @@ import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
-import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Receipt;
 import org.nareva.protocol.v1.Refusal;
@@ -92,6 +92,9 @@ final class RoundWorker implements Runnable {
       return;
     }
     emitEvent(new SiteEvent.RoundOpened(round));
+    if (site.storageMonitor().hasFailed()) {
+      site.storageMonitor().probeStorage(); // A repaired site joins this round.
+    }
     SpendRecovery.reconcileLedger(site, round);
     site.updateCheckIn();
     while (true) {
@@ -113,7 +116,13 @@ final class RoundWorker implements Runnable {
           site.updateCheckIn();
           site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
         }
-        case SiteAction.Draw draw -> drawRelease(draw);
+        case SiteAction.Draw draw -> {
+          try {
+            drawRelease(draw);
+          } finally {
+            site.storageMonitor().suspendProbes(Duration.ZERO);
+          }
+        }
         case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
         case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
         case SiteAction.Finish _ -> {
@@ -253,6 +262,9 @@ final class RoundWorker implements Runnable {
       throws InterruptedException {
     checkInterrupt(); // An interrupt closes file channels, which is no storage failure.
     LOGGER.error("{} failed in round {}", getSiteId(), round, failure);
+    if (reason == Reason.STORAGE_FAILURE) {
+      site.storageMonitor().recordFailure(failure);
+    }
     if (!outcomeReported) {
       declineRound(RefusedException.createRefusal(reason, detail));
     }
@@ -279,7 +291,7 @@ final class RoundWorker implements Runnable {
 
   private void startRetrial() {
     site.retrial().startTrials();
-    site.subscription().updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
+    SiteContext.withdrawCheckIn(site.subscription());
   }
 
   /** Follows the round's last message, whose time must not depend on the note's fsync. */

@@ -52,6 +52,7 @@ final class ScheduledRelease {
       FloatTensors model = site.readModel(draw.model(), workspace);
       requireTimeForRelease();
       site.unpaidTrainingLimit().recordTraining();
+      site.storageMonitor().suspendProbes(schedule.duration());
       started = true;
       startNanos = System.nanoTime() - coreWaitNanos;
       try {

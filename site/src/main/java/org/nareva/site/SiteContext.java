@@ -20,6 +20,7 @@ record SiteContext(
     PolicyMonitor policyMonitor,
     Ledger ledger,
     SiteStorage storage,
+    StorageMonitor storageMonitor,
     Outbox outbox,
     ModelCache models,
     Training training,
@@ -54,8 +55,17 @@ record SiteContext(
             : CheckIn.getDefaultInstance();
     long deliveredRound = ledger.getDeliveredRound();
     SiteBudget budget = createBudgetReport();
+    // Read under the report's lock, so that this update cannot undo a concurrent withdrawal.
     subscription.updateReport(
-        report -> report.setCheckIn(checkIn).setDeliveredRound(deliveredRound).setBudget(budget));
+        report ->
+            report
+                .setCheckIn(storageMonitor.hasFailed() ? CheckIn.getDefaultInstance() : checkIn)
+                .setDeliveredRound(deliveredRound)
+                .setBudget(budget));
+  }
+
+  static void withdrawCheckIn(RoundSubscription subscription) {
+    subscription.updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
   }
 
   SiteBudget createBudgetReport() throws IOException {
@@ -76,7 +86,7 @@ record SiteContext(
     if (!policyMonitor.isPolicyPermitted()) {
       return Readiness.POLICY_OUTDATED;
     }
-    if (!storage.canStoreRound()) {
+    if (storageMonitor.hasFailed() || !storage.canStoreRound()) {
       return Readiness.STORAGE_UNAVAILABLE;
     }
     if (retrial.findRunningThread().isPresent()) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -24,16 +25,15 @@ import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
-import org.nareva.protocol.v1.CheckIn;
 import org.nareva.protocol.v1.RoundView;
 import org.nareva.storage.DirectoryLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running site. It has three virtual threads: the subscription, a worker for the open round, and
- * a supervisor that ends each worker before it deletes that round's payload and starts the next. A
- * platform thread monitors its records file, if it has one.
+ * A running site. It has four virtual threads: the subscription, the {@link StorageMonitor}, a
+ * worker for the open round, and a supervisor that ends each worker before it deletes that round's
+ * payload and starts the next. A platform thread monitors its records file, if it has one.
  */
 public final class SiteNode implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
@@ -51,6 +51,7 @@ public final class SiteNode implements AutoCloseable {
   private final DirectoryLock lock;
 
   private final Thread supervisorThread;
+  private final Thread storageThread;
   private final Optional<Thread> monitorThread;
   private volatile @Nullable Thread workerThread;
 
@@ -60,6 +61,7 @@ public final class SiteNode implements AutoCloseable {
     this.lock = lock;
 
     supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
+    storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
     monitorThread =
         site.recordsMonitor()
             .map(Thread.ofPlatform().daemon().name(siteId + "-records")::unstarted);
@@ -88,12 +90,25 @@ public final class SiteNode implements AutoCloseable {
       var training = new Training(config, plan);
       Optional<RecordsMonitor> recordsMonitor =
           RecordsMonitor.create(config, training, process.getReloadPermit());
+      Ledger ledger = Ledger.open(directory, siteId);
+      var subscription = new RoundSubscription(config, upstream, () -> {});
+      var storageMonitor =
+          new StorageMonitor(
+              siteId,
+              process.getProbeTiming(),
+              List.of(
+                  outbox::probeFile,
+                  outbox::syncDirectory,
+                  ledger::probeLog,
+                  ledger::probeDatabase),
+              () -> SiteContext.withdrawCheckIn(subscription));
       var site =
           new SiteContext(
               config,
               new PolicyMonitor(config),
-              Ledger.open(directory, siteId),
+              ledger,
               new SiteStorage(config, process),
+              storageMonitor,
               outbox,
               models,
               training,
@@ -104,11 +119,12 @@ public final class SiteNode implements AutoCloseable {
               new UnpaidTrainingLimit(
                   config.getRoster().getSettings().schedule().period(), System.nanoTime()),
               upstream,
-              new RoundSubscription(config, upstream, () -> {}),
+              subscription,
               listener);
       var node = new SiteNode(site, lock);
       site.subscription().start();
       node.supervisorThread.start();
+      node.storageThread.start();
       node.monitorThread.ifPresent(Thread::start);
       return node;
     } catch (IOException | RuntimeException failure) {
@@ -213,11 +229,13 @@ public final class SiteNode implements AutoCloseable {
   @Override
   public void close() {
     stopThread(supervisorThread);
+    stopThread(storageThread);
     site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
     site.subscription().close();
     monitorThread.ifPresent(SiteNode::stopThread);
     site.retrial().findRunningThread().ifPresent(SiteNode::stopThread);
     site.training().close();
+    site.storageMonitor().awaitTermination();
     try (lock) {
       site.ledger().close();
     } catch (IOException failure) {
@@ -254,7 +272,7 @@ public final class SiteNode implements AutoCloseable {
         site.updateCheckIn();
       } catch (IOException | RuntimeException _) {
         // The next round's worker reports the failure.
-        site.subscription().updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
+        SiteContext.withdrawCheckIn(site.subscription());
       }
     } while (!site.subscription().awaitRoundAfter(closedRound, Schedule.IDLE_HEARTBEAT_INTERVAL));
   }

@@ -12,6 +12,7 @@ public final class SiteProcess {
   private final int siteCount;
   private final WorkspacePool workspaces;
   private final ToLongFunction<Path> usableSpace;
+  private final StorageMonitor.Timing probeTiming;
 
   /** The heap has room for one reload of the built-in trainer. */
   private final Semaphore reloadPermit = new Semaphore(1, /* fair= */ true);
@@ -21,6 +22,11 @@ public final class SiteProcess {
   }
 
   SiteProcess(int siteCount, ToLongFunction<Path> usableSpace) {
+    this(siteCount, usableSpace, StorageMonitor.Timing.create(siteCount));
+  }
+
+  SiteProcess(int siteCount, ToLongFunction<Path> usableSpace, StorageMonitor.Timing probeTiming) {
+    this.probeTiming = probeTiming;
     this.usableSpace = usableSpace;
     this.siteCount = siteCount;
     workspaces = new WorkspacePool(countWorkspaces(siteCount));
@@ -41,6 +47,10 @@ public final class SiteProcess {
 
   long readUsableSpace(Path directory) {
     return usableSpace.applyAsLong(directory);
+  }
+
+  StorageMonitor.Timing getProbeTiming() {
+    return probeTiming;
   }
 
   Semaphore getReloadPermit() {
