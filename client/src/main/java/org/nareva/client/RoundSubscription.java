@@ -129,14 +129,20 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     return view;
   }
 
+  /** Returns the latest view, once it satisfies {@code condition} or after {@code timeout}. */
+  public synchronized RoundView awaitView(Predicate<RoundView> condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.test(view) && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return view;
+  }
+
   /** Returns whether a round after {@code round} has opened within {@code timeout}. */
   public synchronized boolean awaitRoundAfter(long round, Duration timeout)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    while (view.getRound() <= round && deadlineNanos - System.nanoTime() > 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
-    }
-    return view.getRound() > round;
+    return awaitView(next -> next.getRound() > round, timeout).getRound() > round;
   }
 
   @Override

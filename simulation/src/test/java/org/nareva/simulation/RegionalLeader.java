@@ -107,7 +107,12 @@ final class RegionalLeader extends Leader {
     task.runOperation(
         () -> deliverOffer(task, world.national, group.id, offer, () -> summary),
         _ -> outcome.complete(Commands.forRound(number).setConfirmDelivery(Commands.MARKER)),
-        refusal -> outcome.complete(Commands.forRound(number).setRefuse(refusal.getRefusal())));
+        refusal ->
+            outcome.complete(
+                Commands.forRound(number)
+                    .setRefuse(
+                        RegionalPolicy.selectSummaryRefusal(
+                            number, refusal.getRefusal(), nationalView))));
     return outcome.thenCompose(command -> commitCommand(command.build()));
   }
 

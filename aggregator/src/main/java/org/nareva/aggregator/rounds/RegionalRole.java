@@ -225,7 +225,8 @@ public final class RegionalRole implements TierRole {
       case Action.ForwardShares forwarding ->
           new ShareForwarder(replica, national, forwarding.round()).run();
       case Action.CopyVersionFiles _ -> copier.copyFiles();
-      case Action.DeliverSummary delivery -> summaries.deliverSummary(delivery.round());
+      case Action.DeliverSummary delivery ->
+          summaries.deliverSummary(delivery.round(), subscription);
     }
   }
 

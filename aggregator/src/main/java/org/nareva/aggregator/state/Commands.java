@@ -41,6 +41,13 @@ public final class Commands {
     return forRound(round).setRefuse(RefusedException.createRefusal(reason, detail)).build();
   }
 
+  /** Returns the refusal of a national round that no pending summary could save. */
+  static Command createAbort(long round, Reason reason, String detail) {
+    return forRound(round)
+        .setRefuse(RefusedException.createRefusal(reason, detail).toBuilder().setIsAbort(true))
+        .build();
+  }
+
   public static Command createSpec(long round, ByteString spec) {
     return forRound(round).setSetSpec(spec).build();
   }

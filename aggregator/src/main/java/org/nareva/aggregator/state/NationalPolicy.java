@@ -123,7 +123,8 @@ public final class NationalPolicy {
 
   /**
    * Returns whether the floor of the collecting {@code round} still depends on sites on {@link
-   * Probation}. A region counts such a site in its check-in from its delivery on.
+   * Probation}. A region counts such a site in its check-in from its delivery on. An accepted
+   * summary replaces the check-in, which can shrink or disappear afterwards.
    */
   public static boolean isAwaitingProbation(Round round, Liveness liveness) {
     int floor = Rounds.parseSpec(round).getFloor();
@@ -134,7 +135,13 @@ public final class NationalPolicy {
                 : 0;
     return round.getPhase() == Phase.PHASE_COLLECTING
         && Rounds.sumChildren(round, Child::getCheckedInSiteCount) < floor
-        && Rounds.sumChildren(round, countIfOpened) < floor;
+        && Rounds.sumChildren(
+                round,
+                region ->
+                    region.getAccepted()
+                        ? region.getOffer().getHeadersCount()
+                        : countIfOpened.applyAsInt(region))
+            < floor;
   }
 
   /** Returns the round in progress, or else the next. */
@@ -396,7 +403,7 @@ public final class NationalPolicy {
             : countReachableSites(round);
     if (reachable < floor && !hasPendingProbation(round, floor, inputs.liveness())) {
       return Optional.of(
-          Commands.createRefusal(
+          Commands.createAbort(
               number,
               Reason.BELOW_FLOOR,
               "at most %d sites can deliver; the floor is %d".formatted(reachable, floor)));
@@ -405,7 +412,7 @@ public final class NationalPolicy {
     int keyCount = Rounds.parseSpec(round).getRoundKeysCount();
     if (keyReport != null && keyReport.lostCount() > Math.max(0, keyCount - Roster.KEY_THRESHOLD)) {
       return Optional.of(
-          Commands.createRefusal(
+          Commands.createAbort(
               number,
               Reason.TOO_FEW_KEY_HOLDERS,
               "%d of the spec's %d keys are lost; %d are required"

@@ -146,6 +146,16 @@ public final class RegionalPolicy {
         .build();
   }
 
+  /**
+   * Returns the refusal to commit for a summary of round {@code number} that met {@code refusal}.
+   * {@link DeliveryFailures} counts ROUND_CLOSED as a late summary, which is wrong after an abort.
+   */
+  public static Refusal selectSummaryRefusal(long number, Refusal refusal, RoundView national) {
+    return refusal.getReason() == Reason.ROUND_CLOSED
+        ? national.getAbortedRoundsOrDefault(number, refusal)
+        : refusal;
+  }
+
   /** An ended round needs no model, but sites recover their spend only once it is committed. */
   private static Action decideOpening(Round previous, Inputs inputs) {
     RoundView national = inputs.nationalView();
@@ -159,11 +169,14 @@ public final class RegionalPolicy {
               ? Reason.BELOW_FLOOR
               : Reason.DEADLINE_MISSED;
       boolean isSealed = previous.getPhase() == Phase.PHASE_SEALED;
-      return new Action.Propose(
-          Commands.createRefusal(
-              number,
+      Refusal refusal =
+          RefusedException.createRefusal(
               isSealed ? Reason.ROUND_CLOSED : reason,
-              "the national round ended without this region's summary"));
+              "the national round ended without this region's summary");
+      return new Action.Propose(
+          Commands.forRound(number)
+              .setRefuse(selectSummaryRefusal(number, refusal, national))
+              .build());
     }
     if (national.getPhase() != Phase.PHASE_ENDED) {
       return new Action.FetchModelAndOpen(national.getRound(), national.getModel());

@@ -71,6 +71,10 @@ public final class Rounds {
                       ended.hasRefusal()
                           ? ended.getRefusal().getReason()
                           : Reason.DEADLINE_MISSED));
+      state.getRecentRoundsList().stream()
+          .filter(
+              ended -> ended.getRefusal().getIsAbort() && !ended.containsRefusedChildren(childId))
+          .forEach(ended -> result.putAbortedRounds(ended.getRound(), ended.getRefusal()));
     }
     return result.build();
   }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.GroupState;
@@ -240,6 +241,26 @@ class DeliveryFailuresTest {
     }
 
     assertThat(createCheckIn().getSiteCount()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void summaryThatAnAbortInterruptsIsNoFailureOfTheSites(boolean isUploadRefused) {
+    checkInSites(8);
+
+    for (long round = 1; round <= 6; round++) {
+      runRounds(1, Fault.NONE);
+      view.putOmittedRounds(round, Reason.BELOW_FLOOR)
+          .putAbortedRounds(round, Commands.createAbort(round, Reason.BELOW_FLOOR, "").getRefuse());
+      if (isUploadRefused) {
+        var closed = RefusedException.createRefusal(Reason.ROUND_CLOSED, "");
+        region.apply(
+            Commands.forRound(round)
+                .setRefuse(RegionalPolicy.selectSummaryRefusal(round, closed, view.build())));
+      }
+    }
+
+    assertThat(paidRounds).hasSize(6);
   }
 
   @Test

@@ -324,6 +324,44 @@ class NationalPolicyTest {
   }
 
   @Test
+  void probationDoesNotResumeOnceTheSummaryOfItsRegionIsAccepted() {
+    openProbation();
+    editCheckIn("c0", checkIn -> checkIn.setSiteCount(8).clearWithProbation());
+    national.deliver(0, 8);
+
+    editCheckIn("c0", checkIn -> checkIn.setSiteCount(7));
+    assertThat(isAwaitingProbation()).isFalse();
+
+    reports.remove("c0");
+    assertThat(isAwaitingProbation()).isFalse();
+  }
+
+  @Test
+  void earlyRefusalIsAnAbortOnlyForTheRegionsThatDidNotFail() {
+    openAndReport(true, 10, 10);
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+    national.recordAnswer(0, createRegionRefusal());
+
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+
+    assertThat(listAbortedRounds("c0")).isEmpty();
+    assertThat(listAbortedRounds("c1")).containsExactly(1L);
+  }
+
+  @Test
+  void refusalAtTheDeadlineIsNoAbort() {
+    openAndReport(true, 10, 10);
+    national.apply(getOnlyProposal(decideActions(ZERO)).toBuilder());
+    national.deliver(0, 10);
+
+    national.apply(getOnlyProposal(decideActions(DEADLINE)).toBuilder());
+    national.apply(getOnlyProposal(decideActions(DEADLINE, GRACE)).toBuilder());
+
+    assertThat(national.getRound().getRefusal().getReason()).isEqualTo(Reason.BELOW_FLOOR);
+    assertThat(listAbortedRounds("c1")).isEmpty();
+  }
+
+  @Test
   void unpaidProbationEndsOnceItsSiteHasDeclined() {
     openProbation();
 
@@ -405,6 +443,12 @@ class NationalPolicyTest {
 
     assertThat(Rounds.parseSpec(national.getRound()).getCheckedIn()).isEqualTo(18);
     assertThat(isAwaitingProbation()).isFalse();
+  }
+
+  private Set<Long> listAbortedRounds(String regionId) {
+    return Rounds.addChildFields(Rounds.createView(national.getRound()), national.state, regionId)
+        .getAbortedRoundsMap()
+        .keySet();
   }
 
   private void openProbation() {
