@@ -28,6 +28,7 @@ import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Spec;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.site.LedgerEntry;
 import org.nareva.site.LedgerEntry.Origin;
@@ -53,7 +54,7 @@ final class SpendSchedule {
 
   private static final int STEP_COUNT = 3000;
   private static final int SITE_COUNT = 3;
-  private static final ByteString SPEC = ByteString.copyFromUtf8("spec");
+  private static final ByteString SPEC = Spec.newBuilder().setFloor(8).build().toByteString();
   private static final long COST = 10;
   private static final long CAP = 15 * COST;
 
