@@ -31,7 +31,7 @@ class StorageMonitorTest {
       Files.createFile(directoryWithFile.resolve("file"));
       // The rename fails while a probe's own file exists.
       while (!directoryWithFile.toFile().renameTo(probe.toFile())) {
-        Thread.yield();
+        Thread.onSpinWait();
       }
 
       site.region.awaitCheckIn(0);
