@@ -58,11 +58,12 @@ final class RosterFetcher {
    * not active yet. A national replica says so itself.
    */
   void fetchRoster(Replica replica, Duration timeout) {
-    fetchRoster(replica, timeout, _ -> {});
+    fetchRoster(replica, timeout, /* requiresUrgent= */ false, _ -> {});
   }
 
   /** {@code senderCheck} refuses the verified roster with an {@link IllegalArgumentException}. */
-  void fetchRoster(Replica replica, Duration timeout, Consumer<Roster> senderCheck) {
+  void fetchRoster(
+      Replica replica, Duration timeout, boolean requiresUrgent, Consumer<Roster> senderCheck) {
     if (config.isRosterDeferred()
         && config
             .getRoster()
@@ -79,7 +80,9 @@ final class RosterFetcher {
                   RosterRequest.newBuilder().setKnownVersion(getVersion()).build())
               .get();
       ByteString content = file.getContent();
-      if (content.isEmpty() || (file.getIsDeferrable() && config.isRosterDeferred())) {
+      if (content.isEmpty()
+          || (requiresUrgent && !file.getIsUrgent())
+          || (file.getIsDeferrable() && config.isRosterDeferred())) {
         return;
       }
       senderCheck.accept(config.verifyRoster(content));

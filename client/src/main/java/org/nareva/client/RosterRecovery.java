@@ -46,7 +46,7 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
     }
     Member self = config.getSelf();
     // During a round, a national minority may be new machines, whose roster is not active yet.
-    boolean isFetchDeferred =
+    boolean requiresUrgent =
         config.isRosterDeferred()
             && servers.stream().filter(server -> server.role() == Role.NATIONAL).count()
                 <= config.getRoster().getReplicas(Roster.NATIONAL_GROUP).size() / 2;
@@ -57,11 +57,10 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
           if (self.role() == Role.NATIONAL) {
             attempts.add(Executors.callable(() -> sendRoster(server, identity)));
           }
-        } else if (!isFetchDeferred
-            && (self.role() == Role.NATIONAL
-                || server.role() == Role.NATIONAL
-                || server.group().equals(self.group()))) {
-          attempts.add(Executors.callable(() -> fetchRoster(server, identity)));
+        } else if (self.role() == Role.NATIONAL
+            || server.role() == Role.NATIONAL
+            || server.group().equals(self.group())) {
+          attempts.add(Executors.callable(() -> fetchRoster(server, identity, requiresUrgent)));
         }
       }
     }
@@ -77,7 +76,7 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
         .toList();
   }
 
-  private void fetchRoster(Member replica, Identity identity) {
+  private void fetchRoster(Member replica, Identity identity, boolean requiresUrgent) {
     List<X509Certificate> certificates = new CopyOnWriteArrayList<>();
     ManagedChannel channel =
         RosterChannels.openToReplica(config, replica, identity, certificates::add);
@@ -86,6 +85,7 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
           .fetchRoster(
               new Replica(replica.id(), channel),
               timeout,
+              requiresUrgent,
               received ->
                   certificates.forEach(each -> requireListedSender(replica, each, received)));
     } finally {

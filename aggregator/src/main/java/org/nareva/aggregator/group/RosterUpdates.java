@@ -26,6 +26,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterRules;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RosterFile;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.ExponentialBackoff;
@@ -85,14 +86,24 @@ public final class RosterUpdates implements AutoCloseable {
   }
 
   /** A restart puts an installed roster into use at once, but others need not follow in a round. */
-  public boolean isDeferrable(Roster roster) {
+  public RosterFile createFile(Roster roster) {
+    boolean isUrgent = mayBeUrgent(roster);
+    return RosterFile.newBuilder()
+        .setContent(roster.toBytes())
+        .setIsUrgent(isUrgent)
+        .setIsDeferrable(
+            replica.tier == Tier.NATIONAL
+                && roster.getVersion() == initialVersion
+                && roster.getVersion() > Rosters.getActive(replica.getState()).getVersion()
+                && !isUrgent)
+        .build();
+  }
+
+  private boolean mayBeUrgent(Roster roster) {
     try {
-      return replica.tier == Tier.NATIONAL
-          && roster.getVersion() == initialVersion
-          && roster.getVersion() > Rosters.getActive(replica.getState()).getVersion()
-          && !replica.config.isRosterUrgent(roster);
+      return replica.config.isRosterUrgent(roster);
     } catch (IOException _) {
-      return false; // The roster may be urgent.
+      return true;
     }
   }
 
@@ -104,7 +115,6 @@ public final class RosterUpdates implements AutoCloseable {
     return Rounds.isInProgress(round)
         && !round.getSpec().isEmpty()
         && round.getRosterVersion() == replica.getRoster().getVersion()
-        && (replica.tier == Tier.REGIONAL || Rosters.hasPendingRoster(timed.state()))
         && replica.group.findLeaderId().isPresent()
         && System.nanoTime() - timed.openedAtNanos() < maxAge.toNanos();
   }

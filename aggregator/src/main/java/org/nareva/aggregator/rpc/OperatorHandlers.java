@@ -99,10 +99,7 @@ public final class OperatorHandlers {
     }
     Roster roster = replica.getRoster();
     return roster.getVersion() > request.getKnownVersion()
-        ? RosterFile.newBuilder()
-            .setContent(roster.toBytes())
-            .setIsDeferrable(rosters.isDeferrable(roster))
-            .build()
+        ? rosters.createFile(roster)
         : RosterFile.getDefaultInstance();
   }
 

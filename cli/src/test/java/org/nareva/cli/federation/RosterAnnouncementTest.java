@@ -40,11 +40,15 @@ import org.opentest4j.MultipleFailuresError;
 
 class RosterAnnouncementTest {
   @ParameterizedTest
-  @CsvSource({"region-0, region-0-replica-", "national, national-"})
+  @CsvSource({
+    "region-0, region-0-replica-, true",
+    "national, national-, true",
+    "national, national-, false"
+  })
   void replicaThatStartsWithThePendingRosterCostsNoRound(
-      String groupId, String idPrefix, @TempDir Path path) throws Exception {
+      String groupId, String idPrefix, boolean isPublished, @TempDir Path path) throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
-      publishRosterInPaidRound(federation);
+      installRosterInPaidRound(federation, isPublished);
       String followerId = idPrefix + (isLeader(federation, idPrefix + 0) ? 1 : 0);
       federation.stopNode(followerId);
       federation.startNode(followerId);
@@ -73,7 +77,7 @@ class RosterAnnouncementTest {
   void nationalLeaderThatStartsWithThePendingRosterCostsNoRound(@TempDir Path path)
       throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
-      publishRosterInPaidRound(federation);
+      installRosterInPaidRound(federation, /* isPublished= */ true);
       federation.stopNode("national-0");
       federation.startNode("national-0");
       federation.isMethodBlocked = _ -> false;
@@ -122,15 +126,18 @@ class RosterAnnouncementTest {
     return ByteString.copyFrom(Files.readAllBytes(directory.getRosterFile()));
   }
 
-  /** Also installs the roster. Leaves uploads blocked. */
-  private static void publishRosterInPaidRound(InProcessFederation federation) throws Exception {
+  /** Leaves uploads blocked. */
+  private static void installRosterInPaidRound(InProcessFederation federation, boolean isPublished)
+      throws Exception {
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
     federation.resumeTraining();
     waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
 
     ByteString roster = installNextRoster(federation.directory);
-    federation.control(ControlRequest.newBuilder().setPublishRoster(roster));
+    if (isPublished) {
+      federation.control(ControlRequest.newBuilder().setPublishRoster(roster));
+    }
   }
 
   /** Otherwise a child misses a roster that its leader adopts between two of its streams. */

@@ -66,9 +66,9 @@ class RosterChangesTest {
 
   /** A leader that answers {@code GetRoster} with {@code roster}. */
   private static final class FakeLeader extends AggregatorGrpc.AggregatorImplBase {
-    private final ByteString roster;
+    private final RosterFile roster;
 
-    FakeLeader(ByteString roster) {
+    FakeLeader(RosterFile roster) {
       this.roster = roster;
     }
 
@@ -80,7 +80,7 @@ class RosterChangesTest {
 
     @Override
     public void getRoster(RosterRequest request, StreamObserver<RosterFile> response) {
-      response.onNext(RosterFile.newBuilder().setContent(roster).build());
+      response.onNext(roster);
       response.onCompleted();
     }
 
@@ -167,6 +167,19 @@ class RosterChangesTest {
   }
 
   @Test
+  void replicaInARoundRecoversTheUrgentRosterOfOneNationalReplica() throws Exception {
+    NodeConfig replica = directory.loadNode(REPLICA_ID);
+    replica.setRosterDeferral(() -> true);
+    NodeConfig national = renewKeys(NATIONAL_ID);
+    var file = RosterFile.newBuilder().setContent(national.getRoster().toBytes()).setIsUrgent(true);
+
+    try (var _ = startLeader(national, file.build())) {
+      recoverRoster(replica, national);
+    }
+    assertThat(replica.getRoster().getVersion()).isEqualTo(2);
+  }
+
+  @Test
   void runningNodesReachARegionThatIsRecreatedWithOtherReplicaIds() throws Exception {
     NodeConfig replica = directory.loadNode(REPLICA_ID);
     recreateRegion(directory.loadNode("region-0-replica-1").getSelf());
@@ -228,6 +241,10 @@ class RosterChangesTest {
   }
 
   private static RpcServer startLeader(NodeConfig config, ByteString roster) throws IOException {
+    return startLeader(config, RosterFile.newBuilder().setContent(roster).build());
+  }
+
+  private static RpcServer startLeader(NodeConfig config, RosterFile roster) throws IOException {
     return RpcServer.start(config, List.of(new FakeLeader(roster)), List.of());
   }
 
