@@ -292,6 +292,9 @@ class EnrolmentTest {
                               .stream())
                   .anyMatch(refusal -> refusal.getReason() == Reason.POLICY_VIOLATION));
     }
+    // Other sites' declines can end the round before this site has fetched the roster.
+    NodeConfig site = federation.getStartedConfig("north-site-0");
+    waitUntil(() -> site.getRoster().getVersion() == rosterVersion);
     assertThat(runCommand("doctor", consortium.getNode("north-site-0")).out())
         .contains("WARN  policy");
 
