@@ -46,9 +46,6 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final AtomicBoolean stopping = new AtomicBoolean();
 
-  /** A full disk must free the space of its unused payloads, or it could never catch up. */
-  private volatile boolean hasFailedWrite;
-
   @FunctionalInterface
   private interface Step {
     void run() throws IOException, InterruptedException;
@@ -113,7 +110,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
             backlog,
             barrier,
             node,
-            () -> application.mayRecoverCommands() && !hasFailedWrite);
+            application::mayRecoverCommands);
     startThread("repair", maintenance::runRepair);
     startThread("deletion", maintenance::runDeletion);
     startThread("scrub", maintenance::runScrub);
@@ -274,11 +271,7 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
 
   private void handlePayloadWriteFailure(IOException failure) {
     // An interrupt closes a file channel, and says nothing about the disk.
-    if (Thread.currentThread().isInterrupted()) {
-      return;
-    }
-    hasFailedWrite = true;
-    if (health.reportWriteFailure()) {
+    if (!Thread.currentThread().isInterrupted() && health.reportWriteFailure()) {
       LOGGER.error("{}: cannot store or read a payload: {}", config.selfId(), failure.toString());
     }
   }

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.aggregator.state.Derivations;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.Blobs;
@@ -81,8 +83,9 @@ class IncompleteBackupTest {
   }
 
   /** A follower stores a version's files before its log has the record. */
-  @Test
-  void filesAheadOfTheLogAreKeptUntilTheRecoveryEnds() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesAheadOfTheLogAreKeptUntilTheRecoveryEnds(boolean hasReadError) throws Exception {
     Path data = getDataDirectory(NATIONAL_ID);
     Path backup = directory.resolve("backup");
     federation.stopNode(NATIONAL_ID);
@@ -103,6 +106,9 @@ class IncompleteBackupTest {
 
     federation.isMethodBlocked = List.of("ReadChain", "Download")::contains;
     federation.startNode(NATIONAL_ID);
+    if (hasReadError) {
+      failReadOfRoster(data);
+    }
     waitUntil(() -> Files.notExists(upload));
 
     assertThat(data.resolve("payloads").resolve(Blobs.toId(version.getKeySum()).toFileName()))
@@ -134,6 +140,25 @@ class IncompleteBackupTest {
     federation.startNode(NATIONAL_ID);
     assertThat(federation.getLatestVersion()).isEqualTo(version);
     assertThat(runAudit()).contains("0 to 1 are verified").doesNotContain("lost");
+  }
+
+  /** Makes the roster's payload unreadable for one attempt to publish it again. */
+  private void failReadOfRoster(Path data) throws Exception {
+    byte[] roster = federation.roster.toBytes().toByteArray();
+    Path file = data.resolve("payloads").resolve(BlobId.compute(roster).toFileName());
+    waitUntil(() -> federation.getAggregator(NATIONAL_ID).getStatus().getLeader());
+    Files.delete(file);
+    Files.createSymbolicLink(file, data);
+    CommandResult result =
+        CommandResult.runCommand(
+            "roster",
+            "publish",
+            federation.directory.path(),
+            federation.directory.getRosterFile(),
+            "--timeout=3");
+    assertThat(result.status()).as("%s", result).isOne();
+    Files.deleteIfExists(file);
+    Files.write(file, roster);
   }
 
   @Test
