@@ -72,6 +72,7 @@ record SiteContext(
     long totalSpent = ledger.getState().totalSpent();
     return SiteBudget.newBuilder()
         .setTotalSpent(totalSpent)
+        .setDelta(config.getPolicy().budget().delta())
         .setRemainingReleases(
             BudgetStatus.countRemainingReleases(
                 config.getPolicy().budget(), config.getRoster().getSettings(), totalSpent))

@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
@@ -20,6 +21,7 @@ import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.model.Evaluation;
@@ -36,6 +38,7 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
+import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -246,6 +249,54 @@ class DashboardTest {
 
       assertThat(state.at("/budget/remaining_releases").asInt()).isEqualTo(3);
     }
+  }
+
+  @Test
+  void budgetCardEqualsTheLedgerOfASiteWithASmallerDelta() throws Exception {
+    try (var federation =
+        new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken)) {
+      double ledgerEpsilon = runRoundWithSmallerDelta(federation);
+
+      waitUntil(
+          () -> fetchState(federation, "national-0").at("/budget/epsilon_spent").asDouble(),
+          epsilon -> epsilon == ledgerEpsilon);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the memory of a region's leader holds a site's delta",
+      withExceptions = MultipleFailuresError.class)
+  void budgetCardKeepsASitesSmallerDeltaWithoutItsRegion() throws Exception {
+    try (var federation =
+        new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken)) {
+      double ledgerEpsilon = runRoundWithSmallerDelta(federation);
+
+      federation.stopNode("region-0-replica-0");
+      double epsilon =
+          waitUntil(
+                  () -> fetchState(federation, "national-0"),
+                  state -> state.at("/regions/0/state").asString().equals("no leader"))
+              .at("/budget/epsilon_spent")
+              .asDouble();
+
+      assertSoftly(softly -> softly.assertThat(epsilon).isEqualTo(ledgerEpsilon));
+    }
+  }
+
+  /** Returns the epsilon in the ledger of the one site whose delta is below the roster's. */
+  private static double runRoundWithSmallerDelta(InProcessFederation federation) throws Exception {
+    Path nodeFile = federation.directory.getNodeFile("region-0-site-1");
+    Files.writeString(
+        nodeFile.resolveSibling("policy.toml"),
+        "epsilon = 12\ndelta = 1e-9\nplanned_rounds = 1\nmin_sites = 8");
+    federation.startNodes();
+    federation.resumeTraining();
+    assertThat(federation.awaitResult(1).hasRefusal()).isFalse();
+    return JsonMapper.shared()
+        .readTree(runCommand("ledger", nodeFile, "--json").out())
+        .findValue("epsilon_spent")
+        .asDouble();
   }
 
   private InProcessFederation createFederation(int replicaCount) throws Exception {

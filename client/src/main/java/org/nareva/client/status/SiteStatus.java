@@ -20,8 +20,8 @@ import org.nareva.protocol.v1.SiteHistory;
  * One hospital, as its region and the national tier know it.
  *
  * @param lastContactAt its last message to the region's current leader, or else its last inclusion
- * @param epsilonSpent the higher of the site's report and its headers; null if no national replica
- *     answered
+ * @param epsilonSpent the higher of the site's report and its headers, at the lower of the reported
+ *     delta and the roster's; null if no national replica answered
  * @param remainingReleases as the site reports them, or against the roster's cap if it has not
  *     reported that spend
  * @param lastRefusal the newest reason for which a recent round left it out
@@ -88,6 +88,8 @@ public record SiteStatus(
               ? reportedCount
               : Math.min(remainingCount, reportedCount);
     }
+    double delta =
+        reported.getDelta() > 0 ? Math.min(reported.getDelta(), budget.delta()) : budget.delta();
     State state;
     if (site.isRevoked()) {
       state = State.REVOKED;
@@ -116,9 +118,7 @@ public record SiteStatus(
                 : history.getIncludedAtMillis()),
         history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
         Timeline.toInstant(history.getIncludedAtMillis()),
-        national.hasDetails()
-            ? Accountant.computeEpsilonForUnits(totalSpent, budget.delta())
-            : null,
+        national.hasDetails() ? Accountant.computeEpsilonForUnits(totalSpent, delta) : null,
         national.hasDetails() ? remainingCount : null,
         Strings.emptyToNull(truncateVersion(contact.getSoftwareVersion())),
         refused.map(RoundResult::getRound).orElse(null),

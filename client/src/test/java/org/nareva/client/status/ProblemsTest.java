@@ -12,8 +12,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.client.NodeStatuses;
 import org.nareva.client.ProbeFailure;
+import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.FederationFile;
@@ -207,6 +210,19 @@ class ProblemsTest {
     assertThat(createStatus().problems())
         .map(Problem::summary)
         .containsExactly("The privacy budget is spent at 1 site: region-0-site-0.");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1e-9, 1e-9", "1e-3, 1e-6", "0, 1e-6", "-1, 1e-6", "NaN, 1e-6"})
+  void epsilonUsesTheSmallerOfTheSitesAndTheRostersDelta(double siteDelta, double expectedDelta) {
+    region
+        .getDetailsBuilder()
+        .putSiteContactsBuilderIfAbsent("region-0-site-0")
+        .getBudgetBuilder()
+        .setDelta(siteDelta);
+
+    assertThat(createStatus().sites().getFirst().epsilonSpent())
+        .isEqualTo(Accountant.computeEpsilonForUnits(36 * BUDGET.getAllowance(), expectedDelta));
   }
 
   @Test
