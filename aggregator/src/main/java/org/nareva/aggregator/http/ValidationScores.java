@@ -17,7 +17,9 @@ import org.nareva.model.Evaluation;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelFile;
 import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.config.ValidationConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,9 @@ final class ValidationScores implements AutoCloseable {
   /** {@code problem} says why scores are missing, or is empty. */
   record Scores(NavigableMap<Integer, Double> aucByVersion, String problem) {}
 
+  /** What an AUC depends on, apart from the weights. Synthetic records have no {@code stamp}. */
+  private record Inputs(Settings settings, @Nullable FileStamp stamp) {}
+
   static final int MAX_VERSION_COUNT = 64;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ValidationScores.class);
@@ -39,6 +44,7 @@ final class ValidationScores implements AutoCloseable {
   private final DashboardSource source;
   private final NavigableMap<Integer, Double> aucByVersion = new ConcurrentSkipListMap<>();
   private volatile String problem = "";
+  private volatile @Nullable Inputs scoredInputs;
   private @Nullable Thread worker;
 
   ValidationScores(NodeConfig config, DashboardSource source) {
@@ -46,7 +52,7 @@ final class ValidationScores implements AutoCloseable {
     this.source = source;
   }
 
-  /** Returns the scores known so far, and starts to compute the missing ones. */
+  /** Returns the scores known so far, and starts to compute the missing and outdated ones. */
   synchronized Scores getScores(GroupState state) {
     Optional<ValidationConfig> validation = config.getValidation();
     if (validation.isEmpty()) {
@@ -54,14 +60,12 @@ final class ValidationScores implements AutoCloseable {
     }
     List<Integer> selected = selectVersions(state.getVersionsCount() - 1);
     aucByVersion.keySet().retainAll(selected);
-    List<Integer> missing =
-        selected.stream().filter(number -> !aucByVersion.containsKey(number)).toList();
-    if (!missing.isEmpty() && (worker == null || !worker.isAlive())) {
+    if (worker == null || !worker.isAlive()) {
       worker =
           Thread.ofPlatform()
               .daemon()
               .name("validation")
-              .start(() -> scoreVersions(validation.get(), state, missing));
+              .start(() -> scoreVersions(validation.get(), state, selected));
     }
     return new Scores(new TreeMap<>(aucByVersion), problem);
   }
@@ -84,13 +88,24 @@ final class ValidationScores implements AutoCloseable {
   }
 
   private void scoreVersions(ValidationConfig validation, GroupState state, List<Integer> numbers) {
+    // The worker reads the stamp, so that a hung file system does not block the dashboard.
+    var inputs =
+        new Inputs(
+            config.getRoster().getSettings(),
+            validation instanceof ValidationConfig.Csv csv ? FileStamp.read(csv.path()) : null);
+    if (!inputs.equals(scoredInputs)) {
+      aucByVersion.clear();
+      scoredInputs = inputs;
+    }
     boolean failed = false;
     for (int number : numbers) {
       if (Thread.currentThread().isInterrupted()) {
         return;
       }
       try {
-        aucByVersion.put(number, computeAuc(validation, state, number));
+        if (!aucByVersion.containsKey(number)) {
+          aucByVersion.put(number, computeAuc(validation, state, number));
+        }
       } catch (IOException | UncheckedIOException | IllegalArgumentException e) {
         if (!failed) {
           // The cause names local paths and columns, so it is logged and not served.
