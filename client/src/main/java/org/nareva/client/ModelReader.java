@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -176,11 +177,23 @@ public final class ModelReader implements AutoCloseable {
     seen.addVersion(
         published.version().getNumber(),
         published.hash(),
-        (first, last) -> {
-          String path = "models/" + last + "/chain?first=" + first;
-          return VersionChain.parseFrom(endpoints.fetchDocument(endpoint, path)).getRecordsList();
-        });
+        (first, last) -> fetchChainRecords(endpoint, first, last));
     return published;
+  }
+
+  private List<ByteString> fetchChainRecords(URI endpoint, long first, long last)
+      throws IOException, InterruptedException {
+    String path = "models/" + last + "/chain?first=" + first;
+    try {
+      return VersionChain.parseFrom(endpoints.fetchDocument(endpoint, path)).getRecordsList();
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.NOT_FOUND) {
+        throw e;
+      }
+      // NOT_FOUND would deny the requested version, which this endpoint has just served.
+      throw new IOException(
+          "the server lacks version %d, so its history is outdated or forked".formatted(last), e);
+    }
   }
 
   private PublishedVersion fetchSigned(URI endpoint, OptionalLong requested)

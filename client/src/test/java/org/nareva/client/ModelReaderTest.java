@@ -132,6 +132,19 @@ class ModelReaderTest {
     assertThatThrownBy(() -> reader.getVersion(1)).hasMessageContaining("the history has forked");
   }
 
+  @Test
+  void unlinkedVersionIsNotReportedAsMissing() throws Exception {
+    publishVersion("first", 8);
+    assertThat(reader.getLatestVersion().version().getNumber()).isEqualTo(8);
+    resources.clear();
+    publishHistory("first", 5, "forked");
+    publishHistory("second", 5, "forked");
+
+    assertThatThrownBy(() -> reader.getVersion(4))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("lacks version 8");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"weights 7", "short", "longer than the recorded size"})
   void writesOnlyVerifiedArtifact(String corruptContent) throws Exception {
