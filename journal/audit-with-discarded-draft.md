@@ -16,3 +16,7 @@ accepts a key whose entry lists the stored one. They verify nothing. That costs 
 
 **No verdict remains right** if the stored roster itself changed a national key that the server's lacks: a server that presents a draft to undo a revocation sends the same bytes.
 A replacement that 0.4.0 or earlier signed names no predecessor either.
+
+**The Python reader** kept a stored draft, as a model tester saw in its code. After one read from a replica that had the draft, it refused every version until the next roster.
+It now applies the same rule through the former keys, and replaces the roster only if no other reader has changed it meanwhile. It reads no certificates, so it does not follow a renewal that 0.4.0 or earlier signed.
+`test_published_roster_replaces_a_stored_draft` shows both directions, and `test_keeps_a_roster_that_another_of_its_version_does_not_continue` the other refusals.

@@ -58,12 +58,16 @@ class FakeReplica(ThreadingHTTPServer):
         key_names: Sequence[str],
         root: str = "root",
         former_roots: Sequence[str] = (),
+        former_key_names: Sequence[str] = (),
     ) -> None:
         rotations = [sign_rotation(*pair) for pair in itertools.pairwise([*former_roots, root])]
-        members = [
+        members: list[dict[str, object]] = [
             {"id": name[0], "role": "NATIONAL", "signing_key": get_public_key(name)}
             for name in key_names
         ]
+        for name in former_key_names:
+            member = next(each for each in members if each["id"] == name[0])
+            member["former_signing_keys"] = [get_public_key(name)]
         members.append({"id": "r", "role": "REGION", "signing_key": get_public_key("r1")})
         body = encode_message(
             "RosterDocument",

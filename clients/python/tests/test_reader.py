@@ -292,6 +292,60 @@ def test_reports_a_fork_that_is_shorter(replica: FakeReplica, state_file: Path) 
         reader.get_latest_version()
 
 
+def test_an_unlinked_version_is_not_reported_as_missing(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path
+) -> None:
+    replica.publish_versions(8)
+    nareva.ModelReader(replica.url, state_file).get_latest_version()
+    other_replica.publish_versions(5, fork_number=4)
+    with pytest.raises(nareva.ReadError) as raised:
+        nareva.ModelReader(other_replica.url, state_file).get_version(4)
+    assert raised.type is nareva.ReadError
+    assert "lacks version 7" in str(raised.value)
+
+
+def test_published_roster_replaces_a_stored_draft(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path
+) -> None:
+    other_replica.publish_roster(2, ["a1", "b1", "c1"])
+    other_replica.publish_versions(2)
+    nareva.ModelReader(other_replica.url, state_file).get_latest_version()
+    replica.publish_roster(2, ["a2", "b2", "c1"], former_key_names=["a1", "b1"])
+    replica.publish_versions(3, key_names=["a2", "b2"])
+    assert nareva.ModelReader(replica.url, state_file).get_latest_version().number == 3
+
+    other_replica.publish_versions(4)
+    with pytest.raises(nareva.ReadError, match="0 national replicas of roster 2"):
+        nareva.ModelReader(other_replica.url, state_file).get_latest_version()
+
+
+@pytest.mark.parametrize(
+    ("key_names", "former_key_names", "root"),
+    [
+        (["a2", "b2", "c1"], ["a1"], "next"),
+        (["a2", "b2"], ["a1", "b1"], "next"),
+        (["a2", "b2", "c1"], ["a1", "b1"], "root"),
+    ],
+    ids=["unrelated key", "other replicas", "replaced root key"],
+)
+def test_keeps_a_roster_that_another_of_its_version_does_not_continue(
+    replica: FakeReplica,
+    state_file: Path,
+    key_names: list[str],
+    former_key_names: list[str],
+    root: str,
+) -> None:
+    replica.publish_roster(2, ["a1", "b1", "c1"], "next", ["root"])
+    replica.publish_versions(2)
+    reader = nareva.ModelReader(replica.url, state_file)
+    reader.get_latest_version()
+    former_roots = ["root"] if root == "next" else []
+    replica.publish_roster(2, key_names, root, former_roots, former_key_names)
+    replica.publish_versions(3, key_names=["a2", "b2"])
+    with pytest.raises(nareva.ReadError, match="0 national replicas of roster 2"):
+        reader.get_latest_version()
+
+
 def test_keeps_the_versions_of_a_format_1_state_file(replica: FakeReplica, tmp_path: Path) -> None:
     seen_hash = nareva.ModelReader(replica.url, tmp_path / "new.db").get_latest_version().hash
     with closing(sqlite3.connect(tmp_path / "old.db")) as database, database:

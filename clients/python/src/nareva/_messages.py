@@ -10,7 +10,12 @@ _Field = descriptor_pb2.FieldDescriptorProto
 FIELDS_BY_MESSAGE = {
     "Signed": ["bytes body = 1", "bytes signature = 2"],
     "BlobRef": ["bytes hash = 1", "int64 size = 2"],
-    "RosterMember": ["string id = 1", "string role = 2", "bytes signing_key = 8"],
+    "RosterMember": [
+        "string id = 1",
+        "string role = 2",
+        "bytes signing_key = 8",
+        "repeated bytes former_signing_keys = 9",
+    ],
     "RosterDocument": [
         "string federation = 2",
         "int64 version = 3",

@@ -46,6 +46,12 @@ class SeenVersions:
                 "DELETE FROM rosters WHERE version < (SELECT MAX(version) FROM rosters)"
             )
 
+    def replace_roster(self, old_content: bytes, content: bytes) -> bool:
+        """Commit content in place of old_content. Return False if neither is the stored roster."""
+        with self._open_transaction() as database:
+            query = "UPDATE rosters SET content = ? WHERE content IN (?, ?)"
+            return database.execute(query, (content, old_content, content)).rowcount > 0
+
     def find_neighbor(self, number: int) -> tuple[int, str] | None:
         """Return the number and hash of the stored version that number must be linked to."""
         with self._open_transaction() as database:

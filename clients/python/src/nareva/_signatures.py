@@ -22,7 +22,28 @@ class Roster:
     federation: str
     version: int
     national_keys: Mapping[str, bytes]
+    former_national_keys: Mapping[str, list[bytes]]
     root_keys: list[bytes]
+    content: bytes
+
+    def can_replace(self, other: "Roster") -> bool:
+        """Return whether other has the same version, and no key that is newer than this roster's.
+
+        Either may be a discarded draft, so the replacement must undo no revocation.
+        """
+        return (
+            (self.federation, self.version) == (other.federation, other.version)
+            and self.root_keys[: len(other.root_keys)] == other.root_keys
+            and self.national_keys.keys() == other.national_keys.keys()
+            and all(
+                key == other.national_keys[replica_id]
+                or (
+                    other.national_keys[replica_id] in self.former_national_keys[replica_id]
+                    and key not in other.former_national_keys[replica_id]
+                )
+                for replica_id, key in self.national_keys.items()
+            )
+        )
 
 
 def verify_roster(content: bytes, root_public_key: bytes) -> Roster:
@@ -32,8 +53,10 @@ def verify_roster(content: bytes, root_public_key: bytes) -> Roster:
     is_signed = _is_signed(root_keys[-1], _ROSTER_DOMAIN, signed.body, signed.signature)
     if not is_signed or root_public_key not in root_keys:
         raise InvalidAnswerError("the roster is not signed by root_public_key")
-    keys = {each.id: each.signing_key for each in document.members if each.role == "NATIONAL"}
-    return Roster(document.federation, document.version, keys, root_keys)
+    replicas = [each for each in document.members if each.role == "NATIONAL"]
+    keys = {each.id: each.signing_key for each in replicas}
+    former_keys = {each.id: list(each.former_signing_keys) for each in replicas}
+    return Roster(document.federation, document.version, keys, former_keys, root_keys, content)
 
 
 def _verify_rotations(documents: Iterable[Any]) -> list[bytes]:

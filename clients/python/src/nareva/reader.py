@@ -176,7 +176,15 @@ class ModelReader:
     def _fetch_signed(self, endpoint: str, name: str) -> Version:
         content = self._fetch_bytes(endpoint, f"models/{name}/signed_record")
         signed = parse_message("SignedVersion", content)
-        record = verify_record(signed, self._update_roster(endpoint, signed.roster_version))
+        roster = self._update_roster(endpoint, signed.roster_version)
+        try:
+            record = verify_record(signed, roster)
+        except InvalidAnswerError:
+            if signed.roster_version != roster.version or not self._try_replace_draft(
+                endpoint, roster, signed
+            ):
+                raise
+            record = parse_message("Version", signed.record)
         description = describe_record(record, compute_hash(signed.record))
         if record.manifest.hash:
             description |= self._fetch_manifest_description(endpoint, record)
@@ -226,6 +234,17 @@ class ModelReader:
         self._seen.record_roster(served.version, content)
         return served
 
+    def _try_replace_draft(self, endpoint: str, stored: Roster, signed: Any) -> bool:
+        """Store endpoint's roster in place of stored, if it continues it and verifies signed."""
+        try:
+            served = verify_roster(self._fetch_bytes(endpoint, "roster"), self._root_public_key)
+            verify_record(signed, served)
+        except InvalidAnswerError:
+            return False
+        return served.can_replace(stored) and self._seen.replace_roster(
+            stored.content, served.content
+        )
+
     def _try_record_version(self, endpoint: str, version: Version, *, is_latest: bool) -> bool:
         """Link version to state_file's chain. Return False if another reader changed it first."""
         hashes = {version.number: version.hash}
@@ -245,7 +264,16 @@ class ModelReader:
         hashes = {last: last_hash}
         number = last
         while number > first:
-            content = self._fetch_bytes(endpoint, f"models/{number}/chain?first={first + 1}")
+            try:
+                content = self._fetch_bytes(endpoint, f"models/{number}/chain?first={first + 1}")
+            except urllib.error.HTTPError as error:
+                if error.code != http.HTTPStatus.NOT_FOUND:
+                    raise
+                error.close()
+                # A 404 would deny the requested version, which this endpoint has just served.
+                raise InvalidAnswerError(
+                    f"the server lacks version {number}, so its history is outdated or forked"
+                ) from error
             records = parse_message("VersionChain", content).records[: number - first]
             for record in records or [b""]:
                 _require_hash(record, hashes[number], f"the record of version {number}")
