@@ -13,4 +13,7 @@ A snapshot that cannot be read is kept, since the cause may be a full temporary 
 
 **Cost.** One more snapshot for each loss of a ledger. Each backup reads every snapshot's ledger, so it exits with 1 for damage to an earlier one without `--verify`.
 
+**A lasting failure.** A model tester damaged both copies of an old snapshot, and every later backup exited with 1, with no stated way out. Pruning it was rejected, since a transient read error looks the same.
+The message and the manual now name the file that the operator can delete. `BackupTest.deletingAnUnreadableSnapshotEndsTheFailures` shows that.
+
 **Tests.** `BackupTest.pruningKeepsTheLastSnapshotOfEarlierReleases`, `LedgerCoverageTest`.

@@ -8,6 +8,6 @@
 
 **Fix.** Both figures come only from a leader, and are `null` otherwise. An unfinished recovery may still restore a pause, so it does not report `false`.
 
-The same tester saw "Start every national replica" as the first action when all ran with expired certificates. The expiry is now the first problem.
+The same tester saw "Start every national replica" as the first action when all ran with expired certificates. The expiry is now the first problem. So is another protocol version, for which a second tester saw the same advice (`outdatedServersAreTheFirstProblem`).
 
 **Tests.** `FederationStatusTest.latestVersionAndPauseAreUnknownWithoutANationalLeader` and `expiredCertificatesAreTheFirstProblem`.

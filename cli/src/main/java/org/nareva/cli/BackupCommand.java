@@ -260,7 +260,11 @@ final class BackupCommand implements Callable<Integer> {
               .formatted(
                   repository.countDamagedCopies(),
                   verify
-                      ? "Earlier snapshots that lack files: " + incompleteNames
+                      ? "Earlier snapshots that lack files: "
+                          + incompleteNames
+                          + (incompleteNames.isEmpty()
+                              ? ""
+                              : ". To give one up, delete its file in snapshots/")
                       : "Add --verify to check the earlier ones",
                   options.directory));
     }

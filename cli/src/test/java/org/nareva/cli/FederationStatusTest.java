@@ -157,6 +157,14 @@ class FederationStatusTest {
   }
 
   @Test
+  void outdatedServersAreTheFirstProblem() {
+    failProbe("region-0-replica-0", State.OUTDATED);
+
+    assertThat(createStatus().problems().getFirst().summary())
+        .isEqualTo("Another protocol version runs on 1 server: region-0-replica-0.");
+  }
+
+  @Test
   void unreadyReplicaIsAProblem() {
     replicas.put("national-2", ReplicaStatus.getDefaultInstance());
 

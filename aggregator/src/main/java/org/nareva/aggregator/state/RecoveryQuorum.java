@@ -26,7 +26,7 @@ public record RecoveryQuorum(
   /** Returns the evidence that the national group has lost log entries. */
   public Optional<String> findLossEvidence() {
     if (hasLostData && state.getVersionsCount() > 0) {
-      return Optional.of("national replicas were emptied or restored");
+      return Optional.of("national replicas were emptied or restored, or had a format before 4");
     }
     if (state.getRecovery().getInProgress()
         || RecoveryPlanner.selectChain(state, roster, answers)

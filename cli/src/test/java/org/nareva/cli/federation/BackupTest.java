@@ -5,10 +5,12 @@ import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.CommandResult;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerContents;
 import org.nareva.storage.BackupRepository;
@@ -105,6 +107,29 @@ class BackupTest {
     DurableFiles.deleteRecursively(getData(SITE_ID));
     runSuccessfully("restore", getNode(SITE_ID), getBackups(SITE_ID));
     assertThat(Ledger.readEntries(getData(SITE_ID))).isNotEmpty();
+  }
+
+  @Test
+  void deletingAnUnreadableSnapshotEndsTheFailures() throws Exception {
+    Path backups = getBackups(SITE_ID);
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      federation.startNodes();
+      runSuccessfully("backup", getNode(SITE_ID), backups);
+      federation.resumeTraining();
+      federation.awaitResult(1);
+    }
+    String name = BackupRepository.listNames(backups.resolve("snapshots")).getLast();
+    for (String subdirectory : List.of("objects", "duplicates")) {
+      for (String object : BackupRepository.listNames(backups.resolve(subdirectory))) {
+        Files.writeString(backups.resolve(subdirectory).resolve(object), "damaged");
+      }
+    }
+
+    CommandResult result = runCommand("backup", getNode(SITE_ID), backups, "--keep=1", "--verify");
+    assertThat(result.status()).isOne();
+    assertThat(result.err()).contains(name, "delete its file in snapshots/");
+    Files.delete(backups.resolve("snapshots").resolve(name));
+    runSuccessfully("backup", getNode(SITE_ID), backups, "--keep=1", "--verify");
   }
 
   private void assertSpendIsUnconfirmed() {

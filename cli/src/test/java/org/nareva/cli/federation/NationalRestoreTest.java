@@ -144,6 +144,7 @@ class NationalRestoreTest {
     federation.stopNode("region-2-replica-0");
     publishModel(1);
     publishRoster("--remove", "region-2-site-8");
+    requireWitnessedRoster();
     publishModel(2);
     List<Version> served = readChain();
     awaitCopies(served, "region-0", "region-1");
@@ -515,11 +516,21 @@ class NationalRestoreTest {
     publishRoster("--replace", request);
     try (var _ = startRosterWatcher(regionalReplicaId)) {
       waitUntil(() -> federation.getStartedConfig(regionalReplicaId).getRoster().getVersion() == 2);
+      requireWitnessedRoster();
     }
   }
 
   private RosterWatcher startRosterWatcher(String id) {
     return RosterWatcher.start(federation.getStartedConfig(id), OptionalLong::empty);
+  }
+
+  private void requireWitnessedRoster() {
+    runSuccessfully(
+        "roster",
+        "publish",
+        federation.directory.path(),
+        directory.resolve("roster-2"),
+        "--timeout=120");
   }
 
   private void publishRoster(Object... changes) throws Exception {

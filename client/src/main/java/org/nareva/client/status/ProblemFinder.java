@@ -63,12 +63,16 @@ final class ProblemFinder {
   private void checkServers(List<String> downRegionIds) {
     addProblem(
         CRITICAL,
-        replies.failures().keySet().stream()
-            .filter(id -> replies.getFailure(id).state() == ProbeFailure.State.EXPIRED)
-            .sorted(),
+        listIdsInState(ProbeFailure.State.EXPIRED),
         "The certificate has expired on",
         "server",
         "A restart does not help. Run 'nareva enrol renew' on each, and install the next roster.");
+    addProblem(
+        CRITICAL,
+        listIdsInState(ProbeFailure.State.OUTDATED),
+        "Another protocol version runs on",
+        "server",
+        "Upgrade each, or the operator, to the same release.");
     if (!national.getLeader()) {
       problems.add(
           new Problem(
@@ -258,6 +262,13 @@ final class ProblemFinder {
     return roster.getSites(regionId).size() >= Roster.MIN_REGION_SITES
         && replies.getNewest(regionId).getConnectedChildren() + reconnectingCount
             < Roster.MIN_REGION_SITES;
+  }
+
+  private Stream<String> listIdsInState(ProbeFailure.State state) {
+    return Maps.filterValues(replies.failures(), failure -> failure.state() == state)
+        .keySet()
+        .stream()
+        .sorted();
   }
 
   private Stream<String> listFailedIds(Stream<Member> servers) {
