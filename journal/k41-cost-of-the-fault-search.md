@@ -23,7 +23,7 @@ No variant shortens the tail: under the floor, a round omits all three with a pr
 
 | After a single failure, exclusions stop | Refused rounds for one site that fails in 30% of its rounds: mean, most | In 10% |
 | --- | --- | --- |
-| After 72 saved rounds, as now | 9.3, 10 | 13.1, 31 |
+| After 72 saved rounds, as in 0.4.0 | 9.3, 10 | 13.1, 31 |
 | After 28, once every site is cleared | 9.3, 10 | 13.4, 30 |
 | Once every site is cleared | 9.7, 11 | 14.5, 37 |
 

@@ -21,3 +21,13 @@ A model tester showed both on running federations. A site with ids such as `Site
 **Cost.** A note with other words is an id, as in 0.4.0. The built-in trainer still needs a valid label in its row.
 
 **Tests.** The shared cases "ids with a prefix, letters and hyphens" and "caption before a colon and an id".
+
+## The words before the colon
+
+A third model tester found that `Patient total (3 stays): AB-1000` and `Patient avg: AB-1000` were second patients, and that every id such as `MIN:1001` was invalid. An id with U+2028 took quadratic time in Java.
+
+**Fix.** Before a colon and a space, a word for totals counts anywhere. `min` and `max` are names too, so they must be the last word, or precede `for`, `of`, `by` or `per`. Without the space, a three-letter word is a prefix. Both patterns now match line separators.
+
+**What remains.** No list of words is complete. A subtotal with a valid label, whose caption has no listed word, has the bytes of another patient's row.
+
+**Tests.** The shared cases "ids whose prefix is a short word for totals" and "word for totals anywhere before a colon".

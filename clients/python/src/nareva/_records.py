@@ -32,8 +32,12 @@ _CAPTION_ID = re.compile(
     r"|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
     r"|all (?!(?=[^0-9]*[0-9])[a-z0-9_./-]+$).*"
     r"|(?:.* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average|mean"
-    r"|median|min|max|sum|summe|summary)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?:.*"
-    r"|[^:]*(?:ed (?:by|on|at|from)| date| source| note): .*"
+    r"|median|summe|summary)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?:.*"
+    r"|(?:.* )?(?:min|max)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?: .*"
+    r"|(?=[^:]*: )(?:[^:]* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count"
+    r"|average|avg|mean|median|minimum|maximum|std|sum|summe|summary)[ :(].*"
+    r"|[^:]*(?:ed (?:by|on|at|from)| date| source| note): .*",
+    re.DOTALL,
 )
 
 

@@ -41,8 +41,14 @@ final class PatientGrouper {
               // "ALL A101" and "Site 3: 101A" are ids with a prefix.
               + "|all (?!(?=[^0-9]*+[0-9])[a-z0-9_./-]++$).*"
               + "|(?:.* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average|mean"
-              + "|median|min|max|sum|summe|summary)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?:.*"
-              + "|[^:]*(?:ed (?:by|on|at|from)| date| source| note): .*");
+              + "|median|summe|summary)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?:.*"
+              // So are "MIN:1001" and "Max Planck: 7".
+              + "|(?:.* )?(?:min|max)(?: (?:for|of|by|per)(?: [^:]{0,40})?)? ?: .*"
+              + "|(?=[^:]*: )(?:[^:]* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count"
+              + "|average|avg|mean|median|minimum|maximum|std|sum|summe|summary)[ :(].*"
+              + "|[^:]*(?:ed (?:by|on|at|from)| date| source| note): .*",
+          // Otherwise a Unicode line separator fails each ".*", which takes quadratic time.
+          Pattern.DOTALL);
 
   private static final CellEncoding ID_ENCODING = CellEncoding.create(3, CodeSystem.INTEGER);
 
