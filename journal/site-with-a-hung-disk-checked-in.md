@@ -22,7 +22,7 @@ The cost is about 6 small fsyncs per probe. A process runs at most 4 probes a se
 
 ## Limits
 
-A fault of only `models/`, `spend.hwm` or the trainer's directory does not fail the probe. A site whose worker hangs sends no decline, so a region that can spare it still awaits it until the deadline.
+A fault of only `models/`, `spend.hwm` or the trainer's directory does not fail the probe (`siteWhoseModelDirectoryFailsDoesNotCheckInAgain`). A site whose worker hangs sends no decline, so a region that can spare it still awaits it until the deadline.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,8 +13,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.DurableFiles;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class StorageMonitorTest {
@@ -59,6 +63,30 @@ class StorageMonitorTest {
       Files.delete(outbox);
       site.completeRound(3);
       assertThat(site.readLedger()).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the probe covers only the outbox and the ledger",
+      withExceptions = MultipleFailuresError.class)
+  void siteWhoseModelDirectoryFailsDoesNotCheckInAgain() throws Exception {
+    try (SiteFixture site = startSite(Duration.ofMillis(50))) {
+      site.region.awaitCheckIn(1);
+      Path models = site.dataDirectory.resolve("models");
+      DurableFiles.deleteRecursively(models);
+      Files.createFile(models);
+      site.publishView(1, Phase.PHASE_COLLECTING);
+      assertThat(site.region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
+
+      site.publishView(1, Phase.PHASE_ENDED);
+      long endNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+      while (site.region.reports.getLast().getCheckIn().getSiteCount() == 0
+          && System.nanoTime() - endNanos < 0) {
+        Thread.sleep(50);
+      }
+      int siteCount = site.region.reports.getLast().getCheckIn().getSiteCount();
+      assertSoftly(softly -> softly.assertThat(siteCount).isZero());
     }
   }
 
