@@ -26,7 +26,7 @@ A model tester showed both on running federations. A site with ids such as `Site
 
 A third model tester found that `Patient total (3 stays): AB-1000` and `Patient avg: AB-1000` were second patients, and that every id such as `MIN:1001` was invalid. An id with U+2028 took quadratic time in Java.
 
-**Fix.** Before a colon and a space, a word for totals counts anywhere. `min` and `max` are names too, so they must be the last word, or precede `for`, `of`, `by` or `per`. Without the space, a three-letter word is a prefix. Both patterns now match line separators.
+**Fix.** Before a colon and a space, a word for totals counts anywhere. `min` and `max` are names too, so they must be the last word, or precede `for`, `of`, `by` or `per`. Without the space they are prefixes. `SUM:1001` stays a row of totals, as before. Both patterns now match line separators.
 
 **What remains.** No list of words is complete. A subtotal with a valid label, whose caption has no listed word, has the bytes of another patient's row.
 
