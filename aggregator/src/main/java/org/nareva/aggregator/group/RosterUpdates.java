@@ -51,13 +51,11 @@ public final class RosterUpdates implements AutoCloseable {
 
   private final LocalReplica replica;
   private final GroupClient peers;
-  private final long initialVersion;
   private final AtomicBoolean exchangeRequested = new AtomicBoolean();
   private final List<Thread> threads = new ArrayList<>();
 
   public RosterUpdates(LocalReplica replica, TierRole role) {
     this.replica = replica;
-    initialVersion = replica.getRoster().getVersion();
     peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
     replica.config.addRosterListener(this::requestExchange);
     replica.config.setRosterDeferral(this::isRosterDeferred);
@@ -85,7 +83,7 @@ public final class RosterUpdates implements AutoCloseable {
     }
   }
 
-  /** A restart puts an installed roster into use at once, but others need not follow in a round. */
+  /** Another node in a paid round need not follow a roster that is neither active nor urgent. */
   public RosterFile createFile(Roster roster) {
     boolean isUrgent = mayBeUrgent(roster);
     return RosterFile.newBuilder()
@@ -93,7 +91,6 @@ public final class RosterUpdates implements AutoCloseable {
         .setIsUrgent(isUrgent)
         .setIsDeferrable(
             replica.tier == Tier.NATIONAL
-                && roster.getVersion() == initialVersion
                 && roster.getVersion() > Rosters.getActive(replica.getState()).getVersion()
                 && !isUrgent)
         .build();

@@ -34,6 +34,7 @@ import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.RoundResult;
 import org.nareva.protocol.v1.RoundView;
+import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Callers;
 import org.nareva.transport.Channels;
 import org.opentest4j.MultipleFailuresError;
@@ -67,6 +68,27 @@ class RosterAnnouncementTest {
       assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
       waitUntil(
           () -> federation.getStartedConfig("region-0-replica-2").getRoster().getVersion() == 2);
+    }
+  }
+
+  /** With rounds back to back, the leader has opened the next before it hears of the roster. */
+  @Test
+  void runningFollowerThatAdoptsAnInstalledRosterCostsNoRound(@TempDir Path path) throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
+      ByteString roster = installRosterInPaidRound(federation, /* isPublished= */ false);
+      String leaderId = federation.awaitLeaderStatus(_ -> true).getNodeId();
+      NodeConfig leader = federation.getStartedConfig(leaderId);
+      federation
+          .getStartedConfig(leaderId.equals("national-0") ? "national-1" : "national-0")
+          .adoptRoster(roster, DurableFiles::write);
+      try (var group = new GroupClient(leader, "national", List.of())) {
+        group.refreshRoster(TIMEOUT);
+      }
+      assertThat(leader.getRoster().getVersion()).isOne();
+
+      federation.isMethodBlocked = _ -> false;
+      assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+      waitUntil(() -> leader.getRoster().getVersion() == 2);
     }
   }
 
@@ -127,8 +149,8 @@ class RosterAnnouncementTest {
   }
 
   /** Leaves uploads blocked. */
-  private static void installRosterInPaidRound(InProcessFederation federation, boolean isPublished)
-      throws Exception {
+  private static ByteString installRosterInPaidRound(
+      InProcessFederation federation, boolean isPublished) throws Exception {
     federation.isMethodBlocked = "Upload"::equals;
     federation.startNodes();
     federation.resumeTraining();
@@ -138,6 +160,7 @@ class RosterAnnouncementTest {
     if (isPublished) {
       federation.control(ControlRequest.newBuilder().setPublishRoster(roster));
     }
+    return roster;
   }
 
   /** Otherwise a child misses a roster that its leader adopts between two of its streams. */
