@@ -135,6 +135,29 @@ class RosterAnnouncementTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "every national replica gives its roster to the key holders, committed or not",
+      withExceptions = MultipleFailuresError.class)
+  void keyHoldersKeepTheLeadersRosterWhileItCannotFetchAnother(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
+      federation.startNodes();
+      federation.getLatestVersion();
+      String followerId = "national-" + (isLeader(federation, "national-0") ? 1 : 0);
+      // As for a new machine, whose address and certificate the leader's roster lacks.
+      federation.isMethodBlocked = "GetRoster"::equals;
+      federation
+          .getStartedConfig(followerId)
+          .adoptRoster(installNextRoster(federation.directory), DurableFiles::write);
+
+      NodeConfig holder = federation.getStartedConfig("keyholder-0");
+      long endNanos = System.nanoTime() + TIMEOUT.toNanos() / 2;
+      waitUntil(() -> holder.getRoster().getVersion() > 1 || System.nanoTime() - endNanos > 0);
+      assertSoftly(softly -> softly.assertThat(holder.getRoster().getVersion()).isOne());
+    }
+  }
+
   private static boolean isLeader(InProcessFederation federation, String id) {
     return federation.getAggregator(id).getStatus().getLeader();
   }
