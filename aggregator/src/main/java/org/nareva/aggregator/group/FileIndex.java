@@ -9,6 +9,7 @@ import org.nareva.aggregator.state.RecoveryTransitions;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoredFiles;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.PendingVersion;
 import org.nareva.client.Blobs;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.replication.PayloadArchive;
@@ -54,6 +55,8 @@ public final class FileIndex {
   }
 
   private void addVersions(GroupState state, int firstNumber) {
+    List<Long> pendingNumbers =
+        state.getPendingVersionsList().stream().map(PendingVersion::getNumber).toList();
     for (int number = firstNumber; number < state.getVersionsCount(); number++) {
       boolean hasFiles = RecoveryTransitions.hasFiles(state, number);
       List<BlobRef> derivedFiles =
@@ -63,7 +66,7 @@ public final class FileIndex {
             Blobs.toId(file), number, (earlier, later) -> hasFiles ? later : earlier);
       }
       // Each replica derives a pending version itself, and keeps what it has of a missing one.
-      boolean isPending = number >= Derivations.getFirstPendingNumber(state);
+      boolean isPending = pendingNumbers.contains((long) number);
       for (BlobRef file : StoredFiles.listVersionFiles(state, number)) {
         archive.addPayload(Blobs.toId(file), hasFiles && !isPending);
       }

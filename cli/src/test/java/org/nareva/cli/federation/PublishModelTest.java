@@ -102,6 +102,36 @@ class PublishModelTest {
   }
 
   @Test
+  void servesAModelThatIsSavedBeforeTheRoundsVersionIsServed() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1);
+        var operator = openOperator(federation)) {
+      var saved = new CompletableFuture<Void>();
+      federation.aggregatorListener =
+          (_, event) -> {
+            if (event instanceof AggregatorEvent.ModelPublished) {
+              saved.complete(null);
+            }
+          };
+      federation.startNodes();
+      assertThat(federation.getLatestVersion().getNumber()).isZero();
+      // The region then acknowledges both records at once.
+      federation.isMethodBlocked = "StoreChain"::equals;
+      federation.resumeTraining();
+      assertThat(federation.awaitCommittedResult(1).getVersion()).isOne();
+      Path file = writeModel("weights", DIMENSION, 100);
+      PublishRequest request = createRequest(1, file).build();
+      var publication = new FutureTask<>(() -> operator.publishModel(request, file, TIMEOUT));
+      Thread.startVirtualThread(publication);
+      InProcessFederation.waitUntil(saved::isDone);
+
+      federation.isMethodBlocked = _ -> false;
+
+      assertThat(Version.parseFrom(publication.get()).getNumber()).isEqualTo(2);
+      assertThat(federation.getLatestVersion().getNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void republishesBetweenConsecutiveRoundsWhileAFollowerIsSilent() throws Exception {
     int roundCount = 10_000;
     var schedule =
