@@ -243,12 +243,15 @@ final class LocalChecks {
         summary.listWarnings().stream()
             .map(message -> "; " + message)
             .collect(Collectors.joining("", summary.getRecordCount() + " valid rows", ""));
+    if (summary.findProblem().isPresent()) {
+      return Diagnosis.fail("records", detail);
+    }
     if (summary.getMinorityClassCount() == 0) {
       return Diagnosis.warn("records", detail + "; all have the same outcome, so check the label");
     }
-    return summary.getInvalidRowCount() == 0
-        ? Diagnosis.pass("records", detail)
-        : Diagnosis.warn("records", detail);
+    return summary.hasDoubtfulRows()
+        ? Diagnosis.warn("records", detail)
+        : Diagnosis.pass("records", detail);
   }
 
   private static Diagnosis checkInitialModel(NodeConfig config) {

@@ -43,6 +43,13 @@ public final class CsvSummary {
     return Math.min(positiveCount, recordCount - positiveCount);
   }
 
+  /**
+   * Returns whether a row is invalid, is omitted for its patient's size, or has a doubtful cell.
+   */
+  public boolean hasDoubtfulRows() {
+    return invalidRowCount > 0 || truncatedPatientCount > 0 || !warningsByColumn.isEmpty();
+  }
+
   public boolean isLastRowIncomplete() {
     return lastRowIncomplete;
   }
