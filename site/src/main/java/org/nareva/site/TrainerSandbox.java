@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,6 +41,10 @@ final class TrainerSandbox {
           "--die-with-parent",
           "--proc",
           "/proc",
+          // Root can change the host's kernel settings without any capability.
+          "--ro-bind",
+          "/proc/sys",
+          "/proc/sys",
           "--dev",
           "/dev",
           "--size",
@@ -147,7 +152,11 @@ final class TrainerSandbox {
     List<Path> privatePaths = new ArrayList<>(List.of(data, node.getFile().toRealPath()));
     try (var keys = Files.newDirectoryStream(node.getFile().resolveSibling(""), "{*.key,keys-*}")) {
       for (Path key : keys) {
-        privatePaths.add(key.toRealPath());
+        try (Stream<Path> entries = Files.walk(key, 1, FileVisitOption.FOLLOW_LINKS)) {
+          for (Path entry : entries.filter(Files::exists).toList()) {
+            privatePaths.add(entry.toRealPath());
+          }
+        }
       }
     }
     if (privatePaths.stream().anyMatch(each -> each.startsWith(shown) || shown.startsWith(each))) {

@@ -238,6 +238,24 @@ class CommandTrainerTest {
   }
 
   @Test
+  void refusesToShowTheTargetOfARenewedKeysLink() throws Exception {
+    NodeConfig site = createSite("bubblewrap", COPY_TRAINED);
+    Files.createSymbolicLink(
+        Files.createDirectory(site.getFile().resolveSibling("keys-2")).resolve("signing.key"),
+        Files.createFile(code.resolve("key")));
+    assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("holds the keys");
+  }
+
+  /** The kernel lets root write these without any capability. */
+  @Test
+  void sandboxCannotWriteKernelSettings() throws Exception {
+    String script = "if [ ! -w /proc/sys/kernel/core_pattern ]; then echo read-only; fi; ";
+    NodeConfig site = createSite("bubblewrap", script + COPY_TRAINED);
+    runTrial(site);
+    assertThat(getTrainerDirectory(site).resolve("trial.log")).hasContent("read-only");
+  }
+
+  @Test
   void refusesAnInitialModelThatTheRosterDoesNotName() throws Exception {
     NodeConfig site = createSite("none", COPY_TRAINED);
     Files.write(
