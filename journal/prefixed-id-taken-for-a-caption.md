@@ -31,3 +31,11 @@ A third model tester found that `Patient total (3 stays): AB-1000` and `Patient 
 **What remains.** No list of words is complete. A subtotal with a valid label, whose caption has no listed word, has the bytes of another patient's row.
 
 **Tests.** The shared cases "ids whose prefix is a short word for totals" and "word for totals anywhere before a colon".
+
+## Captions without a colon and a space
+
+A fourth model tester found that `Sum for:1001`, `1001 (Total)` and Excel's `1000A Max` were second patients. Python also still omitted `MIN:1001` in a row without another letter, by its separate rule for rows of totals.
+
+**Fix.** Both languages know those captions, and Python's rule exempts a short prefix before one word with a digit. The remainder is now a known issue.
+
+**Tests.** The shared cases "subtotals without a colon and a space" and "prefixed ids in rows without another letter". `test_subtotal_with_an_unknown_caption_is_no_patient` is expected to fail.

@@ -113,3 +113,8 @@ def test_logs_a_second_header_only_if_it_differs(
 )
 def test_export_that_contradicts_its_header_keeps_other_patients(tmp_path: Path, text: str) -> None:
     assert {rows[0]["mrn"] for rows in read_text(tmp_path, text)} - {"7"} == {"8"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no list of captions is complete")
+def test_subtotal_with_an_unknown_caption_is_no_patient(tmp_path: Path) -> None:
+    assert len(read_text(tmp_path, "mrn,code,label\n7,Z,1\n7 Razem,Z,1\n")) == 1

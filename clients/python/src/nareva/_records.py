@@ -21,6 +21,8 @@ _LINE_BREAK = re.compile(r"\r\n?|\n")
 _TOTALS_WORDS = r"(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal"
 _TOTALS_CAPTION = re.compile(rf"(?!sum$)(?:{_TOTALS_WORDS})(?: ?[:(.].*)?", re.IGNORECASE)
 _SUMMARY_CAPTION = re.compile(
+    # "MIN:1001" is an id with a prefix.
+    r"(?!(?:avg|all|min|max|std)[:.][a-z_/-]*[0-9][a-z0-9_/-]*$)"
     rf"\(?(?:{_TOTALS_WORDS}|average|avg|mean|median|count|overall|all|min|minimum|max|maximum"
     r"|std|stdev)(?: ?[:().].*)?",
     re.IGNORECASE,
@@ -28,7 +30,10 @@ _SUMMARY_CAPTION = re.compile(
 # A normalized id such as "1001 total" or a note, as in the Java class PatientGrouper.
 _CAPTION_ID = re.compile(
     r".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
-    r"|.*[0-9] (?:sum|summe|mean|min|max)"
+    r"|(?:.*[0-9][^ 0-9]*|grand) (?:sum|summe|mean|avg|min|max)"
+    r"|[^0-9]*[0-9].*[ (-](?:sub-?)?totals?(?:[ )].*)?"
+    r"|(?:sub-?)?totals?(?:[(].*)?"
+    r"|(?:sum|summary|avg|min|max) (?:for|of)[ :].*|.* sum ?:.*"
     r"|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
     r"|all (?!(?=[^0-9]*[0-9])[a-z0-9_./-]+$).*"
     r"|(?:.* )?(?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average|mean"

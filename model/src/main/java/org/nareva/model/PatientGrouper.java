@@ -36,7 +36,10 @@ final class PatientGrouper {
   private static final Pattern CAPTION_ID =
       Pattern.compile(
           ".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
-              + "|.*[0-9] (?:sum|summe|mean|min|max)"
+              + "|(?:.*[0-9][^ 0-9]*|grand) (?:sum|summe|mean|avg|min|max)"
+              + "|[^0-9]*[0-9].*[ (-](?:sub-?)?totals?(?:[ )].*)?"
+              + "|(?:sub-?)?totals?(?:[(].*)?"
+              + "|(?:sum|summary|avg|min|max) (?:for|of)[ :].*|.* sum ?:.*"
               + "|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
               // "ALL A101" and "Site 3: 101A" are ids with a prefix.
               + "|all (?!(?=[^0-9]*+[0-9])[a-z0-9_./-]++$).*"
