@@ -4,6 +4,7 @@ import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
@@ -12,9 +13,11 @@ import org.nareva.transport.RpcServer;
 /** A running key holder. It stores only the roster; closing it loses the round in progress. */
 public final class KeyHolderNode implements AutoCloseable {
   private final RpcServer server;
+  private final RoundTracker rounds;
 
-  private KeyHolderNode(RpcServer server) {
+  private KeyHolderNode(RpcServer server, RoundTracker rounds) {
     this.server = server;
+    this.rounds = rounds;
   }
 
   /** Starts serving at the node's API address. {@code listener} must be thread-safe. */
@@ -27,9 +30,18 @@ public final class KeyHolderNode implements AutoCloseable {
               .formatted(config.getSelf().id(), config.getSelf().role()));
     }
     var state = new KeyHolderState(config::getMembership, new SecureRandom());
-    return new KeyHolderNode(
-        RpcServer.start(
-            config, List.of(new KeyHolderService(config, state, listener)), interceptors));
+    var rounds = new RoundTracker();
+    Consumer<KeyHolderEvent> roundListener =
+        event ->
+            rounds.applyEvent(
+                event, config.getRoster().getSettings().schedule(), System.nanoTime());
+    var service = new KeyHolderService(config, state, roundListener.andThen(listener));
+    return new KeyHolderNode(RpcServer.start(config, List.of(service), interceptors), rounds);
+  }
+
+  /** Returns the round whose leader may still need this holder under the current roster. */
+  public OptionalLong findRoundInProgress() {
+    return rounds.findRoundInProgress(System.nanoTime());
   }
 
   @Override

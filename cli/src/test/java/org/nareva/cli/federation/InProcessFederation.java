@@ -165,6 +165,10 @@ final class InProcessFederation implements AutoCloseable {
     return (AggregatorNode) nodes.get(id);
   }
 
+  KeyHolderNode getKeyHolder(String id) {
+    return (KeyHolderNode) nodes.get(id);
+  }
+
   Version getLatestVersion() throws Exception {
     return Version.parseFrom(operator.getVersion(OptionalLong.empty(), TIMEOUT));
   }

@@ -46,6 +46,21 @@ class RosterWatcherTest {
   }
 
   @Test
+  void keyHolderReportsAPaidRoundBeforeItHasAnyShare(@TempDir Path path) throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      federation.isMethodBlocked = "Upload"::equals;
+      federation.startNodes();
+      assertThat(federation.getKeyHolder("keyholder-0").findRoundInProgress()).isEmpty();
+
+      federation.resumeTraining();
+      waitUntil(() -> federation.releases.containsKey(1L));
+
+      waitUntil(() -> federation.getKeyHolder("keyholder-0").findRoundInProgress().isPresent());
+      assertThat(federation.getKeyHolder("keyholder-0").findRoundInProgress()).hasValue(1);
+    }
+  }
+
+  @Test
   void urgentRosterDoesNotWaitForTheRound(@TempDir Path path) throws Exception {
     var consortium = new Consortium(path);
     Path node = consortium.getNode("national-0");
