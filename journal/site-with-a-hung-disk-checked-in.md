@@ -22,7 +22,7 @@ The cost is about 6 small fsyncs per probe. A process runs at most 4 probes a se
 
 ## Limits
 
-A fault of only `models/`, `spend.hwm` or the trainer's directory does not fail the probe (`siteWhoseModelDirectoryFailsDoesNotCheckInAgain`). A site whose worker hangs sends no decline, so a region that can spare it still awaits it until the deadline.
+A fault of only `models/`, `spend.hwm` or the trainer's directory needed [a second fix](storage-probe-missed-three-paths.md). A site whose worker hangs sends no decline, so a region that can spare it still awaits it until the deadline.
 
 A model tester copied an older `ledger.db` over the file of an idle, running site. The next probe corrupted it, as the next round's commit would have: SQLite permits no such copy under an open connection.
 The file is refused by name, and `spend.hwm` keeps the total. `restore` refuses a running site.

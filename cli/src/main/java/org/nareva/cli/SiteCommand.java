@@ -2,6 +2,7 @@ package org.nareva.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +12,9 @@ import java.util.OptionalLong;
 import org.nareva.client.RegionClient;
 import org.nareva.monitoring.EventLogs;
 import org.nareva.monitoring.Monitor;
+import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.site.SiteNode;
 import org.nareva.site.SiteProcess;
 import org.nareva.site.TrainerTrial;
@@ -48,7 +51,7 @@ final class SiteCommand extends NodeCommand {
     // No site starts, and so none spends, unless every trainer has passed its trial.
     List<TrainingPlan> plans =
         configs.parallelStream()
-            .map(config -> runTrial(config, sharedCores || configs.size() > 1))
+            .map(config -> createPlan(config, sharedCores || configs.size() > 1))
             .toList();
     if (configs.size() > 1
         && !sharedCores
@@ -74,6 +77,36 @@ final class SiteCommand extends NodeCommand {
               config.getSelf().group(),
               plan.duration().toMillis());
     }
+  }
+
+  /**
+   * Absent records may be mounted later, so they give the status that a supervisor retries. Under
+   * {@code up}, which restarts nothing, they remain bad input.
+   */
+  private TrainingPlan createPlan(NodeConfig config, boolean sharesCores) {
+    // Checked first, because the mount can appear during the trial.
+    if (sharedCores
+        || !(config.getRecords() instanceof RecordsConfig.Csv(Path path))
+        || !isAbsent(path)) {
+      return runTrial(config, sharesCores);
+    }
+    try {
+      return runTrial(config, sharesCores); // An own trainer need not read the path.
+    } catch (UncheckedIOException | ConfigException e) {
+      throw new IllegalStateException(
+          "records.csv %s is missing or empty, as before its file system is mounted: %s"
+              .formatted(path, e.getMessage()),
+          e);
+    }
+  }
+
+  /** An unused mount point is a directory that is empty or unreadable. */
+  private static boolean isAbsent(Path records) {
+    if (!Files.isDirectory(records)) {
+      return !Files.exists(records);
+    }
+    String[] names = records.toFile().list();
+    return names == null || names.length == 0;
   }
 
   private static TrainingPlan runTrial(NodeConfig config, boolean sharesCores) {

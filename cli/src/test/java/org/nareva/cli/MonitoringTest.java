@@ -99,9 +99,24 @@ class MonitoringTest {
               line ->
                   assertThat(line.toString())
                       .contains("\"node\":\"national-0\"", "\"site_count\":8"));
+
+      assertStorageFailureIsReported(sites, "region-0-site-7");
     } finally {
       processes.forEach(process -> process.destroyForcibly().onExit().join());
     }
+  }
+
+  private void assertStorageFailureIsReported(Address address, String siteId) throws Exception {
+    Path dataDirectory = federation.loadNode(siteId).getDataDirectory();
+    String gauge = "nareva_site_storage_unavailable\\{.*" + siteId + ".*} ";
+
+    Path detachedDirectory = Files.move(dataDirectory, directory.resolve("detached"));
+    waitForBody(address, "/readyz", "^not ready: " + siteId + "\n");
+    waitForBody(address, "/metrics", gauge + "1.0");
+
+    Files.move(detachedDirectory, dataDirectory);
+    waitForBody(address, "/readyz", "^ready");
+    waitForBody(address, "/metrics", gauge + "0.0");
   }
 
   @Test

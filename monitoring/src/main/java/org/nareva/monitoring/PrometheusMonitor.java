@@ -94,7 +94,8 @@ public final class PrometheusMonitor implements Monitor, AutoCloseable {
   public void addSite(NodeConfig config, SiteNode node) {
     getSiteMetrics(config).addGauges(node::getLedgerState);
     getSiteMetrics(config).addRecordsGauges(node);
-    addNode(config, node::isConnected);
+    addNode(config, () -> node.isConnected() && node.isStorageAvailable())
+        .addGauge("site.storage.unavailable", () -> node.isStorageAvailable() ? 0 : 1);
   }
 
   @Override

@@ -55,7 +55,7 @@ final class CommandTrainer implements Trainer {
     sandbox = new TrainerSandbox(node, config);
     records =
         node.getRecords() instanceof RecordsConfig.Csv(Path file)
-            ? Optional.of(new RecordsPath(file))
+            ? Optional.of(new RecordsPath(file, node.getDataDirectory()))
             : Optional.empty();
     initialRecordsStamp = records.map(RecordsPath::readStamp);
   }
@@ -170,6 +170,14 @@ final class CommandTrainer implements Trainer {
               + "; use nareva.run_patient_trainer");
     }
     return result.values();
+  }
+
+  /** Throws if {@code node} has an own trainer, and cannot write to that trainer's directory. */
+  static void probeDirectory(NodeConfig node) throws IOException {
+    if (node.getTrainer().isPresent()) {
+      SiteStorage.probeSubdirectory(
+          node.getDataDirectory().resolve(DIRECTORY_NAME), /* syncsFile= */ false);
+    }
   }
 
   static Path getLogFile(NodeConfig node, long round) {

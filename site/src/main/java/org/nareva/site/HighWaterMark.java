@@ -41,6 +41,12 @@ final class HighWaterMark {
     Files.deleteIfExists(dataDirectory.resolve(FORMAT_2_FILE_NAME));
   }
 
+  /** Throws if the first {@link #writeEntry} could not create the file. */
+  static void probeCreation(Path dataDirectory) throws IOException {
+    Path target = DurableFiles.resolveTarget(dataDirectory.resolve(FILE_NAME));
+    Files.delete(DurableFiles.writeTemporary(target.resolveSibling(""), output -> output.write(0)));
+  }
+
   /** Returns the entry as a database that lacks it must record it, or empty without a file. */
   static Optional<LedgerEntry> readEntry(Path dataDirectory) throws IOException {
     return Stream.concat(

@@ -34,13 +34,21 @@ public final class Ledger implements AutoCloseable {
   /** Null after a failed write, whose outcome is unknown. */
   private @Nullable LedgerState state;
 
+  private volatile LedgerState lastKnownState;
+
+  /**
+   * The entry that the mark must hold, even if its write failed. It is null while there is none.
+   */
+  private @Nullable LedgerEntry markEntry;
+
   private boolean reconciled;
   private long reconciledLostRound;
   private boolean hasDrawnRelease;
   private long deliveredRound;
 
-  private Ledger(Path dataDirectory) throws IOException {
+  private Ledger(Path dataDirectory, LedgerState storedState) throws IOException {
     this.dataDirectory = dataDirectory;
+    lastKnownState = storedState;
     loader = new LedgerLoader(dataDirectory.resolve(FILE_NAME));
     database = new SqlConnection(loader.file(), SqlConnection.Mode.READ_WRITE);
   }
@@ -54,7 +62,7 @@ public final class Ledger implements AutoCloseable {
     // Verified first, because a connection that can write also discards a corrupt log.
     LedgerContents contents = new LedgerLoader(file).loadContents();
     LedgerOwner.requireSiteId(file, contents.siteId(), siteId);
-    var ledger = new Ledger(dataDirectory);
+    var ledger = new Ledger(dataDirectory, contents.computeState());
     try {
       int formatVersion = ledger.loader.selectFormatVersion(ledger.database);
       if (formatVersion < FORMAT_VERSION) {
@@ -183,6 +191,11 @@ public final class Ledger implements AutoCloseable {
     return state == null ? synchronizeMark(loader.loadContents()) : state;
   }
 
+  /** Like {@link #getState}, but waits for neither the disk nor a write in progress. */
+  LedgerState getLastKnownState() {
+    return lastKnownState;
+  }
+
   /** Commits a new release and its spend. Refuses one that {@link LedgerState#canRecord} does. */
   synchronized void recordRelease(
       Signed signedHeader, long cap, TrainingOutcome training, ReleaseTerms terms)
@@ -271,7 +284,7 @@ public final class Ledger implements AutoCloseable {
     if (nextState.getCoveredRound() != previous.getCoveredRound()) {
       state = null;
       LedgerSchema.updateClosedRound(database, round);
-      state = nextState;
+      setState(nextState);
       database.checkpointLog(/* waitForReaders= */ false);
     }
   }
@@ -281,7 +294,7 @@ public final class Ledger implements AutoCloseable {
     state = null;
     LedgerSchema.updateReceipt(database, entry, receipt);
     deliveredRound = entry.getHeader().getRound();
-    state = nextState;
+    setState(nextState);
     database.checkpointLog(/* waitForReaders= */ false);
   }
 
@@ -301,8 +314,19 @@ public final class Ledger implements AutoCloseable {
     database.checkpointLog(/* waitForReaders= */ false);
   }
 
+  /** Replaces the mark as a release would, but with the same entry. */
+  synchronized void probeMark() throws IOException {
+    var _ = getState(); // A failed commit may have added an entry.
+    if (markEntry == null) {
+      HighWaterMark.probeCreation(dataDirectory);
+    } else {
+      writeMark(markEntry);
+    }
+  }
+
   @Override
   public synchronized void close() throws IOException {
+    markEntry = null; // A late probe must not replace the next process's mark.
     database.close();
   }
 
@@ -319,9 +343,19 @@ public final class Ledger implements AutoCloseable {
           }
         });
     if (getTotalSpent(entry) >= previous.totalSpent()) {
-      HighWaterMark.writeEntry(dataDirectory, entry);
+      writeMark(entry);
     }
-    state = previous.withEntry(entry);
+    setState(previous.withEntry(entry));
+  }
+
+  private void writeMark(LedgerEntry entry) throws IOException {
+    markEntry = entry;
+    HighWaterMark.writeEntry(dataDirectory, entry);
+  }
+
+  private void setState(LedgerState nextState) {
+    state = nextState;
+    lastKnownState = nextState;
   }
 
   /** Raises the database or the mark, whichever is behind, and returns the new state. */
@@ -337,11 +371,11 @@ public final class Ledger implements AutoCloseable {
             .filter(entry -> entry.origin() != Origin.ASSUMED)
             .max(Comparator.comparingLong(Ledger::getTotalSpent));
     if (highestSigned.isPresent()) {
-      HighWaterMark.writeEntry(dataDirectory, highestSigned.get());
+      writeMark(highestSigned.get());
     }
     deliveredRound = contents.computeDeliveredRound();
-    state = contents.computeState();
-    return state;
+    setState(contents.computeState());
+    return lastKnownState;
   }
 
   private static long getTotalSpent(LedgerEntry entry) {

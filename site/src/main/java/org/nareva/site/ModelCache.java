@@ -23,6 +23,9 @@ final class ModelCache {
 
   private final Path directory;
 
+  /** The size of the model whose fetch failed on the disk, or 0 after a repair. */
+  private long failedModelSize;
+
   ModelCache(Path dataDirectory) throws IOException {
     directory = Files.createDirectories(dataDirectory.resolve("models"));
   }
@@ -33,14 +36,56 @@ final class ModelCache {
 
   /** Deletes other models, downloads what is missing of {@code model}, and verifies it. */
   void fetchModel(BlobRef model, Upstream upstream) throws IOException, InterruptedException {
+    setFailedModelSize(0); // No probe may delete this download.
+    try {
+      downloadModel(model, upstream);
+    } catch (IOException failure) {
+      // An interrupt closes the file, and the next round resumes it.
+      if (!Thread.currentThread().isInterrupted()) {
+        setFailedModelSize(model.getSize());
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * Throws unless a file can be written. After a failed fetch, whose cause may be one file, the
+   * cache must also be emptied and have space for that model.
+   */
+  void probeDirectory() throws IOException {
     SiteStorage.restoreSubdirectory(directory);
-    Path file = getPath(model);
-    try (DirectoryStream<Path> others =
-        Files.newDirectoryStream(directory, path -> !path.equals(file))) {
-      for (Path other : others) {
-        Files.delete(other);
+    clearAfterFailure();
+    SiteStorage.probeSubdirectory(directory, /* syncsFile= */ false);
+  }
+
+  private synchronized void setFailedModelSize(long size) {
+    failedModelSize = size;
+  }
+
+  private synchronized void clearAfterFailure() throws IOException {
+    if (failedModelSize > 0) {
+      deleteFiles(_ -> true);
+      if (directory.toFile().getUsableSpace() < failedModelSize) {
+        throw new IOException(
+            "%s has no space for a model of %d bytes".formatted(directory, failedModelSize));
+      }
+      failedModelSize = 0;
+    }
+  }
+
+  private void deleteFiles(DirectoryStream.Filter<Path> filter) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, filter)) {
+      for (Path file : files) {
+        Files.delete(file);
       }
     }
+  }
+
+  private void downloadModel(BlobRef model, Upstream upstream)
+      throws IOException, InterruptedException {
+    SiteStorage.restoreSubdirectory(directory);
+    Path file = getPath(model);
+    deleteFiles(path -> !path.equals(file) && !path.endsWith(SiteStorage.PROBE_FILE_NAME));
     for (int count = 0; count < MAX_DOWNLOAD_COUNT; count++) {
       if (MessageDigest.isEqual(
           resumeDownload(model, file, upstream), model.getHash().toByteArray())) {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -71,6 +72,11 @@ final class OpenWriters {
 
   /** Returns whether a writer holds one of {@code paths}, or records below it, open. */
   boolean hasWriter(Path... paths) {
+    return hasWriter(List.of(paths), /* isExcluded= */ _ -> false);
+  }
+
+  /** Ignores the open files in a subdirectory of {@code paths} that {@code isExcluded}. */
+  boolean hasWriter(List<Path> paths, Predicate<Path> isExcluded) {
     Set<Path> realPaths = new HashSet<>();
     for (Path path : paths) {
       try {
@@ -83,7 +89,9 @@ final class OpenWriters {
     return containsEntry(
             Path.of("/proc"),
             process ->
-                containsEntry(process.resolve("fd"), descriptor -> writesTo(descriptor, realPaths)))
+                containsEntry(
+                    process.resolve("fd"),
+                    descriptor -> writesTo(descriptor, realPaths, isExcluded)))
         || hasUnclosedWrite(realPaths);
   }
 
@@ -164,10 +172,13 @@ final class OpenWriters {
   }
 
   /** The link's own permissions are the descriptor's access mode. */
-  private static boolean writesTo(Path descriptor, Set<Path> realPaths) {
+  private static boolean writesTo(
+      Path descriptor, Set<Path> realPaths, Predicate<Path> isExcluded) {
     try {
       Path file = Files.readSymbolicLink(descriptor);
       return isWithin(file, realPaths)
+          && Stream.iterate(file, path -> !realPaths.contains(path), Path::getParent)
+              .noneMatch(isExcluded)
           && !isReaderFile(file)
           && Files.getPosixFilePermissions(descriptor, LinkOption.NOFOLLOW_LINKS)
               .contains(PosixFilePermission.OWNER_WRITE);

@@ -52,16 +52,8 @@ final class Outbox {
     syncDirectory();
   }
 
-  /** Writes, fsyncs and deletes a file of one byte. */
   void probeFile() throws IOException {
-    SiteStorage.restoreSubdirectory(directory);
-    Path file = directory.resolve("probe");
-    try {
-      Files.write(file, new byte[1]);
-      syncFile(file);
-    } finally {
-      Files.deleteIfExists(file);
-    }
+    SiteStorage.probeSubdirectory(directory, /* syncsFile= */ true);
   }
 
   void syncDirectory() throws IOException {

@@ -49,6 +49,7 @@ final class RecordsMonitor implements Runnable {
   private boolean hadWriter;
   private Duration stampTime = Duration.ZERO;
   private volatile FileStamp acceptedStamp;
+  private volatile FileStamp polledStamp;
   private volatile RecordsState state = RecordsState.CURRENT;
 
   private RecordsMonitor(
@@ -67,6 +68,7 @@ final class RecordsMonitor implements Runnable {
     siteId = config.getSelf().id();
     policy = new ReloadPolicy(stamp);
     acceptedStamp = stamp;
+    polledStamp = stamp;
     acceptedLines = lines;
     if (hasWriter()) {
       state = RecordsState.UNAVAILABLE;
@@ -110,11 +112,12 @@ final class RecordsMonitor implements Runnable {
   }
 
   /** Throws if a monitor would not accept the records on which {@code trainer} passed a trial. */
-  static void requireStableRecords(Path file, Trainer trainer) throws IOException {
+  static void requireStableRecords(Path file, Path dataDirectory, Trainer trainer)
+      throws IOException {
     if (isSpecialFile(file)) {
       return;
     }
-    var records = new RecordsPath(file);
+    var records = new RecordsPath(file, dataDirectory);
     records.readStamp();
     if (records.hasWriter()) {
       throw new IOException(
@@ -141,6 +144,16 @@ final class RecordsMonitor implements Runnable {
     return acceptedStamp.equals(records.getRecentStamp()) ? state : RecordsState.UNAVAILABLE;
   }
 
+  /** Like {@link #getState}, but without I/O, so a change shows only after the next poll. */
+  RecordsState getPolledState() {
+    return acceptedStamp.equals(polledStamp) ? state : RecordsState.UNAVAILABLE;
+  }
+
+  /** Blocks while the records' file system hangs. Reads no row, and lists no directory. */
+  void probeFileSystem() {
+    var _ = FileStamp.read(file);
+  }
+
   FileStamp getAcceptedStamp() {
     return acceptedStamp;
   }
@@ -161,6 +174,7 @@ final class RecordsMonitor implements Runnable {
   void pollFile(long nowNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     FileStamp stamp = records.readStamp();
+    polledStamp = stamp;
     stampTime =
         Files.isDirectory(file) ? Duration.ofNanos(System.nanoTime() - startNanos) : Duration.ZERO;
     switch (policy.decideAction(stamp, nowNanos)) {

@@ -27,23 +27,9 @@ import org.nareva.protocol.config.FileStamp;
 final class RecordsPath {
   private static final Set<String> EMPTY_FILE_SUFFIXES = Set.of("-wal", "-journal", ".lock");
 
-  /** Every change to these passes through this kernel, so it has an inotify event. */
-  private static final Set<String> LOCAL_FILE_SYSTEM_TYPES =
-      Set.of(
-          "bcachefs",
-          "btrfs",
-          "ext2",
-          "ext3",
-          "ext4",
-          "f2fs",
-          "overlay",
-          "ramfs",
-          "tmpfs",
-          "xfs",
-          "zfs");
-
   private final Path path;
   private final Predicate<Path> isLocal;
+  private final @Nullable Path dataDirectory;
 
   /** The result of the last walk, or null if the path was no directory. */
   private volatile @Nullable FileStamp directoryStamp;
@@ -61,13 +47,23 @@ final class RecordsPath {
       long readerEventCount, FileStamp stamp, FileStamp unexplainedStamp) {}
 
   RecordsPath(Path path) {
-    this(path, RecordsPath::isOnLocalFileSystem);
+    this(path, FileSystemType::isLocal);
   }
 
   /** {@code isLocal} is false for a directory that another machine may change. */
   RecordsPath(Path path, Predicate<Path> isLocal) {
+    this(path, isLocal, /* dataDirectory= */ null);
+  }
+
+  /** Ignores the site's own writes if {@code dataDirectory} is below {@code path}. */
+  RecordsPath(Path path, Path dataDirectory) {
+    this(path, FileSystemType::isLocal, dataDirectory);
+  }
+
+  private RecordsPath(Path path, Predicate<Path> isLocal, @Nullable Path dataDirectory) {
     this.path = path;
     this.isLocal = isLocal;
+    this.dataDirectory = dataDirectory;
   }
 
   /** Returns the present stamp, and has {@link OpenWriters} track all later writes. */
@@ -102,21 +98,21 @@ final class RecordsPath {
   /** Follows the symbolic links that the last {@link #readStamp} found. */
   boolean hasWriter() {
     return OpenWriters.INSTANCE.hasWriter(
-        Stream.concat(Stream.of(path), symbolicLinks.stream()).toArray(Path[]::new));
+        Stream.concat(Stream.of(path), symbolicLinks.stream()).toList(), this::isDataDirectory);
+  }
+
+  private boolean isDataDirectory(Path candidate) {
+    try {
+      return dataDirectory != null && candidate.toRealPath().equals(dataDirectory.toRealPath());
+    } catch (IOException _) {
+      return false; // One of them does not exist.
+    }
   }
 
   /** Returns whether {@code name} is a lock, or an SQLite file that holds no records. */
   static boolean isReaderFile(String name, long size) {
     return name.endsWith("-shm")
         || (size == 0 && EMPTY_FILE_SUFFIXES.stream().anyMatch(name::endsWith));
-  }
-
-  private static boolean isOnLocalFileSystem(Path directory) {
-    try {
-      return LOCAL_FILE_SYSTEM_TYPES.contains(Files.getFileStore(directory).type());
-    } catch (IOException _) {
-      return false; // The directory has been removed, or its mount is not listed.
-    }
   }
 
   private final class StampVisitor extends SimpleFileVisitor<Path> {
@@ -127,6 +123,9 @@ final class RecordsPath {
 
     @Override
     public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
+      if (!directory.equals(path) && isDataDirectory(directory)) {
+        return FileVisitResult.SKIP_SUBTREE;
+      }
       OpenWriters.INSTANCE.watchPath(directory);
       if (Files.isSymbolicLink(directory)) {
         links.add(directory);

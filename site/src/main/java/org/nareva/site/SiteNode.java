@@ -100,7 +100,11 @@ public final class SiteNode implements AutoCloseable {
                   outbox::probeFile,
                   outbox::syncDirectory,
                   ledger::probeLog,
-                  ledger::probeDatabase),
+                  ledger::probeDatabase,
+                  ledger::probeMark,
+                  () -> recordsMonitor.ifPresent(RecordsMonitor::probeFileSystem),
+                  () -> CommandTrainer.probeDirectory(config),
+                  models::probeDirectory),
               () -> SiteContext.withdrawCheckIn(subscription));
       var site =
           new SiteContext(
@@ -163,7 +167,7 @@ public final class SiteNode implements AutoCloseable {
   /** Throws if the site would decline the records on which {@code trainer} has passed a trial. */
   public static void requireStableRecords(NodeConfig config, Trainer trainer) throws IOException {
     if (config.getRecords() instanceof RecordsConfig.Csv(Path file)) {
-      RecordsMonitor.requireStableRecords(file, trainer);
+      RecordsMonitor.requireStableRecords(file, config.getDataDirectory(), trainer);
     }
   }
 
@@ -182,17 +186,21 @@ public final class SiteNode implements AutoCloseable {
         records, settings.training(), () -> config.getRoster().getSettings().clipNorm());
   }
 
-  /** Includes the resolution of a doubt by another process. */
+  /**
+   * Does no I/O. Another process's resolution of a doubt shows after the next check-in or probe.
+   */
   public LedgerState getLedgerState() {
-    try {
-      return site.ledger().getState();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    return site.ledger().getLastKnownState();
   }
 
+  /** Returns the state at the last poll of the records, without I/O. */
   public RecordsState getRecordsState() {
-    return site.getRecordsState();
+    return site.recordsMonitor().map(RecordsMonitor::getPolledState).orElse(RecordsState.CURRENT);
+  }
+
+  /** Returns false while a disk that fails, hangs or is full prevents a check-in. Does no I/O. */
+  public boolean isStorageAvailable() {
+    return !site.storageMonitor().hasFailed() && site.storage().hasPassedLastCheck();
   }
 
   /** Returns whether the records in use come from a CSV file with an invalid row. */

@@ -1,13 +1,18 @@
 package org.nareva.site;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.storage.DurableFiles;
 
 /** What a round needs from the data directory. */
 final class SiteStorage {
+  static final String PROBE_FILE_NAME = "probe";
+
   /** Covers the ledger's next entry, the sealed shares, and the files' headers. */
   private static final long MARGIN_SIZE = 1 << 20;
 
@@ -16,6 +21,7 @@ final class SiteStorage {
 
   private final NodeConfig config;
   private final SiteProcess process;
+  private volatile boolean hasPassedLastCheck = true;
 
   SiteStorage(NodeConfig config, SiteProcess process) {
     this.config = config;
@@ -28,7 +34,15 @@ final class SiteStorage {
    */
   boolean canStoreRound() {
     long trainerSize = config.getTrainer().isPresent() ? getVectorsSize() + LOGS_SIZE : 0;
-    return Files.isWritable(config.getDataDirectory()) && hasSpace(trainerSize + getVectorsSize());
+    boolean canStore =
+        Files.isWritable(config.getDataDirectory()) && hasSpace(trainerSize + getVectorsSize());
+    hasPassedLastCheck = canStore;
+    return canStore;
+  }
+
+  /** Returns the last result of {@link #canStoreRound}, without I/O. */
+  boolean hasPassedLastCheck() {
+    return hasPassedLastCheck;
   }
 
   /** Returns whether the payload fits, or an own trainer's input and output. */
@@ -43,6 +57,21 @@ final class SiteStorage {
 
   private boolean hasSpace(long size) {
     return process.readUsableSpace(config.getDataDirectory()) >= size + MARGIN_SIZE;
+  }
+
+  /** Writes and deletes a file of one byte in {@code directory}. */
+  static void probeSubdirectory(Path directory, boolean syncsFile) throws IOException {
+    restoreSubdirectory(directory);
+    Path file = directory.resolve(PROBE_FILE_NAME);
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.allocate(1));
+      if (syncsFile) {
+        channel.force(true);
+      }
+    } finally {
+      Files.deleteIfExists(file);
+    }
   }
 
   /** Creates a deleted subdirectory again, but no data directory, whose ledger would be missing. */

@@ -62,9 +62,7 @@ final class StorageMonitor implements Runnable {
     onFailure.run();
     if (!hadFailed) {
       LOGGER.error(
-          "{} does not check in until a write to its data directory succeeds: {}",
-          siteId,
-          failure.toString());
+          "{} does not check in until a storage probe passes: {}", siteId, failure.toString());
     }
   }
 
@@ -154,7 +152,8 @@ final class StorageMonitor implements Runnable {
       } catch (TimeoutException _) {
         if (stepStartNanos == startNanos) {
           throw new TimeoutException(
-              "a write has not returned within %d ms".formatted(timing.stepTimeout().toMillis()));
+              "an access to the data directory or the records has not returned within %d ms"
+                  .formatted(timing.stepTimeout().toMillis()));
         }
       }
     }

@@ -51,6 +51,7 @@ class CommandTrainerTest {
   @TempDir Path directory;
   private Path code;
   private String extraSettings = "";
+  private String recordsPath = "records.csv";
 
   @BeforeEach
   void writeFiles() throws IOException {
@@ -409,6 +410,30 @@ class CommandTrainerTest {
     assertThat(trainer.computeUpdate(MODEL, 2, TimeBudget.createUnlimited())).hasSize(3);
   }
 
+  @Test
+  void dataDirectoryInsideTheRecordsDirectoryIsNotMonitored() throws Exception {
+    recordsPath = "federation";
+    NodeConfig site = createSite("none", COPY_TRAINED);
+    TrainingPlan plan = runTrial(site);
+
+    try (Ledger ledger = Ledger.open(site.getDataDirectory(), "north-site-0");
+        var training = new Training(site, plan)) {
+      RecordsMonitor monitor =
+          RecordsMonitor.create(site, training, new Semaphore(1)).orElseThrow();
+      ledger.probeLog();
+      monitor.pollFile(System.nanoTime());
+      assertThat(monitor.getState()).isEqualTo(RecordsState.CURRENT);
+      SiteNode.requireStableRecords(site, plan.trainer());
+
+      try (var _ = Files.newOutputStream(site.getDataDirectory().resolveSibling("part.csv"))) {
+        monitor.pollFile(System.nanoTime());
+        assertThat(monitor.getState()).isEqualTo(RecordsState.UNAVAILABLE);
+        assertThatThrownBy(() -> SiteNode.requireStableRecords(site, plan.trainer()))
+            .hasMessageContaining("is open for writing");
+      }
+    }
+  }
+
   private NodeConfig createSite(String sandbox, String script, String... trainerLines)
       throws IOException {
     assumeTrue(
@@ -419,7 +444,7 @@ class CommandTrainerTest {
         """
         name = "test"
         model.initial = "code/initial"
-        regions = [{ id = "north", sites = [{ csv = "records.csv" }] }]
+        regions = [{ id = "north", sites = [{ csv = "%s" }] }]
         [trainer]
         command = ["bash", "-e", "train.sh"]
         directory = "code"
@@ -427,7 +452,7 @@ class CommandTrainerTest {
         sandbox = "%s"
         %s
         """
-            .formatted(sandbox, String.join("\n", trainerLines));
+            .formatted(recordsPath, sandbox, String.join("\n", trainerLines));
     Path file = Files.writeString(directory.resolve("federation.toml"), extraSettings + toml);
     return Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
         .loadNode("north-site-0");

@@ -65,6 +65,10 @@ final class SiteFixture implements AutoCloseable {
             this::recordEvent);
   }
 
+  SiteNode getNode() {
+    return node;
+  }
+
   OptionalLong findPayableRound() {
     return node.findPayableRound();
   }

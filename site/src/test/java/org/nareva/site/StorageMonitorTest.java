@@ -1,23 +1,24 @@
 package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.DurableFiles;
-import org.opentest4j.MultipleFailuresError;
 
 @Timeout(60)
 class StorageMonitorTest {
@@ -67,26 +68,91 @@ class StorageMonitorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the probe covers only the outbox and the ledger",
-      withExceptions = MultipleFailuresError.class)
   void siteWhoseModelDirectoryFailsDoesNotCheckInAgain() throws Exception {
-    try (SiteFixture site = startSite(Duration.ofMillis(50))) {
+    try (SiteFixture site = startSite(Duration.ofDays(365))) {
       site.region.awaitCheckIn(1);
       Path models = site.dataDirectory.resolve("models");
       DurableFiles.deleteRecursively(models);
       Files.createFile(models);
-      site.publishView(1, Phase.PHASE_COLLECTING);
-      assertThat(site.region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
 
-      site.publishView(1, Phase.PHASE_ENDED);
-      long endNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
-      while (site.region.reports.getLast().getCheckIn().getSiteCount() == 0
-          && System.nanoTime() - endNanos < 0) {
-        Thread.sleep(50);
+      assertNoCheckInAfterAFailedRound(site);
+
+      Files.delete(models);
+      site.completeRound(3);
+    }
+  }
+
+  @Test
+  void siteThatCannotDeleteAnOldModelDoesNotCheckInAgain() throws Exception {
+    try (SiteFixture site = startSite(Duration.ofDays(365))) {
+      site.region.awaitCheckIn(1);
+      Path entry = Files.createDirectories(site.dataDirectory.resolve("models/old/entry"));
+
+      assertNoCheckInAfterAFailedRound(site);
+
+      Files.delete(entry);
+      site.completeRound(3);
+    }
+  }
+
+  /** The opening of round 2 runs a probe, and then updates the check-in. */
+  private static void assertNoCheckInAfterAFailedRound(SiteFixture site) throws Exception {
+    site.publishView(1, Phase.PHASE_COLLECTING);
+    assertThat(site.region.awaitDecline(1)).isEqualTo(Reason.STORAGE_FAILURE);
+    int reportCount = site.region.reports.size();
+
+    site.publishView(1, Phase.PHASE_ENDED);
+    site.publishView(2, Phase.PHASE_COLLECTING);
+
+    assertThat(site.region.awaitDecline(2)).isEqualTo(Reason.STORAGE_FAILURE);
+    assertThat(site.region.reports.stream().skip(reportCount))
+        .extracting(report -> report.getCheckIn().getSiteCount())
+        .containsOnly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"models", "trainer", HighWaterMark.FILE_NAME})
+  void idleSiteWithdrawsItsCheckInIfOnlyOnePathFails(String name) throws Exception {
+    try (SiteFixture site = createFixtureWithCommand()) {
+      // One rename of this directory breaks the link, whatever a concurrent probe does.
+      Path volume = Files.createDirectory(directory.resolve("volume"));
+      if (!name.equals(HighWaterMark.FILE_NAME)) {
+        Files.createDirectory(volume.resolve(name));
       }
-      int siteCount = site.region.reports.getLast().getCheckIn().getSiteCount();
-      assertSoftly(softly -> softly.assertThat(siteCount).isZero());
+      Files.createSymbolicLink(
+          Files.createDirectories(site.dataDirectory).resolve(name), volume.resolve(name));
+      site.startSite(createProcess(Duration.ofMillis(50)));
+      site.completeRound(1);
+      site.publishView(1, Phase.PHASE_ENDED);
+      site.region.awaitCheckIn(1);
+
+      Path detachedVolume = Files.move(volume, directory.resolve("detached"));
+      site.region.awaitCheckIn(0);
+
+      Files.move(detachedVolume, volume);
+      site.region.awaitCheckIn(1);
+      site.completeRound(2);
+      assertThat(HighWaterMark.readEntry(site.dataDirectory).orElseThrow().signedHeader())
+          .isEqualTo(site.getEvents(SiteEvent.Recorded.class).getLast().header());
+    }
+  }
+
+  @Test
+  void ledgerStateIsReadableWhileAProbeBlocks() throws Exception {
+    try (SiteFixture site = startSite(Duration.ofMillis(50));
+        var writer =
+            new SqlConnection(
+                site.dataDirectory.resolve(Ledger.FILE_NAME), SqlConnection.Mode.READ_WRITE)) {
+      site.region.awaitCheckIn(1);
+      writer.executeUpdate("BEGIN IMMEDIATE"); // Each probe now holds the ledger's lock for 10 s.
+      while (Thread.getAllStackTraces().values().stream()
+          .flatMap(Arrays::stream)
+          .noneMatch(frame -> frame.getMethodName().equals("probeLog"))) {
+        Thread.sleep(10);
+      }
+
+      assertThat(PlatformTask.EXECUTOR.submit(site.getNode()::getLedgerState))
+          .succeedsWithin(Duration.ofSeconds(8));
     }
   }
 
@@ -153,9 +219,25 @@ class StorageMonitorTest {
 
   private SiteFixture startSite(Duration probeInterval) throws IOException {
     var site = new SiteFixture(directory.resolve("federation"), 3000, Duration.ofMinutes(5));
-    site.startSite(
-        new SiteProcess(
-            1, _ -> Long.MAX_VALUE, new StorageMonitor.Timing(probeInterval, LONG_DURATION)));
+    site.startSite(createProcess(probeInterval));
     return site;
+  }
+
+  private static SiteProcess createProcess(Duration probeInterval) {
+    return new SiteProcess(
+        1, _ -> Long.MAX_VALUE, new StorageMonitor.Timing(probeInterval, LONG_DURATION));
+  }
+
+  /** The fixture's trainer runs instead of the command. */
+  private SiteFixture createFixtureWithCommand() throws IOException {
+    String text =
+        """
+        name = "test"
+        model = { dimension = 3000, optimizer = "averaging" }
+        trainer = { command = ["true"], directory = ".", sandbox = "none" }
+        regions = [{ id = "region-0", sites = 8 }]
+        """;
+    var file = FederationFile.load(Files.writeString(directory.resolve("federation.toml"), text));
+    return new SiteFixture(new TestFederation(directory.resolve("federation"), file));
   }
 }
