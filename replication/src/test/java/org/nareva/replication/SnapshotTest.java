@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +66,25 @@ class SnapshotTest {
       commitUntilPurged(cluster);
 
       assertThat(TestLogs.findFiles(node.getDirectory(), "snapshot\\.[0-9_]+")).isNotEmpty();
+    }
+  }
+
+  @Test
+  void restartDeletesTheFilesOfAnInterruptedSnapshot() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      Node node = cluster.commit("first");
+      node.stop();
+      Path snapshotDirectory = TestLogs.findFiles(node.getDirectory(), "sm").getFirst();
+      List<Path> files =
+          Stream.of(".123.tmp", "snapshot.1_4096.md5.tmp").map(snapshotDirectory::resolve).toList();
+      for (Path file : files) {
+        Files.createFile(file);
+      }
+
+      node.start();
+
+      node.awaitCommand("first");
+      assertThat(files).noneMatch(Files::exists);
     }
   }
 

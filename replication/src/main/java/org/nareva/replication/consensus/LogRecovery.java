@@ -30,6 +30,14 @@ final class LogRecovery {
 
   private LogRecovery() {}
 
+  /** Deletes the temporary files of snapshots and checksums whose write a crash interrupted. */
+  static void deleteTemporarySnapshots(RaftStorageDirectory storage) throws IOException {
+    Path directory = storage.getStateMachineDir().toPath();
+    for (Path file : listFiles(directory, "*" + DurableFiles.TEMPORARY_SUFFIX)) {
+      Files.delete(file);
+    }
+  }
+
   /** Installing a snapshot renames its directory twice. This undoes a first rename on its own. */
   static void restoreSnapshotDirectory(RaftStorageDirectory storage) throws IOException {
     Path current = storage.getStateMachineDir().toPath();

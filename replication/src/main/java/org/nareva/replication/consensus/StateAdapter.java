@@ -168,6 +168,7 @@ public final class StateAdapter extends BaseStateMachine {
     LogRecovery.restoreSnapshotDirectory(getDirectory());
     // A backup has no empty directories, and Ratis creates this one only when it formats.
     DurableFiles.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
+    LogRecovery.deleteTemporarySnapshots(getDirectory());
     snapshots.init(storage);
     reinitialize();
     committedIndexAtStart =
