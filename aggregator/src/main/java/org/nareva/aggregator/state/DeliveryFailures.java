@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.ChildReport;
 import org.nareva.protocol.v1.Phase;
@@ -16,10 +17,11 @@ import org.nareva.protocol.v1.Reason;
 
 /**
  * Stops a region from counting on a site that checks in but does not deliver, whatever the cause.
- * Such a site still gets every spec that is offered without it, and one delivery clears its record.
+ * One delivery clears its record.
  *
  * <p>A site that failed before it paid is on {@link Probation}. A failure after the payment causes
- * a backoff instead, since each retry costs a release.
+ * a backoff instead, since each retry costs a release. A site that does not count would still pay
+ * under each spec, so the opening refuses one that repeatedly got no receipt until its retry round.
  */
 final class DeliveryFailures {
   /** The national backoff comes first, since it keeps no site out of a round. */
@@ -56,8 +58,11 @@ final class DeliveryFailures {
     }
   }
 
-  /** Marks the sites of {@code next} whose last failure up to {@code ended} wasted a release. */
-  static void markPaidFailures(Round ended, Open.Builder next, Liveness liveness) {
+  /**
+   * Marks the sites of {@code next} whose last failure up to {@code ended} wasted a release, and
+   * refuses those whose backoff covers round {@code number}.
+   */
+  static void markPaidFailures(Round ended, long number, Open.Builder next, Liveness liveness) {
     Map<String, Child> records = computeRecords(ended, liveness);
     for (Child.Builder site : next.getChildrenBuilderList()) {
       Child record = records.get(site.getId());
@@ -71,6 +76,22 @@ final class DeliveryFailures {
       } else if (record.hasOpeningTotalSpent() && !record.hasOffer()) {
         // A payment that the disconnected site has not reported is detected in a later round.
         site.setOpeningTotalSpent(record.getOpeningTotalSpent());
+      }
+      if (ended.getRosterVersion() == next.getRosterVersion()
+          && record.getLastFailedRound() > next.getResumedRound()) {
+        site.setUndeliveredReleaseCount(record.getUndeliveredReleaseCount())
+            .setRetryRound(record.getRetryRound());
+      }
+      if (site.getRetryRound() > number) {
+        site.setAnswered(true)
+            .setRefusal(
+                RefusedException.createRefusal(
+                    Reason.DELIVERY_BACKOFF,
+                    "%s paid for %d releases in a row that were not delivered, and may retry in round %d or after 'nareva resume'"
+                        .formatted(
+                            site.getId(),
+                            site.getUndeliveredReleaseCount(),
+                            site.getRetryRound())));
       }
     }
   }
@@ -90,16 +111,22 @@ final class DeliveryFailures {
     long specRound = round.getNumber() + (round.getPhase() == Phase.PHASE_OPEN ? 0 : 1);
     SortedMap<String, Long> retryRounds = new TreeMap<>();
     for (Child site : computeRecords(round, liveness).values()) {
-      int exponent = site.getFailedDeliveryCount() - FAILURE_LIMIT;
-      if (exponent >= 0 && site.getHasPaidFailure()) {
-        long retryRound =
-            site.getLastFailedRound() + 1 + (1L << Math.min(exponent, MAX_DELAY_EXPONENT));
-        if (retryRound > specRound) {
-          retryRounds.put(site.getId(), retryRound);
-        }
+      long countedRound =
+          site.getHasPaidFailure()
+              ? computeRetryRound(site.getLastFailedRound(), site.getFailedDeliveryCount())
+              : 0;
+      long retryRound = Math.max(countedRound, site.getRetryRound());
+      if (retryRound > specRound) {
+        retryRounds.put(site.getId(), retryRound);
       }
     }
     return retryRounds;
+  }
+
+  /** Returns 0 if {@code failureCount} causes no backoff. */
+  private static long computeRetryRound(long failedRound, int failureCount) {
+    int exponent = failureCount - FAILURE_LIMIT;
+    return exponent < 0 ? 0 : failedRound + 1 + (1L << Math.min(exponent, MAX_DELAY_EXPONENT));
   }
 
   /** Returns the sites that have a failure, including the outcome of {@code round} so far. */
@@ -123,17 +150,27 @@ final class DeliveryFailures {
                   || (wereSitesAwaited && !site.getAccepted()))
               && Rounds.findExclusion(round, site.getId()).isEmpty();
       int failureCount = site.getFailedDeliveryCount() + (hasFailed && site.getIsCounted() ? 1 : 0);
+      // In a round that refuses the site, a higher total is the late report of an earlier payment.
+      boolean isInBackoff = site.getRetryRound() > round.getNumber();
+      boolean hasPaid = !isInBackoff && hasPaid(site, liveness.getReport(site.getId()));
       // A probation's spec counts no site, so its refusal may record no failure.
-      boolean hasWastedRelease =
-          hasPaid(site, liveness.getReport(site.getId())) && (hasFailed || round.hasRefusal());
+      boolean hasWastedRelease = hasPaid && (hasFailed || round.hasRefusal());
       if (failureCount > 0 && (hasFailed || !site.getAccepted())) {
-        records.put(
-            site.getId(),
+        Child.Builder record =
             site.toBuilder()
                 .setFailedDeliveryCount(failureCount)
                 .setLastFailedRound(hasFailed ? round.getNumber() : site.getLastFailedRound())
-                .setHasPaidFailure(hasWastedRelease || (!hasFailed && site.getHasPaidFailure()))
-                .build());
+                .setHasPaidFailure(
+                    hasWastedRelease || ((!hasFailed || isInBackoff) && site.getHasPaidFailure()));
+        if (site.getAccepted()) {
+          record.clearUndeliveredReleaseCount().clearRetryRound();
+        } else if (hasPaid && hasFailed) {
+          int releaseCount = site.getUndeliveredReleaseCount() + 1;
+          record
+              .setUndeliveredReleaseCount(releaseCount)
+              .setRetryRound(computeRetryRound(round.getNumber(), releaseCount));
+        }
+        records.put(site.getId(), record.build());
       }
     }
     return records;

@@ -84,7 +84,8 @@ public final class RegionalPolicy {
         Rounds.isInProgress(previous)
             ? GroupTransitions.supersedeRound(state, builder.getRound()).getRound()
             : previous;
-    DeliveryFailures.markPaidFailures(ended, builder.getOpenBuilder(), inputs.liveness());
+    DeliveryFailures.markPaidFailures(
+        ended, builder.getRound(), builder.getOpenBuilder(), inputs.liveness());
     Command open = builder.build();
     Round opened = GroupTransitions.apply(Tier.REGIONAL, state, open).getRound();
     return decideSpec(opened, inputs).map(spec -> Commands.attachSpec(open, spec)).orElse(open);

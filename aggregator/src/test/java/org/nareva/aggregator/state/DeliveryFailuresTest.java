@@ -331,15 +331,83 @@ class DeliveryFailuresTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a site that does not count still gets every spec that its region offers",
-      withExceptions = MultipleFailuresError.class)
   void spareSiteWhoseUploadsFailPaysAtDoublingIntervals() {
     checkInSites(9);
 
     long releaseCount = countReleasesUntilRound30();
 
-    assertSoftly(softly -> softly.assertThat(releaseCount).isLessThanOrEqualTo(8));
+    assertThat(releaseCount).isEqualTo(8);
+    assertThat(paidRounds).hasSize(30);
+    assertThat(region.state.getRecentRoundsList().getLast().getRefusedChildrenMap())
+        .extractingByKey(getSiteId(0))
+        .satisfies(refusal -> assertThat(refusal.getDetail()).contains("round 40", "resume"));
+  }
+
+  @Test
+  void spareSiteWhoseReservationsAreLostPaysAtDoublingIntervals() {
+    checkInSites(9);
+
+    runRounds(30, Fault.LOST_RESERVATION);
+
+    // Rounds 1 to 5, 7, 10, 15 and 24: the region stores a total only after the first failure.
+    assertThat(reports.get(getSiteId(0)).getBudget().getTotalSpent()).isEqualTo(9 * TestGroup.COST);
+  }
+
+  @Test
+  void spareSiteIsNotAwaitedDuringItsBackoffOrCountedInItsRetry() {
+    checkInSites(9);
+    runRounds(4, Fault.FAILED_UPLOAD);
+
+    runRounds(1, Fault.NONE);
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_SEALED);
+    assertThat(createCheckIn().getSiteCount()).isEqualTo(8);
+    assertThat(createCheckIn().hasWithProbation()).isFalse();
+
+    runRounds(1, Fault.NONE);
+    assertThat(region.getRound().getChildren(0).getIsCounted()).isFalse();
+    assertThat(createCheckIn().getSiteCount()).isEqualTo(9);
+  }
+
+  @Test
+  void siteThatBecomesNeededDuringItsBackoffCostsTheOthersNothing() {
+    checkInSites(9);
+    runRounds(14, Fault.FAILED_UPLOAD);
+    reports.remove(getSiteId(8));
+    absentIds.add(getSiteId(8));
+    paidRounds.clear();
+
+    runRounds(7, Fault.NONE);
+    assertThat(createCheckIn().getSiteCount()).isEqualTo(7);
+    runRounds(2, Fault.NONE);
+
+    assertThat(paidRounds).containsExactly(23L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "1, 16"})
+  void newRosterOrResumeEndsTheBackoffOfASpareSite(long rosterVersion, long resumedRound) {
+    checkInSites(9);
+    runRounds(16, Fault.FAILED_UPLOAD);
+    assertThat(region.getRound().getChildren(0).hasOffer()).isFalse();
+
+    view.setRosterVersion(rosterVersion).setResumedRound(resumedRound);
+    runRounds(1, Fault.NONE);
+
+    assertThat(Rounds.countAcceptedSites(region.getRound())).isEqualTo(9);
+  }
+
+  @Test
+  void outagesAndIsolatedFailedUploadsKeepNoSpareSiteOut() {
+    checkInSites(9);
+
+    for (int count = 0; count < 3; count++) {
+      runRounds(1, Fault.FAILED_UPLOAD);
+      runRounds(10, Fault.CRASH);
+      runRounds(2, Fault.FAILED_UPLOAD);
+      runRounds(1, Fault.NONE);
+
+      assertThat(Rounds.countAcceptedSites(region.getRound())).isEqualTo(9);
+    }
   }
 
   private int countReleasesUntilRound30() {
@@ -405,7 +473,9 @@ class DeliveryFailuresTest {
   private void collectReleases(long round, Fault fault) {
     int firstIndex = fault == Fault.DECLINE || fault == Fault.CRASH ? 1 : 0;
     for (int index = firstIndex; index < reports.size(); index++) {
-      if (!listOfferedIndexes().contains(index)) {
+      // A site declines a round whose view has its refusal.
+      if (!listOfferedIndexes().contains(index)
+          || region.getRound().getChildren(index).hasRefusal()) {
         continue;
       }
       if (fault == Fault.LOST_RESERVATION && index == 0) {
