@@ -55,7 +55,7 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
       for (Member server : servers) {
         if (server.role() == Role.KEY_HOLDER) {
           if (self.role() == Role.NATIONAL) {
-            attempts.add(Executors.callable(() -> sendRoster(server, identity)));
+            attempts.add(() -> sendRoster(server, identity));
           }
         } else if (self.role() == Role.NATIONAL
             || server.role() == Role.NATIONAL
@@ -67,6 +67,11 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       executor.invokeAll(attempts);
     }
+  }
+
+  /** Returns whether {@code holder} answered, and now has this node's roster or a higher one. */
+  public boolean updateKeyHolder(Member holder) {
+    return listValidIdentities().stream().anyMatch(identity -> sendRoster(holder, identity));
   }
 
   private List<Identity> listValidIdentities() {
@@ -107,8 +112,11 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
     }
   }
 
-  private void sendRoster(Member holder, Identity identity) {
+  private boolean sendRoster(Member holder, Identity identity) {
     Roster roster = config.getRoster();
+    if (!config.maySendToKeyHolders(roster)) {
+      return false;
+    }
     ManagedChannel channel = RosterChannels.openToKeyHolder(config, holder, identity);
     try {
       var stub = KeyHolderGrpc.newBlockingStub(channel).withDeadlineAfter(timeout);
@@ -116,8 +124,10 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
           < roster.getVersion()) {
         var _ = stub.setRoster(RosterFile.newBuilder().setContent(roster.toBytes()).build());
       }
+      return true;
     } catch (StatusRuntimeException e) {
       LOGGER.debug("{} cannot send the roster to {}", identity.getId(), holder.id(), e);
+      return false;
     } finally {
       channel.shutdownNow();
     }

@@ -37,7 +37,8 @@ import org.nareva.storage.ExponentialBackoff;
  * <p>A national replica adopts the active roster of its own state. Every replica also asks its
  * peers and the national replicas whenever a newer one may exist, and each national replica updates
  * the key holders. Neither needs a leader: a replica that waits at the fence, or has lost its disk,
- * may need the new roster to reach its peers at all.
+ * may need the new roster to reach its peers at all. But the key holders get only a roster that is
+ * active, urgent or the leader's, since the leader cannot fetch one from them.
  */
 public final class RosterUpdates implements AutoCloseable {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
@@ -59,15 +60,17 @@ public final class RosterUpdates implements AutoCloseable {
     peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
     replica.config.addRosterListener(this::requestExchange);
     replica.config.setRosterDeferral(this::isRosterDeferred);
+    replica.config.setKeyHolderRosterFilter(this::maySendToKeyHolders);
     startLoop(
         "ExchangeRosters",
         () -> {
           exchangeRequested.set(false);
           peers.refreshRoster(INTERVAL);
+          boolean isWithheld = !maySendToKeyHolders(replica.getRoster());
           role.exchangeRosters(INTERVAL);
           Thread.sleep(RETRY_DELAY);
           Signal changes = replica.applied.viewChanged;
-          if (!changes.waitUntil(exchangeRequested::get, INTERVAL)) {
+          if (!changes.waitUntil(exchangeRequested::get, INTERVAL) && !isWithheld) {
             changes.waitUntil(() -> mayLackRoster() || hasUncommittedRoster(), IDLE_INTERVAL);
           }
         });
@@ -89,11 +92,17 @@ public final class RosterUpdates implements AutoCloseable {
     return RosterFile.newBuilder()
         .setContent(roster.toBytes())
         .setIsUrgent(isUrgent)
-        .setIsDeferrable(
-            replica.tier == Tier.NATIONAL
-                && roster.getVersion() > Rosters.getActive(replica.getState()).getVersion()
-                && !isUrgent)
+        .setIsDeferrable(isAheadOfActive(roster) && !isUrgent)
         .build();
+  }
+
+  private boolean isAheadOfActive(Roster roster) {
+    return replica.tier == Tier.NATIONAL
+        && roster.getVersion() > Rosters.getActive(replica.getState()).getVersion();
+  }
+
+  private boolean maySendToKeyHolders(Roster roster) {
+    return !isAheadOfActive(roster) || replica.group.isLeader() || mayBeUrgent(roster);
   }
 
   private boolean mayBeUrgent(Roster roster) {

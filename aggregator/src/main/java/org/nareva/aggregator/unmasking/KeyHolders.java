@@ -25,6 +25,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.client.RosterRecovery;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.RoundKeys;
@@ -117,7 +118,7 @@ public final class KeyHolders implements AutoCloseable {
             channel.shutdownNow();
           }
         });
-    if (roster.getVersion() == 1) {
+    if (roster.getVersion() == 1 || !config.maySendToKeyHolders(roster)) {
       return;
     }
     List<Member> holders = roster.getKeyHolders();
@@ -136,7 +137,8 @@ public final class KeyHolders implements AutoCloseable {
 
   /** Returns whether 5 holders answer within {@code timeout}. */
   public boolean reachesThreshold(Duration timeout) throws InterruptedException {
-    return fetchStatuses(timeout, Duration.ZERO).size() >= Roster.KEY_THRESHOLD;
+    return fetchStatuses(holder -> fetchStatus(holder, timeout), Duration.ZERO).size()
+        >= Roster.KEY_THRESHOLD;
   }
 
   /** Starts a call to each holder. The result lists those that fail or exceed {@code timeout}. */
@@ -160,19 +162,44 @@ public final class KeyHolders implements AutoCloseable {
 
   /** Returns the last round that each holder knows to have opened. A key precedes its opening. */
   public List<Long> fetchRounds() throws InterruptedException {
-    return fetchStatuses(KEY_TIMEOUT, STATUS_LINGER).stream()
+    return fetchStatuses(this::fetchStatusAfterRenewal, STATUS_LINGER).stream()
         .map(status -> Math.max(0, status.getRound() - (status.getHasSpec() ? 0 : 1)))
         .toList();
   }
 
-  private List<KeyHolderStatus> fetchStatuses(Duration timeout, Duration linger)
-      throws InterruptedException {
+  private List<KeyHolderStatus> fetchStatuses(
+      Function<Member, KeyHolderStatus> fetch, Duration linger) throws InterruptedException {
     List<Member> holders = config.getRoster().getKeyHolders();
-    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
-    return callAll(
-        holders.size(),
-        linger,
-        index -> call(holders.get(index), timeout, stub -> stub.getStatus(request)));
+    return callAll(holders.size(), linger, index -> fetch.apply(holders.get(index)));
+  }
+
+  private KeyHolderStatus fetchStatus(Member holder, Duration timeout) {
+    return call(holder, timeout, KeyHolders::requestStatus);
+  }
+
+  /**
+   * Also reaches a holder that refuses this node, or is refused, until it has this node's roster.
+   */
+  private KeyHolderStatus fetchStatusAfterRenewal(Member holder) {
+    try {
+      return fetchStatus(holder, KEY_TIMEOUT);
+    } catch (RefusedException e) {
+      if (config.getRoster().getVersion() == 1
+          || !new RosterRecovery(config, KEY_TIMEOUT).updateKeyHolder(holder)) {
+        throw e;
+      }
+    }
+    // The shared channel fails each call until its next connection attempt.
+    ManagedChannel channel = Channels.open(config, holder);
+    try {
+      return callOnChannel(channel, KEY_TIMEOUT, KeyHolders::requestStatus);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static KeyHolderStatus requestStatus(KeyHolderGrpc.KeyHolderBlockingStub stub) {
+    return stub.getStatus(KeyHolderStatusRequest.getDefaultInstance());
   }
 
   private Signed fetchRoundKey(Member holder, RoundKeyRequest request, Roster roster) {
@@ -255,6 +282,13 @@ public final class KeyHolders implements AutoCloseable {
       Member holder, Duration timeout, Function<KeyHolderGrpc.KeyHolderBlockingStub, T> method) {
     ManagedChannel channel =
         channels.computeIfAbsent(holder.id(), _ -> Channels.open(config, holder));
+    return callOnChannel(channel, timeout, method);
+  }
+
+  private static <T> T callOnChannel(
+      ManagedChannel channel,
+      Duration timeout,
+      Function<KeyHolderGrpc.KeyHolderBlockingStub, T> method) {
     try {
       return method.apply(KeyHolderGrpc.newBlockingStub(channel).withDeadlineAfter(timeout));
     } catch (StatusRuntimeException e) {

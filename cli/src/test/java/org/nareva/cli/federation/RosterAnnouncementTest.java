@@ -9,6 +9,8 @@ import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -18,12 +20,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RosterRecovery;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.RootKey;
 import org.nareva.protocol.config.RosterDraft;
@@ -136,9 +141,6 @@ class RosterAnnouncementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every national replica gives its roster to the key holders, committed or not",
-      withExceptions = MultipleFailuresError.class)
   void keyHoldersKeepTheLeadersRosterWhileItCannotFetchAnother(@TempDir Path path)
       throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 3, 1)) {
@@ -154,7 +156,36 @@ class RosterAnnouncementTest {
       NodeConfig holder = federation.getStartedConfig("keyholder-0");
       long endNanos = System.nanoTime() + TIMEOUT.toNanos() / 2;
       waitUntil(() -> holder.getRoster().getVersion() > 1 || System.nanoTime() - endNanos > 0);
-      assertSoftly(softly -> softly.assertThat(holder.getRoster().getVersion()).isOne());
+      assertThat(holder.getRoster().getVersion()).isOne();
+
+      // The holders refuse a new machine's certificate, so it would use the roster exchange.
+      NodeConfig follower = federation.getStartedConfig(followerId);
+      follower.getPeers().recordAuthenticationFailure("keyholder-0");
+      new RosterRecovery(follower, TIMEOUT).exchangeRosters();
+      assertThat(holder.getRoster().getVersion()).isOne();
+
+      federation.isMethodBlocked = _ -> false;
+      waitUntil(() -> holder.getRoster().getVersion() == 2);
+    }
+  }
+
+  /** A restored group may recover before any replica has sent its roster to the holders. */
+  @Test
+  void recoveryGetsTheRoundsOfKeyHoldersThatLackTheLeadersRenewal(@TempDir Path path)
+      throws Exception {
+    var consortium = new Consortium(path);
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      for (Member holder : federation.roster.getKeyHolders()) {
+        federation.startNode(holder.id());
+      }
+      Path leaderPath = consortium.getNode("national-0");
+      NodeDirectory leader = NodeDirectory.open(leaderPath);
+      Path request = leader.renewKeys(Instant.now().plus(Duration.ofDays(100)));
+      leader.installRoster(consortium.signRoster("--replace", request), DurableFiles::write);
+
+      try (var holders = new KeyHolders(NodeConfig.load(leaderPath))) {
+        assertThat(holders.fetchRounds()).hasSizeGreaterThanOrEqualTo(5);
+      }
     }
   }
 

@@ -40,6 +40,7 @@ public final class NodeConfig {
   private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
   private volatile BooleanSupplier rosterDeferral = () -> false;
+  private volatile Predicate<Roster> keyHolderRosterFilter = _ -> true;
 
   /**
    * A roster and the keys that this node uses under it.
@@ -179,6 +180,15 @@ public final class NodeConfig {
 
   public void setRosterDeferral(BooleanSupplier deferral) {
     rosterDeferral = deferral;
+  }
+
+  /** A key holder that has adopted {@code roster} refuses the rounds of every lower one. */
+  public boolean maySendToKeyHolders(Roster roster) {
+    return keyHolderRosterFilter.test(roster);
+  }
+
+  public void setKeyHolderRosterFilter(Predicate<Roster> filter) {
+    keyHolderRosterFilter = filter;
   }
 
   /** {@code listener} runs after each adopted or newly urgent roster, and must not block. */
