@@ -18,13 +18,8 @@ total, so a payment just before a crash is seen when it returns. No transition r
 
 The cost: each retry of such a site costs the sites that depend on it a release, as after a failed upload. A total that rises because a site recovered its ledger starts one needless wait.
 
-## Still open
-
-The backoff only stops counting a site. If its region and the floor can spare it, it still gets every spec, as in 0.4.0, and pays while its uploads fail.
-Withholding the spec was not built. The region would await such a site until the deadline unless it is refused, and a refusal restarts its wait in the opening's transition, which replicas of 0.4.0 share.
-It would also keep a repaired site out for up to 64 rounds, where it now returns at once.
+A site that its region and the floor can spare needed [another fix](spare-site-with-failed-uploads.md).
 
 ## Tests
 
 `DeliveryFailuresTest.siteWhoseReservationsAreLostPaysAtDoublingIntervals`, `paymentThatIsReportedAfterTheNextOpeningStartsTheBackoff` and `siteThatPaidInAnEarlierRoundStaysOnProbation`.
-`spareSiteWhoseUploadsFailPaysAtDoublingIntervals` is expected to fail.
