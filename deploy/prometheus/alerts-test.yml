@@ -210,6 +210,17 @@ tests:
       - {series: 'nareva_finished', values: 1x100}
     alert_rule_test:
       - {eval_time: 90m, alertname: NarevaNoNewVersion, exp_alerts: []}
+  - name: unavailable storage alerts its site
+    interval: 1m
+    input_series:
+      - {series: 'nareva_site_storage_unavailable{node="a"}', values: 0x9 1x10}
+    alert_rule_test:
+      - {eval_time: 11m, alertname: NarevaSiteStorageUnavailable, exp_alerts: []}
+      - eval_time: 13m
+        alertname: NarevaSiteStorageUnavailable
+        exp_alerts:
+          - exp_labels: {severity: critical, node: a}
+            exp_annotations: {summary: "a declines every round, because its storage fails, hangs or is full."}
   - name: an overrun under the patient unit alerts its site
     interval: 1m
     input_series:

@@ -49,6 +49,11 @@ groups:
         expr: increase(nareva_site_training_late_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} overran its training duration under the patient unit, which no noise hides."}
+      - alert: NarevaSiteStorageUnavailable
+        expr: nareva_site_storage_unavailable == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} declines every round, because its storage fails, hangs or is full."}
       - alert: NarevaSiteRecordsUnavailable
         expr: nareva_site_records_unavailable == 1
         for: 30m
