@@ -123,6 +123,7 @@ class FakeReplica(ThreadingHTTPServer):
             self.files |= {
                 "latest/signed_record": signed,
                 f"{number}/signed_record": signed,
+                f"{number}/record": record,
                 f"{number}/chain": encode_message(
                     "VersionChain", records=records[:CHAIN_PAGE_SIZE]
                 ),

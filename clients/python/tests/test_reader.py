@@ -304,6 +304,21 @@ def test_an_unlinked_version_is_not_reported_as_missing(
     assert "lacks version 7" in str(raised.value)
 
 
+def test_a_seen_version_is_not_reported_as_missing(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path
+) -> None:
+    replica.publish_versions(8)
+    latest = nareva.ModelReader(replica.url, state_file).get_latest_version()
+    other_replica.publish_versions(5)
+    reader = nareva.ModelReader(other_replica.url, state_file)
+    for read in (lambda: reader.get_version(6), lambda: reader.load_weights(latest)):
+        with pytest.raises(nareva.ReadError, match="lacks version") as raised:
+            read()
+        assert raised.type is nareva.ReadError
+    with pytest.raises(nareva.VersionNotFoundError):
+        reader.get_version(latest.number + 1)
+
+
 def test_published_roster_replaces_a_stored_draft(
     replica: FakeReplica, other_replica: FakeReplica, state_file: Path
 ) -> None:

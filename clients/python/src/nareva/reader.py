@@ -1,5 +1,6 @@
 """A client of the HTTP read API that verifies signatures, hashes and the order of versions."""
 
+import contextlib
 import http.client
 import ipaddress
 import os
@@ -9,7 +10,7 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import warnings
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
@@ -138,12 +139,18 @@ class ModelReader:
                 "your patients' rates; see 'nareva model evaluate' and 'nareva model recalibrate'",
                 stacklevel=3,
             )
+        return self._read_from_any(lambda endpoint: self._fetch_weights(endpoint, version))
+
+    def _fetch_weights(self, endpoint: str, version: Version) -> bytes:
         path = f"models/{version.number}/weights"
-        return self._read_from_any(
-            lambda endpoint: self._fetch_file(
-                endpoint, path, version.weights_hash, version.weights_size
-            )
-        )
+        try:
+            return self._fetch_file(endpoint, path, version.weights_hash, version.weights_size)
+        except urllib.error.HTTPError as error:
+            if error.code == http.HTTPStatus.NOT_FOUND:
+                # The file is lost only if this endpoint has the version's record.
+                with _require_version(version.number):
+                    self._fetch_bytes(endpoint, f"models/{version.number}/record")
+            raise
 
     def _fetch_latest(self, endpoint: str) -> Version:
         while True:
@@ -160,7 +167,10 @@ class ModelReader:
                 return version
 
     def _fetch_version(self, endpoint: str, number: int) -> Version:
-        version = self._fetch_signed(endpoint, str(number))
+        highest = self._seen.get_highest()
+        is_saved = highest is not None and number <= highest
+        with _require_version(number) if is_saved else contextlib.nullcontext():
+            version = self._fetch_signed(endpoint, str(number))
         if version.number != number:
             raise InvalidAnswerError(f"received version {version.number}, expected {number}")
         while not self._try_record_version(endpoint, version, is_latest=False):
@@ -264,16 +274,8 @@ class ModelReader:
         hashes = {last: last_hash}
         number = last
         while number > first:
-            try:
+            with _require_version(number):
                 content = self._fetch_bytes(endpoint, f"models/{number}/chain?first={first + 1}")
-            except urllib.error.HTTPError as error:
-                if error.code != http.HTTPStatus.NOT_FOUND:
-                    raise
-                error.close()
-                # A 404 would deny the requested version, which this endpoint has just served.
-                raise InvalidAnswerError(
-                    f"the server lacks version {number}, so its history is outdated or forked"
-                ) from error
             records = parse_message("VersionChain", content).records[: number - first]
             for record in records or [b""]:
                 _require_hash(record, hashes[number], f"the record of version {number}")
@@ -316,6 +318,20 @@ class ModelReader:
                 self._endpoints = endpoints[index:] + endpoints[:index]
                 return result
         raise error_type("; ".join(failures))
+
+
+@contextlib.contextmanager
+def _require_version(number: int) -> Iterator[None]:
+    """Treat a 404 as the endpoint's failure, since version number is known to be saved."""
+    try:
+        yield
+    except urllib.error.HTTPError as error:
+        if error.code != http.HTTPStatus.NOT_FOUND:
+            raise
+        error.close()
+        raise InvalidAnswerError(
+            f"the server lacks version {number}, so its history is outdated or forked"
+        ) from error
 
 
 def _validate_endpoint(url: str) -> str:

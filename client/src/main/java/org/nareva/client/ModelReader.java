@@ -144,7 +144,15 @@ public final class ModelReader implements AutoCloseable {
     try {
       endpoints.readFromAnyEndpoint(
           endpoint -> {
-            endpoints.fetchFile(endpoint, path, blob.getSize(), partialFile);
+            try {
+              endpoints.fetchFile(endpoint, path, blob.getSize(), partialFile);
+            } catch (RefusedException e) {
+              if (e.getReason() == Reason.NOT_FOUND) {
+                // The file is lost only if this endpoint has the version's record.
+                var _ = fetchSavedDocument(endpoint, version.getNumber(), "record");
+              }
+              throw e;
+            }
             if (!BlobId.compute(partialFile).equals(expected)) {
               throw new VerificationException(
                   Kind.HASH,
@@ -183,16 +191,21 @@ public final class ModelReader implements AutoCloseable {
 
   private List<ByteString> fetchChainRecords(URI endpoint, long first, long last)
       throws IOException, InterruptedException {
-    String path = "models/" + last + "/chain?first=" + first;
+    return VersionChain.parseFrom(fetchSavedDocument(endpoint, last, "chain?first=" + first))
+        .getRecordsList();
+  }
+
+  /** Version {@code number} is known to be saved, so NOT_FOUND is a failure of the endpoint. */
+  private byte[] fetchSavedDocument(URI endpoint, long number, String name)
+      throws IOException, InterruptedException {
     try {
-      return VersionChain.parseFrom(endpoints.fetchDocument(endpoint, path)).getRecordsList();
+      return endpoints.fetchDocument(endpoint, "models/" + number + "/" + name);
     } catch (RefusedException e) {
       if (e.getReason() != Reason.NOT_FOUND) {
         throw e;
       }
-      // NOT_FOUND would deny the requested version, which this endpoint has just served.
       throw new IOException(
-          "the server lacks version %d, so its history is outdated or forked".formatted(last), e);
+          "the server lacks version %d, so its history is outdated or forked".formatted(number), e);
     }
   }
 
@@ -201,7 +214,9 @@ public final class ModelReader implements AutoCloseable {
     String name = requested.isPresent() ? Long.toString(requested.getAsLong()) : "latest";
     SignedVersion signed =
         SignedVersion.parseFrom(
-            endpoints.fetchDocument(endpoint, "models/" + name + "/signed_record"));
+            requested.isPresent() && requested.getAsLong() <= seen.getHighestNumber()
+                ? fetchSavedDocument(endpoint, requested.getAsLong(), "signed_record")
+                : endpoints.fetchDocument(endpoint, "models/" + name + "/signed_record"));
     long number = Version.parseFrom(signed.getRecord()).getNumber();
     if (number != requested.orElse(number)) {
       throw new IOException("received version %d, expected %s".formatted(number, name));

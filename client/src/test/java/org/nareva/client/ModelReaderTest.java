@@ -145,6 +145,23 @@ class ModelReaderTest {
         .hasMessageContaining("lacks version 8");
   }
 
+  @Test
+  void seenVersionIsNotReportedAsMissing(@TempDir Path outputDirectory) throws Exception {
+    Version latest = publishVersion("first", 8);
+    assertThat(reader.getLatestVersion().version()).isEqualTo(latest);
+    resources.clear();
+
+    assertThatThrownBy(() -> reader.getVersion(7))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("lacks version 7");
+    assertThatThrownBy(
+            () ->
+                reader.downloadArtifact(latest, Artifact.WEIGHTS, outputDirectory.resolve("file")))
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("lacks version 8");
+    assertThatThrownBy(() -> reader.getVersion(9)).isInstanceOf(RefusedException.class);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"weights 7", "short", "longer than the recorded size"})
   void writesOnlyVerifiedArtifact(String corruptContent) throws Exception {
