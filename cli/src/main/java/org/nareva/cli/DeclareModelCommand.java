@@ -8,6 +8,7 @@ import org.nareva.model.FloatTensors;
 import org.nareva.model.ModelDescription;
 import org.nareva.model.ModelDescription.Privacy;
 import org.nareva.model.RecordSchema;
+import org.nareva.model.RiskCalibration;
 import org.nareva.model.Safetensors;
 import org.nareva.protocol.ModelDescriptions;
 import org.nareva.protocol.config.NodeConfig;
@@ -71,8 +72,8 @@ final class DeclareModelCommand implements Callable<Integer> {
     }
     ModelDescription description =
         ModelDescriptions.create(config.getRoster(), isPublic ? Privacy.PUBLIC : Privacy.UNNOISED);
-    OutputFiles.write(
-        output, stream -> Safetensors.writeFloats(stream, description.attachTo(model)));
+    FloatTensors declared = description.attachTo(RiskCalibration.attachLabel(model));
+    OutputFiles.write(output, stream -> Safetensors.writeFloats(stream, declared));
     spec.commandLine()
         .getOut()
         .printf(

@@ -76,7 +76,9 @@ abstract class ScoringCommand extends VersionCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     RecordSchema schema = isModelFile(options.path) ? loadStandaloneModel() : loadFederationModel();
-    if (printsProbabilities() && description.privacy() != ModelDescription.Privacy.UNNOISED) {
+    if (printsProbabilities()
+        && (description.privacy() != ModelDescription.Privacy.UNNOISED
+            || RiskCalibration.hasLabel(model))) {
       CalibrationWarning.printWarning(
           spec.commandLine().getErr(), RiskCalibration.fromWeights(model));
     }

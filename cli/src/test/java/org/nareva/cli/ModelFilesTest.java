@@ -174,7 +174,9 @@ class ModelFilesTest {
     assertThat(
             runCommand("model", "declare", federation, file, "--encoding=4", "-o", file).status())
         .isZero();
-    assertThat(runCommand("model", "predict", federation, csv, "--model", file).status()).isZero();
+    CommandResult prediction = runCommand("model", "predict", federation, csv, "--model", file);
+    assertThat(prediction.status()).isZero();
+    assertThat(prediction.err()).contains("risk_calibration is uncalibrated");
     assertRefused(
         runCommand("model", "publish", federation, file, "--timeout=1"), "must stay at its site");
     assertRefused(

@@ -43,6 +43,18 @@ public enum RiskCalibration {
     return stated == UNASSESSED && ModelFile.isBuiltIn(weights) ? UNCALIBRATED : stated;
   }
 
+  /** Returns {@code weights} with the result of {@link #fromWeights} in their metadata. */
+  public static FloatTensors attachLabel(FloatTensors weights) {
+    Map<String, String> metadata = new HashMap<>(weights.metadata());
+    metadata.putAll(fromWeights(weights).toMetadata());
+    return new FloatTensors(weights.layout(), weights.values(), metadata);
+  }
+
+  /** Returns false for a model that was fitted to a hospital's records, and for format 1. */
+  public static boolean hasLabel(FloatTensors weights) {
+    return weights.metadata().containsKey(KEY);
+  }
+
   /** Relabels a result of the {@link CalibratedOptimizer} as mechanism 2 saved it. */
   public static Checkpoint applyMechanism2Label(Checkpoint checkpoint) {
     FloatTensors weights = checkpoint.weights();
