@@ -2,7 +2,6 @@ package org.nareva.aggregator.state;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -13,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.nareva.aggregator.v1.Child;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Round;
@@ -335,22 +333,19 @@ public final class RegionalPolicy {
   }
 
   /**
-   * Returns the most sites in other regions without which the round can reach its floor: those of
-   * any set of regions, or under a short period of one. A sealed list cannot grow once they fail.
+   * Returns the most sites without which the round can reach its floor: any, or under a short
+   * period those of one other region. A sealed list cannot grow once they fail.
    */
   private static int countDispensableSites(Spec spec, Inputs inputs) {
     Roster roster = inputs.roster();
-    boolean isLongPeriod = roster.getSettings().schedule().period().compareTo(LONG_PERIOD) >= 0;
-    // Bit n is set if such regions have n sites.
-    BigInteger siteCounts = BigInteger.ONE;
-    for (String id : roster.getRegionIds()) {
-      if (!id.equals(inputs.regionId())) {
-        BigInteger addends = isLongPeriod ? siteCounts : BigInteger.ONE;
-        siteCounts = siteCounts.or(addends.shiftLeft(roster.getSites(id).size()));
-      }
+    int spareCount = spec.getCheckedIn() - spec.getFloor();
+    if (roster.getSettings().schedule().period().compareTo(LONG_PERIOD) >= 0) {
+      return spareCount;
     }
-    return IntStream.rangeClosed(0, spec.getCheckedIn() - spec.getFloor())
-        .filter(siteCounts::testBit)
+    return roster.getRegionIds().stream()
+        .filter(id -> !id.equals(inputs.regionId()))
+        .mapToInt(id -> roster.getSites(id).size())
+        .filter(siteCount -> siteCount <= spareCount)
         .max()
         .orElse(0);
   }

@@ -32,8 +32,10 @@ import org.opentest4j.MultipleFailuresError;
 class FailureDetectorTest {
   private static final int NEVER = Integer.MAX_VALUE;
 
-  private static Roster roster;
+  /** Only a short period lets a region seal before a silent site is absent. */
+  private static Roster shortPeriodRoster;
 
+  private Roster roster = shortPeriodRoster;
   private final TestGroup region = new TestGroup(Tier.REGIONAL);
   private Schedule schedule = Schedule.DEFAULT;
   private int failureMillis = NEVER;
@@ -43,7 +45,18 @@ class FailureDetectorTest {
 
   @BeforeAll
   static void createRoster(@TempDir Path directory) {
+    shortPeriodRoster = new TestRoster(directory, RegionalPolicyTest.SHORT_SCHEDULE).roster;
+  }
+
+  @Test
+  void everySiteIsAwaitedUntilItIsAbsentUnderTheDefaultPeriod(@TempDir Path directory) {
     roster = new TestRoster(directory, Schedule.DEFAULT).roster;
+    deliverAllButSiteZero(10, 14);
+
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= -40_000)).isZero();
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 2000)).isEqualTo(32_000);
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 6000))
+        .isEqualTo(NEVER);
   }
 
   @ParameterizedTest

@@ -37,7 +37,7 @@ import org.opentest4j.MultipleFailuresError;
 class RegionalPolicyTest {
   private static final ByteString SPEC = TestGroup.createSpec(8);
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final Schedule SHORT_SCHEDULE =
+  static final Schedule SHORT_SCHEDULE =
       new Schedule(Duration.ofSeconds(30), TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 0, false);
   private static Roster roster;
 
@@ -162,8 +162,10 @@ class RegionalPolicyTest {
   @ParameterizedTest
   @CsvSource({"34, 23, 0", "34, 25, 1", "100, 70, 1"})
   void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion(
-      int checkedInCount, int floor, int expectedSealCount) {
-    assertThat(decideWithSilentSite(roster, checkedInCount, floor)).hasSize(expectedSealCount);
+      int checkedInCount, int floor, int expectedSealCount, @TempDir Path directory) {
+    Roster shortPeriod = new TestRoster(directory, SHORT_SCHEDULE).roster;
+
+    assertThat(decideWithSilentSite(shortPeriod, checkedInCount, floor)).hasSize(expectedSealCount);
   }
 
   @Test
@@ -229,14 +231,13 @@ class RegionalPolicyTest {
     assertThat(proposals).doesNotContain(Commands.createSeal(1));
   }
 
-  /** The floor can spare three regions of 10, which leaves 19 sites. */
-  @ParameterizedTest
-  @CsvSource({"17, 0", "16, 1"})
-  void silentSiteIsAwaitedOnlyIfSomeLossOfRegionsNeedsIt(
-      int floor, int expectedSealCount, @TempDir Path directory) {
-    var fixture = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 10, 10, 10, 10));
+  /** The other region can lose nine sites, although the floor cannot spare all of it. */
+  @Test
+  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutSomeSitesOfAnotherRegion(
+      @TempDir Path directory) {
+    Roster twoRegions = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 20)).roster;
 
-    assertThat(decideWithSilentSite(fixture.roster, 49, floor)).hasSize(expectedSealCount);
+    assertThat(decideWithSilentSite(twoRegions, 29, 20)).isEmpty();
   }
 
   @Test
