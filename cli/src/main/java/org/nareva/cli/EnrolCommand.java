@@ -226,7 +226,7 @@ final class EnrolCommand {
     @Option(
         names = "--now",
         description =
-            "Have a running replica adopt it without waiting for the round in progress, which may then be refused.")
+            "Have a running node adopt it without waiting for the round in progress, which may then be refused.")
     boolean isUrgent;
 
     @Override

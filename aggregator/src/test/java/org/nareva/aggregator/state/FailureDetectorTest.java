@@ -53,7 +53,7 @@ class FailureDetectorTest {
     roster = new TestRoster(directory, Schedule.DEFAULT).roster;
     deliverAllButSiteZero(10, 14);
 
-    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= -40_000)).isZero();
+    assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= -40_000)).isEqualTo(3250);
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 2000)).isEqualTo(32_000);
     assertThat(findDecisionTime((site, millis) -> site > 0 || millis <= 1000 || millis >= 6000))
         .isEqualTo(NEVER);
