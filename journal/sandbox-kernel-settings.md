@@ -4,6 +4,6 @@
 
 **Cause.** The kernel checks only the user id for that file, and bubblewrap mounted `/proc/sys` writable.
 
-**Fix.** `/proc/sys` is bound read-only. The rest of `/proc` stays writable, since libraries name their threads there.
+**Fix.** The sandbox's `/proc` is read-only, so a thread cannot name another. The first fix bound the host's `/proc/sys` read-only, but a model tester showed that a later mount below it arrived writable.
 
 **Test.** `CommandTrainerTest.sandboxCannotWriteKernelSettings`. It fails without the fix only as root.

@@ -4,6 +4,6 @@
 
 **Cause.** The check resolved each `keys-*` directory, but not the files in it.
 
-**Fix.** It resolves them too.
+**Fix.** It resolves them too. It skips a directory that the site cannot list: at first, such an unused directory stopped the site.
 
 **Test.** `CommandTrainerTest.refusesToShowTheTargetOfARenewedKeysLink`.

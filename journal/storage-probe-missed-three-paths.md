@@ -10,12 +10,13 @@
 | --- | --- |
 | `trainer/`, `models/` | Writes and deletes a byte. Like a round, it does not fsync there. |
 | `models/` after a failed download | Also empties the cache, and requires the model's space. A byte would pass beside an unreadable or undeletable file. |
-| `spend.hwm` | Replaces it atomically with the same entry, under the ledger's lock. Before the first release, it writes a temporary file beside it. |
+| `spend.hwm` | Writes a temporary file beside it, and repeats a write of the mark that has failed. |
 
-The entry comes from memory, so an unreadable mark is repaired, and excludes no site. It is noted before each write, so that a write of unknown outcome cannot make the probe lower the mark.
+The first version rewrote the mark from memory. A model tester mounted a newer volume under a running site, and the probe lowered that volume's mark (`probeKeepsAHigherMark`).
+So a fault of that one file now shows only at the next release.
 No probe counts during training, and none touches a run's own directory, so the check-in does not depend on a record.
 
-**Cost.** Two more fsyncs in each probe. A kill during one can leave a small `.tmp` file in the data directory.
+**Cost.** One more fsync in each probe. A kill during one can leave a small `.tmp` file in the data directory.
 
 **Tests.** In `StorageMonitorTest`: `idleSiteWithdrawsItsCheckInIfOnlyOnePathFails`, `siteThatCannotDeleteAnOldModelDoesNotCheckInAgain` and `siteWhoseModelDirectoryFailsDoesNotCheckInAgain`.
 The last would now have polled for 30 s. It instead opens a second round, which forces a probe, and checks every report since the failure.

@@ -41,7 +41,7 @@ final class HighWaterMark {
     Files.deleteIfExists(dataDirectory.resolve(FORMAT_2_FILE_NAME));
   }
 
-  /** Throws if the first {@link #writeEntry} could not create the file. */
+  /** Throws if {@link #writeEntry} could not create its temporary file. */
   static void probeCreation(Path dataDirectory) throws IOException {
     Path target = DurableFiles.resolveTarget(dataDirectory.resolve(FILE_NAME));
     Files.delete(DurableFiles.writeTemporary(target.resolveSibling(""), output -> output.write(0)));

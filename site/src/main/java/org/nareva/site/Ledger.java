@@ -36,11 +36,6 @@ public final class Ledger implements AutoCloseable {
 
   private volatile LedgerState lastKnownState;
 
-  /**
-   * The entry that the mark must hold, even if its write failed. It is null while there is none.
-   */
-  private @Nullable LedgerEntry markEntry;
-
   private boolean reconciled;
   private long reconciledLostRound;
   private boolean hasDrawnRelease;
@@ -314,19 +309,14 @@ public final class Ledger implements AutoCloseable {
     database.checkpointLog(/* waitForReaders= */ false);
   }
 
-  /** Replaces the mark as a release would, but with the same entry. */
+  /** Does not replace an intact mark, which may be ahead of this ledger. */
   synchronized void probeMark() throws IOException {
-    var _ = getState(); // A failed commit may have added an entry.
-    if (markEntry == null) {
-      HighWaterMark.probeCreation(dataDirectory);
-    } else {
-      writeMark(markEntry);
-    }
+    var _ = getState(); // Repeats a failed write of the mark.
+    HighWaterMark.probeCreation(dataDirectory);
   }
 
   @Override
   public synchronized void close() throws IOException {
-    markEntry = null; // A late probe must not replace the next process's mark.
     database.close();
   }
 
@@ -343,14 +333,9 @@ public final class Ledger implements AutoCloseable {
           }
         });
     if (getTotalSpent(entry) >= previous.totalSpent()) {
-      writeMark(entry);
+      HighWaterMark.writeEntry(dataDirectory, entry);
     }
     setState(previous.withEntry(entry));
-  }
-
-  private void writeMark(LedgerEntry entry) throws IOException {
-    markEntry = entry;
-    HighWaterMark.writeEntry(dataDirectory, entry);
   }
 
   private void setState(LedgerState nextState) {
@@ -371,7 +356,7 @@ public final class Ledger implements AutoCloseable {
             .filter(entry -> entry.origin() != Origin.ASSUMED)
             .max(Comparator.comparingLong(Ledger::getTotalSpent));
     if (highestSigned.isPresent()) {
-      writeMark(highestSigned.get());
+      HighWaterMark.writeEntry(dataDirectory, highestSigned.get());
     }
     deliveredRound = contents.computeDeliveredRound();
     setState(contents.computeState());

@@ -2,11 +2,11 @@ package org.nareva.site;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.nareva.protocol.config.ConfigException;
@@ -42,9 +42,8 @@ final class TrainerSandbox {
           "--proc",
           "/proc",
           // Root can change the host's kernel settings without any capability.
-          "--ro-bind",
-          "/proc/sys",
-          "/proc/sys",
+          "--remount-ro",
+          "/proc",
           "--dev",
           "/dev",
           "--size",
@@ -152,10 +151,11 @@ final class TrainerSandbox {
     List<Path> privatePaths = new ArrayList<>(List.of(data, node.getFile().toRealPath()));
     try (var keys = Files.newDirectoryStream(node.getFile().resolveSibling(""), "{*.key,keys-*}")) {
       for (Path key : keys) {
-        try (Stream<Path> entries = Files.walk(key, 1, FileVisitOption.FOLLOW_LINKS)) {
-          for (Path entry : entries.filter(Files::exists).toList()) {
-            privatePaths.add(entry.toRealPath());
-          }
+        privatePaths.add(key.toRealPath());
+        // There are no entries for a file, or for a directory whose keys this site cannot read.
+        for (File entry :
+            Objects.requireNonNullElse(key.toFile().listFiles(File::exists), new File[0])) {
+          privatePaths.add(entry.toPath().toRealPath());
         }
       }
     }

@@ -250,7 +250,12 @@ class CommandTrainerTest {
   /** The kernel lets root write these without any capability. */
   @Test
   void sandboxCannotWriteKernelSettings() throws Exception {
-    String script = "if [ ! -w /proc/sys/kernel/core_pattern ]; then echo read-only; fi; ";
+    // A bind of the host's /proc/sys would also receive its later mounts, which are writable.
+    String script =
+        """
+        if [ ! -w /proc/sys/kernel/core_pattern ]; then echo read-only; fi
+        if grep -q ' /proc rw' /proc/self/mountinfo; then echo writable; fi
+        """;
     NodeConfig site = createSite("bubblewrap", script + COPY_TRAINED);
     runTrial(site);
     assertThat(getTrainerDirectory(site).resolve("trial.log")).hasContent("read-only");

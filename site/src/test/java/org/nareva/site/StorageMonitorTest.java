@@ -137,6 +137,25 @@ class StorageMonitorTest {
     }
   }
 
+  /** A volume that is mounted late can bring a mark that the open ledger has not seen. */
+  @Test
+  void probeKeepsAHigherMark() throws Exception {
+    try (SiteFixture site = startSite(Duration.ofDays(365))) {
+      Path markFile = site.dataDirectory.resolve(HighWaterMark.FILE_NAME);
+      Path oldDirectory = Files.createDirectory(directory.resolve("old"));
+      site.completeRound(1);
+      Path oldMarkFile = Files.copy(markFile, oldDirectory.resolve(HighWaterMark.FILE_NAME));
+      site.completeRound(2);
+
+      try (Ledger ledger = Ledger.open(oldDirectory, "region-0-site-0")) {
+        Files.write(oldMarkFile, Files.readAllBytes(markFile));
+        ledger.probeMark();
+      }
+
+      assertThat(oldMarkFile).hasSameBinaryContentAs(markFile);
+    }
+  }
+
   @Test
   void ledgerStateIsReadableWhileAProbeBlocks() throws Exception {
     try (SiteFixture site = startSite(Duration.ofMillis(50));
