@@ -39,3 +39,5 @@ A fourth model tester found that `Sum for:1001`, `1001 (Total)` and Excel's `100
 **Fix.** Both languages know those captions, and Python's rule exempts a short prefix before one word with a digit. The remainder is now a known issue.
 
 **Tests.** The shared cases "subtotals without a colon and a space" and "prefixed ids in rows without another letter". `test_subtotal_with_an_unknown_caption_is_no_patient` is expected to fail.
+
+A fifth model tester showed that this dropped `1001_Li Min` and `H2 Total Care 1001`, and that Python read the footer `All:200`. Now only letters may follow an id's last digit, only a parenthesis may follow `Total`, and `all` and `avg` are prefixes only in a row without an empty cell.

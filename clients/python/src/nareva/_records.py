@@ -20,9 +20,12 @@ _MAX_CELL_LENGTH = 2**17
 _LINE_BREAK = re.compile(r"\r\n?|\n")
 _TOTALS_WORDS = r"(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal"
 _TOTALS_CAPTION = re.compile(rf"(?!sum$)(?:{_TOTALS_WORDS})(?: ?[:(.].*)?", re.IGNORECASE)
+_ID_AFTER_PREFIX = r"[:.][a-z_/-]*[0-9][a-z0-9_/-]*"
+# "ALL:1001" is a caption only in a row with an empty cell, as in Java's rows without a category.
+_AMBIGUOUS_CAPTION = re.compile(rf"(?:avg|all){_ID_AFTER_PREFIX}", re.IGNORECASE)
 _SUMMARY_CAPTION = re.compile(
     # "MIN:1001" is an id with a prefix.
-    r"(?!(?:avg|all|min|max|std)[:.][a-z_/-]*[0-9][a-z0-9_/-]*$)"
+    rf"(?!(?:min|max|std){_ID_AFTER_PREFIX}$)"
     rf"\(?(?:{_TOTALS_WORDS}|average|avg|mean|median|count|overall|all|min|minimum|max|maximum"
     r"|std|stdev)(?: ?[:().].*)?",
     re.IGNORECASE,
@@ -30,8 +33,8 @@ _SUMMARY_CAPTION = re.compile(
 # A normalized id such as "1001 total" or a note, as in the Java class PatientGrouper.
 _CAPTION_ID = re.compile(
     r".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
-    r"|(?:.*[0-9][^ 0-9]*|grand) (?:sum|summe|mean|avg|min|max)"
-    r"|[^0-9]*[0-9].*[ (-](?:sub-?)?totals?(?:[ )].*)?"
+    r"|(?:.*[0-9][a-z]*|grand) (?:sum|summe|mean|avg|min|max)"
+    r"|[^0-9]*[0-9].*[ (-](?:sub-?)?totals?(?:[)]| [(].*)?"
     r"|(?:sub-?)?totals?(?:[(].*)?"
     r"|(?:sum|summary|avg|min|max) (?:for|of)[ :].*|.* sum ?:.*"
     r"|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
@@ -278,6 +281,8 @@ def _is_summary(cells: list[str], id_index: int) -> bool:
     caption = cells[first_index].strip()
     if first_index == id_index and _TOTALS_CAPTION.fullmatch(caption):
         return True
+    if _AMBIGUOUS_CAPTION.fullmatch(caption) and all(map(str.strip, cells)):
+        return False
     pattern = _SUMMARY_CAPTION if first_index == id_index else _TOTALS_CAPTION
     return bool(pattern.fullmatch(caption)) and all(
         _SUMMARY_CAPTION.fullmatch(cell.strip())

@@ -36,8 +36,8 @@ final class PatientGrouper {
   private static final Pattern CAPTION_ID =
       Pattern.compile(
           ".* (?:(?:sub-?)?totals?|gesamt|ergebnis|totale|totaal|count|average):?"
-              + "|(?:.*[0-9][^ 0-9]*|grand) (?:sum|summe|mean|avg|min|max)"
-              + "|[^0-9]*[0-9].*[ (-](?:sub-?)?totals?(?:[ )].*)?"
+              + "|(?:.*[0-9][a-z]*|grand) (?:sum|summe|mean|avg|min|max)"
+              + "|[^0-9]*[0-9].*[ (-](?:sub-?)?totals?(?:[)]| [(].*)?"
               + "|(?:sub-?)?totals?(?:[(].*)?"
               + "|(?:sum|summary|avg|min|max) (?:for|of)[ :].*|.* sum ?:.*"
               + "|(?:(?:grand |sub-?)?totals?|gesamt|average|mean|median|count|overall) .*"
