@@ -80,13 +80,15 @@ final class RosterFetcher {
                   RosterRequest.newBuilder().setKnownVersion(getVersion()).build())
               .get();
       ByteString content = file.getContent();
-      if (content.isEmpty()
-          || (requiresUrgent && !file.getIsUrgent())
-          || (file.getIsDeferrable() && config.isRosterDeferred())) {
+      boolean isDeferred = file.getIsDeferrable() && (requiresUrgent || config.isRosterDeferred());
+      if (content.isEmpty() || (requiresUrgent && !file.getIsUrgent() && !isDeferred)) {
         return;
       }
-      senderCheck.accept(config.verifyRoster(content));
-      if (config.adoptRoster(content, DurableFiles::write)) {
+      Roster roster = config.verifyRoster(content);
+      senderCheck.accept(roster);
+      if (isDeferred) {
+        config.deferRoster(roster);
+      } else if (config.adoptRoster(content, DurableFiles::write)) {
         LOGGER.info("{} now uses roster {}", selfId, getVersion());
       }
     } catch (ExecutionException e) {

@@ -10,6 +10,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Commands;
@@ -53,6 +55,7 @@ public final class RosterUpdates implements AutoCloseable {
   private final LocalReplica replica;
   private final GroupClient peers;
   private final AtomicBoolean exchangeRequested = new AtomicBoolean();
+  private final AtomicReference<@Nullable Roster> deferredRoster = new AtomicReference<>();
   private final List<Thread> threads = new ArrayList<>();
 
   public RosterUpdates(LocalReplica replica, TierRole role) {
@@ -75,6 +78,11 @@ public final class RosterUpdates implements AutoCloseable {
           }
         });
     if (replica.tier == Tier.NATIONAL) {
+      replica.config.setDeferredRosterListener(
+          roster -> {
+            deferredRoster.set(roster);
+            replica.applied.viewChanged.raise();
+          });
       startLoop("AdoptRoster", this::followState);
     }
   }
@@ -175,6 +183,7 @@ public final class RosterUpdates implements AutoCloseable {
     GroupState state = replica.getState();
     Roster current = replica.getRoster();
     CommittedRoster active = Rosters.getActive(state);
+    Roster deferred = deferredRoster.getAndSet(null);
     if (active.getVersion() > current.getVersion()) {
       replica.config.adoptRoster(readRoster(replica, active).toBytes(), DurableFiles::write);
     } else if (replica.group.isLeader()
@@ -182,6 +191,12 @@ public final class RosterUpdates implements AutoCloseable {
       // The first roster, or one that an administrator installed while the group had no leader.
       commitRoster(replica, state, current);
     } else if (replica.group.isLeader() && replica.confirmation.isConfirmed()) {
+      // Rounds may follow each other without a gap in which to fetch a follower's roster again.
+      if (deferred != null
+          && deferred.getVersion() > Rosters.getLast(state).getVersion()
+          && !Rosters.hasPendingRoster(state)) {
+        commitRoster(replica, state, deferred);
+      }
       for (Command decline : Rosters.declineExpiredRegions(state, current, Instant.now())) {
         replica.commit(decline);
       }

@@ -24,6 +24,7 @@ import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterRecovery;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Member;
@@ -89,6 +90,10 @@ class RosterAnnouncementTest {
       try (var group = new GroupClient(leader, "national", List.of())) {
         group.refreshRoster(TIMEOUT);
       }
+      // The next round can open before another fetch. Regions copy only a committed roster.
+      String copyName = "payloads/" + Hashes.toHex(Hashes.compute(roster)) + "-" + roster.size();
+      Path regionDirectory = federation.getStartedConfig("region-0-replica-0").getDataDirectory();
+      waitUntil(() -> Files.exists(regionDirectory.resolve(copyName)));
       assertThat(leader.getRoster().getVersion()).isOne();
 
       federation.isMethodBlocked = _ -> false;

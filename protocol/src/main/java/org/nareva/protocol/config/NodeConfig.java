@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.FloatTensors;
@@ -40,6 +41,7 @@ public final class NodeConfig {
   private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
   private volatile BooleanSupplier rosterDeferral = () -> false;
+  private volatile Consumer<Roster> deferredRosterListener = _ -> {};
   private volatile Predicate<Roster> keyHolderRosterFilter = _ -> true;
 
   /**
@@ -180,6 +182,22 @@ public final class NodeConfig {
 
   public void setRosterDeferral(BooleanSupplier deferral) {
     rosterDeferral = deferral;
+  }
+
+  /**
+   * Reports a verified roster that this node would adopt, were it not for the round in progress.
+   */
+  public void deferRoster(Roster next) {
+    Roster current = getRoster();
+    if (next.getVersion() > current.getVersion()) {
+      RosterRules.requireCompatible(current, next);
+      deferredRosterListener.accept(next);
+    }
+  }
+
+  /** {@code listener} must not block. */
+  public void setDeferredRosterListener(Consumer<Roster> listener) {
+    deferredRosterListener = listener;
   }
 
   /** A key holder that has adopted {@code roster} refuses the rounds of every lower one. */
