@@ -6,6 +6,8 @@
 
 **Fix.** A holder waits too. It learns of no round's end, so `RoundTracker` infers it: 10 s after the share sum, or `deadline` plus `grace` after the key. The leader still delivers a published roster as soon as it takes effect.
 
+At first the next round's key also ended the wait. A model tester showed that an unpublished roster then refused that round after payment. Now only a gap ends it.
+
 **Cost.** A roster that a holder must use at once needs `--now`, as on a replica.
 
 **Tests.** `RoundTrackerTest` and `RosterWatcherTest.keyHolderReportsAPaidRoundBeforeItHasAnyShare`.

@@ -39,7 +39,7 @@ public final class KeyHolderNode implements AutoCloseable {
     return new KeyHolderNode(RpcServer.start(config, List.of(service), interceptors), rounds);
   }
 
-  /** Returns the round whose leader may still need this holder under the current roster. */
+  /** Returns the round since which a leader has needed this holder without a gap. */
   public OptionalLong findRoundInProgress() {
     return rounds.findRoundInProgress(System.nanoTime());
   }

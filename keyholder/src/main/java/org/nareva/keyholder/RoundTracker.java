@@ -14,13 +14,14 @@ final class RoundTracker {
 
   synchronized void applyEvent(KeyHolderEvent event, Schedule schedule, long nowNanos) {
     if (event instanceof KeyHolderEvent.RoundKeyIssued(long number)) {
-      round = OptionalLong.of(number);
+      round = OptionalLong.of(findRoundInProgress(nowNanos).orElse(number));
       endNanos = nowNanos + schedule.deadline().plus(schedule.grace()).toNanos();
     } else if (event instanceof KeyHolderEvent.ShareSumReleased) {
       endNanos = nowNanos + UNMASK_RETRY_TIMEOUT.toNanos();
     }
   }
 
+  /** Rounds without a gap count as the first, since a new roster would refuse the next one too. */
   synchronized OptionalLong findRoundInProgress(long nowNanos) {
     return nowNanos - endNanos < 0 ? round : OptionalLong.empty();
   }

@@ -23,6 +23,21 @@ class RoundTrackerTest {
   }
 
   @Test
+  void nextKeyEndsTheWaitOnlyAfterAGap() {
+    long gapNanos = RoundTracker.UNMASK_RETRY_TIMEOUT.toNanos();
+    var unmasked = new KeyHolderEvent.ShareSumReleased(ByteString.EMPTY);
+    tracker.applyEvent(new KeyHolderEvent.RoundKeyIssued(7), SCHEDULE, 0);
+    tracker.applyEvent(unmasked, SCHEDULE, 0);
+
+    tracker.applyEvent(new KeyHolderEvent.RoundKeyIssued(8), SCHEDULE, 1);
+    assertThat(tracker.findRoundInProgress(1)).hasValue(7);
+
+    tracker.applyEvent(unmasked, SCHEDULE, 1);
+    tracker.applyEvent(new KeyHolderEvent.RoundKeyIssued(9), SCHEDULE, 1 + gapNanos);
+    assertThat(tracker.findRoundInProgress(1 + gapNanos)).hasValue(9);
+  }
+
+  @Test
   void roundEndsSoonAfterItsUnmasking() {
     tracker.applyEvent(new KeyHolderEvent.RoundKeyIssued(7), SCHEDULE, 0);
     tracker.applyEvent(new KeyHolderEvent.ShareSumReleased(ByteString.EMPTY), SCHEDULE, 100);
