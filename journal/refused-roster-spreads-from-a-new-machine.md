@@ -2,7 +2,7 @@
 
 **Found by** a model tester. It is open, and 0.4.0 has it too.
 
-**Symptom.** `roster publish` refused a roster that was signed from a discarded draft, since it undid a revocation. The tester installed it on a replacement machine anyway. The group adopted it, and the revoked site contributed again.
+**Symptom.** `roster publish` refused a roster that was signed from a discarded draft, since it undid a revocation. The tester installed it on a replacement machine anyway. The group adopted and served it.
 
 **Cause.** A running node requires only compatibility of a peer's roster, so that one which holds a discarded draft can rejoin. An empty machine has no earlier roster against which `enrol install` could check.
 
