@@ -43,7 +43,7 @@ public final class OpeningPolicy {
         .filter(periodCount -> periodCount > 1)
         .map(
             periodCount ->
-                "sites paid for %d rounds in a row without a served version, so rounds open every %d periods until one is served or an operator resumes"
+                "sites paid for %d rounds in a row without a served version, so paid rounds open at most every %d periods until one is served or an operator resumes"
                     .formatted(state.getUnservedPaidRounds(), periodCount));
   }
 
@@ -55,9 +55,11 @@ public final class OpeningPolicy {
         || findFinishCause(state, roster).isPresent()) {
       return false;
     }
+    // A round without a spec cost nothing, and a site's delivery backoff is counted in rounds.
+    int periodCount = state.getRound().getSpec().isEmpty() ? 1 : PaidRounds.getPeriodCount(state);
     Duration interval =
         Comparators.max(
-            roster.getSettings().schedule().period().multipliedBy(PaidRounds.getPeriodCount(state)),
+            roster.getSettings().schedule().period().multipliedBy(periodCount),
             computeBackoff(getConsecutiveRefusals(state, roster).size()));
     return getPreviousRound(state) == 0 || clock.hasElapsed(openedAtNanos, interval);
   }

@@ -48,7 +48,18 @@ class PaidRoundsTest {
       national.apply(Commands.createRefusal(round, Reason.BELOW_FLOOR, "").toBuilder());
     }
 
-    assertThat(findPeriodsUntilOpening()).hasValue(2);
+    assertThat(national.state.getUnservedPaidRounds()).isEqualTo(3);
+    refusePaidRounds(1);
+    assertThat(findPeriodsUntilOpening()).hasValue(4);
+  }
+
+  @Test
+  void roundWithoutASpecIsFollowedAfterOnePeriod() {
+    refusePaidRounds(4);
+    national.apply(national.createOpen(5, 1));
+    national.apply(Commands.createRefusal(5, Reason.BELOW_FLOOR, "").toBuilder());
+
+    assertThat(findPeriodsUntilOpening()).hasValue(1);
   }
 
   @Test
