@@ -1,11 +1,27 @@
-# A new national machine spreads a roster that was refused
+# A new national machine spread a roster that was refused
 
-**Found by** a model tester. It is open, and 0.4.0 has it too.
+**Found by** a model tester. 0.4.0 and 0.4.1 have it.
 
 **Symptom.** `roster publish` refused a roster that was signed from a discarded draft, since it undid a revocation. The tester installed it on a replacement machine anyway. The group adopted and served it.
 
-**Cause.** A running node requires only compatibility of a peer's roster, so that one which holds a discarded draft can rejoin. An empty machine has no earlier roster against which `enrol install` could check.
+**Cause.** A running node required only compatibility of a peer's roster, so that one which holds a discarded draft could rejoin. It could not tell which of the two was the draft.
+An empty machine has no earlier roster against which `enrol install` could check.
 
-**A fix** would make a national replica refuse a roster whose ancestor differs from the last committed one. A restored group must still accept its regions' rosters, so that needs its own tests. It was not tried.
+**Fix.** A roster travels with the sender's word on whether the national group has committed it. Only then may it replace a roster from which it does not descend.
+National replicas know that from their log. Other nodes learn it from each reply, also one without a file, so a region that started with the published roster can still correct its sites.
 
-**Test.** `RosterChangesTest.replicaCannotDeliverAnUnpublishedRoster` is expected to fail. It covers any unpublished roster, and has no revocation.
+The same mistake was in three other places:
+
+| Place | Now |
+| --- | --- |
+| A national leader committed any higher roster that it had started with. | A replica whose roster conflicts with its log returns to the active one. |
+| A replica accepted or deferred a sibling of the pending roster. | It compares with the last committed roster too. |
+| A restart preferred a higher file that was copied by hand. | It keeps the adopted roster, unless the file descends from it. |
+
+**Rejected.** Replacing a roster of the same or a higher version on a peer's word: one dishonest aggregator with a signed draft could then undo any revocation.
+
+**Cost.** A node with a draft rejoins only through a server of 0.4.2. An urgent roster that conflicts with a pending one has no effect until it is signed again.
+
+**Open.** The word is not signed, and a node that has not seen the published roster has nothing to compare with. `RosterChangesTest.replicaCannotDeliverAnUnpublishedRoster` stays expected to fail.
+
+**Tests.** `DiscardedDraftTest`.

@@ -79,6 +79,7 @@ final class RosterFetcher {
                   replica.createCall(AggregatorGrpc.getGetRosterMethod(), timeout),
                   RosterRequest.newBuilder().setKnownVersion(getVersion()).build())
               .get();
+      config.confirmRoster(file.getPublishedHash());
       ByteString content = file.getContent();
       boolean isDeferred = file.getIsDeferrable() && (requiresUrgent || config.isRosterDeferred());
       if (content.isEmpty() || (requiresUrgent && !file.getIsUrgent() && !isDeferred)) {
@@ -87,8 +88,8 @@ final class RosterFetcher {
       Roster roster = config.verifyRoster(content);
       senderCheck.accept(roster);
       if (isDeferred) {
-        config.deferRoster(roster);
-      } else if (config.adoptRoster(content, DurableFiles::write)) {
+        config.deferRoster(roster, file.getPublishedHash());
+      } else if (config.adoptRoster(content, file.getPublishedHash(), DurableFiles::write)) {
         LOGGER.info("{} now uses roster {}", selfId, getVersion());
       }
     } catch (ExecutionException e) {

@@ -20,7 +20,6 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
-import org.nareva.protocol.v1.RosterFile;
 import org.nareva.transport.RosterChannels;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -122,7 +121,7 @@ public record RosterRecovery(NodeConfig config, Duration timeout) {
       var stub = KeyHolderGrpc.newBlockingStub(channel).withDeadlineAfter(timeout);
       if (stub.getStatus(KeyHolderStatusRequest.getDefaultInstance()).getRosterVersion()
           < roster.getVersion()) {
-        var _ = stub.setRoster(RosterFile.newBuilder().setContent(roster.toBytes()).build());
+        var _ = stub.setRoster(config.createRosterFile(roster));
       }
       return true;
     } catch (StatusRuntimeException e) {

@@ -112,7 +112,8 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         response,
         () -> {
           try {
-            config.adoptRoster(request.getContent(), DurableFiles::write);
+            config.adoptRoster(
+                request.getContent(), request.getPublishedHash(), DurableFiles::write);
           } catch (IllegalArgumentException e) {
             throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
           } catch (IOException e) {

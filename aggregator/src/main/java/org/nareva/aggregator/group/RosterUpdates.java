@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +33,8 @@ import org.nareva.protocol.v1.RosterFile;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
 import org.nareva.storage.ExponentialBackoff;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this replica's roster current, and commits an operator's next one.
@@ -43,6 +46,7 @@ import org.nareva.storage.ExponentialBackoff;
  * active, urgent or the leader's, since the leader cannot fetch one from them.
  */
 public final class RosterUpdates implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RosterUpdates.class);
   private static final Duration INTERVAL = Duration.ofSeconds(5);
   private static final Duration IDLE_INTERVAL = Duration.ofMinutes(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
@@ -57,6 +61,7 @@ public final class RosterUpdates implements AutoCloseable {
   private final AtomicBoolean exchangeRequested = new AtomicBoolean();
   private final AtomicReference<@Nullable Roster> deferredRoster = new AtomicReference<>();
   private final List<Thread> threads = new ArrayList<>();
+  private CommittedRoster lastRecordedRoster = CommittedRoster.getDefaultInstance();
 
   public RosterUpdates(LocalReplica replica, TierRole role) {
     this.replica = replica;
@@ -97,8 +102,7 @@ public final class RosterUpdates implements AutoCloseable {
   /** Another node in a paid round need not follow a roster that is neither active nor urgent. */
   public RosterFile createFile(Roster roster) {
     boolean isUrgent = mayBeUrgent(roster);
-    return RosterFile.newBuilder()
-        .setContent(roster.toBytes())
+    return replica.config.createRosterFile(roster).toBuilder()
         .setIsUrgent(isUrgent)
         .setIsDeferrable(isAheadOfActive(roster) && !isUrgent)
         .build();
@@ -181,11 +185,20 @@ public final class RosterUpdates implements AutoCloseable {
   private void followState() throws IOException, InterruptedException {
     Signal.Subscription change = replica.applied.viewChanged.subscribe();
     GroupState state = replica.getState();
+    recordLastRoster(state);
     Roster current = replica.getRoster();
     CommittedRoster active = Rosters.getActive(state);
     Roster deferred = deferredRoster.getAndSet(null);
     if (active.getVersion() > current.getVersion()) {
-      replica.config.adoptRoster(readRoster(replica, active).toBytes(), DurableFiles::write);
+      Roster next = readRoster(replica, active);
+      replica.config.adoptRoster(next.toBytes(), next.getHash(), DurableFiles::write);
+    } else if (replica.config.hasDiscardedDraft() && !Rosters.isCommitted(state, current)) {
+      replica.config.replaceDiscardedDraft(readRoster(replica, active), DurableFiles::write);
+      LOGGER.error(
+          "{} has discarded its roster {}, which conflicts with the published roster {}; sign its changes again from that one",
+          replica.config.getSelf().id(),
+          current.getVersion(),
+          Rosters.getLast(state).getVersion());
     } else if (replica.group.isLeader()
         && current.getVersion() > Rosters.getLast(state).getVersion()) {
       // The first roster, or one that an administrator installed while the group had no leader.
@@ -194,6 +207,7 @@ public final class RosterUpdates implements AutoCloseable {
       // Rounds may follow each other without a gap in which to fetch a follower's roster again.
       if (deferred != null
           && deferred.getVersion() > Rosters.getLast(state).getVersion()
+          && !deferred.conflictsWith(current)
           && !Rosters.hasPendingRoster(state)) {
         commitRoster(replica, state, deferred);
       }
@@ -202,6 +216,18 @@ public final class RosterUpdates implements AutoCloseable {
       }
     }
     change.await(Rosters.hasPendingRoster(state) ? INTERVAL : IDLE_INTERVAL);
+  }
+
+  private void recordLastRoster(GroupState state) throws IOException {
+    CommittedRoster last = Rosters.getLast(state);
+    if (!last.equals(lastRecordedRoster)) {
+      try {
+        replica.config.recordPublishedRoster(readRoster(replica, last));
+        lastRecordedRoster = last;
+      } catch (NoSuchFileException _) {
+        // Once its file is lost, only an installed roster can follow it.
+      }
+    }
   }
 
   public static void commitRoster(LocalReplica replica, GroupState state, Roster roster)

@@ -27,7 +27,7 @@ final class PendingRosters {
             id ->
                 !pending.getReplicas(id).equals(current.getReplicas(id))
                     || !pending.findMember(id).equals(current.findMember(id)))) {
-      replica.config.adoptRoster(pending.toBytes(), DurableFiles::write);
+      replica.config.adoptRoster(pending.toBytes(), pending.getHash(), DurableFiles::write);
     }
   }
 }

@@ -100,7 +100,7 @@ public final class OperatorHandlers {
     Roster roster = replica.getRoster();
     return roster.getVersion() > request.getKnownVersion()
         ? rosters.createFile(roster)
-        : RosterFile.getDefaultInstance();
+        : replica.config.createRosterFile(roster).toBuilder().clearContent().build();
   }
 
   private static StreamObserver<PublishChunk> publishModel(

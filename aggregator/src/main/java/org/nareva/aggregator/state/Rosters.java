@@ -1,11 +1,13 @@
 package org.nareva.aggregator.state;
 
+import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
 import org.nareva.aggregator.v1.GroupState;
+import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Roster;
@@ -37,6 +39,12 @@ public final class Rosters {
         .filter(roster -> roster.getVersion() == state.getRound().getRosterVersion())
         .findFirst()
         .orElse(CommittedRoster.getDefaultInstance());
+  }
+
+  public static boolean isCommitted(GroupState state, Roster roster) {
+    ByteString fileHash = Hashes.compute(roster.toBytes());
+    return state.getRostersList().stream()
+        .anyMatch(committed -> committed.getFile().getHash().equals(fileHash));
   }
 
   public static boolean hasPendingRoster(GroupState state) {

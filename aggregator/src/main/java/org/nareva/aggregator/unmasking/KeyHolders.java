@@ -215,7 +215,7 @@ public final class KeyHolders implements AutoCloseable {
   }
 
   private KeyHolderStatus sendRoster(Member holder, Roster roster) {
-    RosterFile file = RosterFile.newBuilder().setContent(roster.toBytes()).build();
+    RosterFile file = config.createRosterFile(roster);
     return call(holder, CALL_TIMEOUT, stub -> stub.setRoster(file));
   }
 

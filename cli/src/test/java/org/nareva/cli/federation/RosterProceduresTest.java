@@ -93,7 +93,8 @@ class RosterProceduresTest {
         "If this node's roster is the discarded draft, start the node");
 
     ByteString published = ByteString.copyFrom(Files.readAllBytes(consortium.rosterFile));
-    NodeConfig.load(node).adoptRoster(published, DurableFiles::write);
+    NodeConfig.load(node)
+        .adoptRoster(published, consortium.readRoster().getHash(), DurableFiles::write);
 
     runSuccessfully("enrol", "install", node, consortium.rosterFile);
     runSuccessfully("enrol", "install", node, consortium.signRoster());

@@ -9,11 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.FloatTensors;
+import org.nareva.protocol.v1.RosterFile;
 
 /**
  * One node's configuration file, keys and roster. Thread-safe.
@@ -40,6 +42,7 @@ public final class NodeConfig {
 
   private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
+  private final AtomicReference<@Nullable Roster> lastPublishedRoster = new AtomicReference<>();
   private volatile BooleanSupplier rosterDeferral = () -> false;
   private volatile Consumer<Roster> deferredRosterListener = _ -> {};
   private volatile Predicate<Roster> keyHolderRosterFilter = _ -> true;
@@ -157,17 +160,84 @@ public final class NodeConfig {
    * @return whether the roster changed
    * @throws ConfigException if the root did not sign it, or a running node cannot switch to it
    */
-  public synchronized boolean adoptRoster(ByteString content, NodeDirectory.FileWriter writer)
+  public boolean adoptRoster(ByteString content, NodeDirectory.FileWriter writer)
+      throws IOException {
+    return adoptRoster(content, ByteString.EMPTY, writer);
+  }
+
+  /**
+   * The roster with {@code publishedHash} may also replace a draft that it does not descend from.
+   */
+  public synchronized boolean adoptRoster(
+      ByteString content, ByteString publishedHash, NodeDirectory.FileWriter writer)
       throws IOException {
     Roster next = verifyRoster(content);
-    if (next.getVersion() <= getRoster().getVersion()) {
-      return false;
+    boolean isHigher = next.getVersion() > getRoster().getVersion();
+    if (isHigher) {
+      requireAdoptable(next, publishedHash);
+      switchRoster(next, writer);
     }
-    RosterRules.requireCompatible(getRoster(), next);
+    confirmRoster(publishedHash);
+    return isHigher;
+  }
+
+  private void requireAdoptable(Roster next, ByteString publishedHash) {
+    if (next.getHash().equals(publishedHash) || isRosterPublished(next)) {
+      RosterRules.requireCompatible(getRoster(), next);
+      return;
+    }
+    RosterRules.requireDescendant(getRoster(), next);
+    Roster published = lastPublishedRoster.get();
+    if (published != null) {
+      RosterRules.requireDescendant(published, next);
+    }
+  }
+
+  /** Returns whether this node's roster conflicts with the last one known to be published. */
+  public synchronized boolean hasDiscardedDraft() {
+    Roster published = lastPublishedRoster.get();
+    return published != null && published.conflictsWith(getRoster());
+  }
+
+  /** {@code active} may have a lower version, so it must come from this replica's own log. */
+  public synchronized void replaceDiscardedDraft(Roster active, NodeDirectory.FileWriter writer)
+      throws IOException {
+    if (hasDiscardedDraft()) {
+      switchRoster(active, writer);
+    }
+  }
+
+  private void switchRoster(Roster next, NodeDirectory.FileWriter writer) throws IOException {
     directory.storeRoster(next, writer);
     membership = createMembership(next);
     notifyRosterListeners();
-    return true;
+  }
+
+  /** Records that the national group has committed {@code roster}. */
+  public void recordPublishedRoster(Roster roster) {
+    lastPublishedRoster.updateAndGet(
+        last -> last == null || roster.getVersion() >= last.getVersion() ? roster : last);
+  }
+
+  /** Records that this node's roster is published, if it has {@code publishedHash}. */
+  public void confirmRoster(ByteString publishedHash) {
+    Roster current = getRoster();
+    if (current.getHash().equals(publishedHash)) {
+      recordPublishedRoster(current);
+    }
+  }
+
+  private boolean isRosterPublished(Roster roster) {
+    Roster last = lastPublishedRoster.get();
+    return last != null && roster.getVersion() <= last.getVersion() && !last.conflictsWith(roster);
+  }
+
+  /** Returns {@code roster} as this node passes it on. */
+  public RosterFile createRosterFile(Roster roster) {
+    return RosterFile.newBuilder()
+        .setContent(roster.toBytes())
+        .setPublishedHash(isRosterPublished(roster) ? roster.getHash() : ByteString.EMPTY)
+        .build();
   }
 
   /** A replica then passes its roster on. */
@@ -187,10 +257,9 @@ public final class NodeConfig {
   /**
    * Reports a verified roster that this node would adopt, were it not for the round in progress.
    */
-  public void deferRoster(Roster next) {
-    Roster current = getRoster();
-    if (next.getVersion() > current.getVersion()) {
-      RosterRules.requireCompatible(current, next);
+  public void deferRoster(Roster next, ByteString publishedHash) {
+    if (next.getVersion() > getRoster().getVersion()) {
+      requireAdoptable(next, publishedHash);
       deferredRosterListener.accept(next);
     }
   }

@@ -216,6 +216,13 @@ public final class Roster {
     return rootKeys.findOmittedRotation(other.rootKeys, other.version).isPresent();
   }
 
+  /** Returns whether the files show that neither roster was signed from the other. */
+  public boolean conflictsWith(Roster other) {
+    return version == other.version
+        ? !hash.equals(other.hash)
+        : hasOtherAncestorThan(other) || other.hasOtherAncestorThan(this);
+  }
+
   /** Returns whether this roster descends from another file with the version of {@code earlier}. */
   boolean hasOtherAncestorThan(Roster earlier) {
     long distance = version - earlier.version;

@@ -56,6 +56,11 @@ public final class RosterRules {
 
   /** Applies the rules of signing, as far as a node can that may have missed versions. */
   public static void requireInstallable(Roster current, Roster next) {
+    ConfigException.require(
+        next.getVersion() != current.getVersion(),
+        "roster version %d is not above version %d; sign it from the current roster. If this node's roster is a discarded draft, stop the node, delete the roster file that its node.toml names, and install again",
+        next.getVersion(),
+        current.getVersion());
     if (next.getVersion() == current.getVersion() + 1) {
       requireValidChanges(current, next);
     } else {
@@ -70,7 +75,9 @@ public final class RosterRules {
         current.getVersion());
   }
 
-  private static void requireDescendant(Roster previous, Roster next) {
+  /** Requires that {@code next}, which is not {@code previous}, can contain all its changes. */
+  static void requireDescendant(Roster previous, Roster next) {
+    requireCompatible(previous, next);
     ConfigException.require(
         !next.hasOtherAncestorThan(previous),
         "roster %d was signed from another roster %d than the current one, whose changes it would undo; sign it from the last published roster",

@@ -1,0 +1,215 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.client.RosterRecovery;
+import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.storage.DurableFiles;
+
+/** Roster 2 is signed twice: as a draft without changes, and as the published revocation. */
+@SuppressWarnings("NullAway.Init")
+class DiscardedDraftTest {
+  private static final List<String> NATIONAL_IDS =
+      List.of("national-0", "national-1", "national-2");
+  private static final List<String> REGIONAL_IDS =
+      List.of("north-replica-0", "north-replica-1", "north-replica-2");
+  private static final String REVOKED_ID = "north-site-8";
+
+  private Consortium consortium;
+  private Path draft;
+  private Path revocation;
+
+  @BeforeEach
+  void signRosters(@TempDir Path directory) throws IOException {
+    consortium = new Consortium(directory);
+    draft = consortium.signRoster();
+    revocation = consortium.signRoster("--revoke", REVOKED_ID);
+  }
+
+  @Test
+  void newNationalMachineDoesNotSpreadARefusedRoster() throws Exception {
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      federation.startNode("keyholder-0");
+      startAggregators(federation);
+      publishRoster(federation, revocation);
+      for (String id : List.of("keyholder-0", "north-replica-0")) {
+        awaitRoster(federation, id, revocation);
+      }
+      federation.stopNode("national-2");
+      Path machine = consortium.getNode("national-2");
+      DurableFiles.deleteRecursively(machine);
+      Object address = federation.roster.findMember("national-2").orElseThrow().apiAddress();
+      Path request =
+          consortium.createRequest("national-2", "--role=national", "--address=" + address);
+      runSuccessfully("enrol", "install", "--now", machine, signFrom(draft, "--replace", request));
+      federation.startNode("national-2");
+
+      for (String id : List.of("national-0", "national-1", "north-replica-0")) {
+        exchangeRosters(federation.getStartedConfig(id), "national-2");
+      }
+      exchangeRosters(federation.getStartedConfig("national-2"), "keyholder-0");
+
+      for (String id : List.of("national-0", "national-1", "north-replica-0", "keyholder-0")) {
+        assertThat(federation.getStartedConfig(id).getRoster().getVersion()).as(id).isEqualTo(2);
+      }
+
+      Path corrected = signFrom(revocation, "--replace", request);
+      publishRoster(federation, corrected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nationalReplicasThatStartWithADraftReturnToTheirLogsRoster(boolean isHigher)
+      throws Exception {
+    Path installed = isHigher ? signFrom(draft) : draft;
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      startAggregators(federation);
+      publishRoster(federation, revocation);
+      for (String id : NATIONAL_IDS) {
+        federation.stopNode(id);
+        Files.delete(federation.getStartedConfig(id).getDataDirectory().resolve("roster"));
+        runSuccessfully("enrol", "install", consortium.getNode(id), installed);
+      }
+      for (String id : NATIONAL_IDS) {
+        federation.startNode(id);
+      }
+
+      for (String id : NATIONAL_IDS) {
+        awaitRoster(federation, id, revocation);
+      }
+      publishRoster(federation, signFrom(revocation));
+    }
+  }
+
+  @Test
+  void nodesOfEachRoleLeaveADraftForAHigherPublishedRoster() throws Exception {
+    List<String> ids = List.of("keyholder-0", "north-replica-0", "north-site-0");
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      startAggregators(federation);
+      federation.stopNode("north-replica-0");
+      publishRoster(federation, revocation);
+      Path next = signFrom(revocation);
+      publishRoster(federation, next);
+      for (String id : ids) {
+        runSuccessfully("enrol", "install", consortium.getNode(id), draft);
+        federation.startNode(id);
+      }
+
+      for (String id : ids) {
+        awaitRoster(federation, id, next);
+      }
+    }
+  }
+
+  @Test
+  void siteLeavesADraftForARosterThatItsRegionStartedWith() throws Exception {
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      startAggregators(federation);
+      for (String id : REGIONAL_IDS) {
+        federation.stopNode(id);
+      }
+      publishRoster(federation, revocation);
+      Path next = signFrom(revocation);
+      publishRoster(federation, next);
+      for (String id : REGIONAL_IDS) {
+        runSuccessfully("enrol", "install", consortium.getNode(id), next);
+        federation.startNode(id);
+      }
+      runSuccessfully("enrol", "install", consortium.getNode("north-site-0"), draft);
+      federation.startNode("north-site-0");
+
+      awaitRoster(federation, "north-site-0", next);
+    }
+  }
+
+  @Test
+  void replicaRefusesARosterThatOmitsThePendingOne() throws IOException {
+    NodeConfig config = NodeConfig.load(consortium.getNode("national-0"));
+    config.recordPublishedRoster(config.readRoster(revocation));
+
+    for (Path file : List.of(draft, signFrom(draft))) {
+      assertThatThrownBy(() -> config.adoptRoster(readBytes(file), DurableFiles::write))
+          .hasMessageContaining("sign it from the");
+      assertThatThrownBy(() -> config.deferRoster(config.readRoster(file), ByteString.EMPTY))
+          .hasMessageContaining("sign it from the");
+    }
+    assertThat(config.adoptRoster(readBytes(revocation), DurableFiles::write)).isTrue();
+  }
+
+  @Test
+  void restartIgnoresACopiedRosterThatUndoesTheAdoptedOne() throws IOException {
+    Path node = consortium.getNode("north-replica-0");
+    NodeConfig.load(node).adoptRoster(readBytes(revocation), DurableFiles::write);
+
+    Files.copy(signFrom(draft), node.resolve("roster"), StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(NodeConfig.load(node).getRoster().toBytes()).isEqualTo(readBytes(revocation));
+  }
+
+  @Test
+  void installNamesAProcedureThatReplacesADraftOfTheSameVersion() throws IOException {
+    Path node = consortium.getNode("north-replica-0");
+    NodeConfig.load(node).adoptRoster(readBytes(draft), DurableFiles::write);
+    assertThat(runCommand("enrol", "install", node, revocation).err())
+        .contains("delete the roster file that its node.toml names");
+
+    Files.delete(node.resolve("roster"));
+    runSuccessfully("enrol", "install", node, revocation);
+
+    assertThat(NodeConfig.load(node).getRoster().toBytes()).isEqualTo(readBytes(revocation));
+  }
+
+  private Path signFrom(Path previous, Object... changes) {
+    consortium.rosterFile = previous;
+    return consortium.signRoster(changes);
+  }
+
+  private static void startAggregators(InProcessFederation federation) throws Exception {
+    for (String id : Iterables.concat(NATIONAL_IDS, REGIONAL_IDS)) {
+      federation.startNode(id);
+    }
+    federation.getLatestVersion();
+  }
+
+  private static void publishRoster(InProcessFederation federation, Path file) throws Exception {
+    federation.control(ControlRequest.newBuilder().setPublishRoster(readBytes(file)));
+    for (String id : NATIONAL_IDS) {
+      awaitRoster(federation, id, file);
+    }
+  }
+
+  private static void awaitRoster(InProcessFederation federation, String id, Path file)
+      throws Exception {
+    ByteString expected = readBytes(file);
+    waitUntil(() -> federation.getStartedConfig(id).getRoster().toBytes().equals(expected));
+  }
+
+  private static void exchangeRosters(NodeConfig client, String serverId)
+      throws InterruptedException {
+    client.getPeers().recordAuthenticationFailure(serverId);
+    new RosterRecovery(client, TIMEOUT).exchangeRosters();
+  }
+
+  private static ByteString readBytes(Path file) throws IOException {
+    return ByteString.copyFrom(Files.readAllBytes(file));
+  }
+}
