@@ -174,15 +174,11 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     if (firstView == null && next.hasModel()) {
       firstView = next;
     }
+    updateOpeningTime(next);
     if (!isLater(next, view)) {
       return;
     }
     if (next.getRound() > view.getRound()) {
-      openedAtNanos =
-          answeredAtNanos
-              - TimeUnit.MILLISECONDS.toNanos(
-                  Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
-
       view = next;
     } else {
       view = next.getSpec().isEmpty() ? next.toBuilder().setSpec(view.getSpec()).build() : next;
@@ -191,6 +187,23 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     hasNewReport |= selectInterval().compareTo(lastInterval) < 0;
     notifyAll();
     onViewChange.run();
+  }
+
+  /**
+   * A round's later view may have waited in a buffer, so it can only raise the age. A repeated one
+   * starts a new stream, whose leader may have extended the deadline after a restart.
+   */
+  private void updateOpeningTime(RoundView next) {
+    if (next.getRound() == 0 || next.getRound() < view.getRound()) {
+      return;
+    }
+    long claimedNanos =
+        answeredAtNanos
+            - TimeUnit.MILLISECONDS.toNanos(Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
+    boolean isUpdate = next.getRound() == view.getRound() && isLater(next, view);
+    if (!isUpdate || claimedNanos - openedAtNanos < 0) {
+      openedAtNanos = claimedNanos;
+    }
   }
 
   private Duration selectInterval() {

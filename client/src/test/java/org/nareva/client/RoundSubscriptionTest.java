@@ -3,6 +3,7 @@ package org.nareva.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,22 @@ class RoundSubscriptionTest {
 
       assertThat(subscription.takeReport().getIntervalMillis()).isBetween(1, expectedMillis);
       assertThat(subscription.takeReport().getIntervalMillis()).isEqualTo(expectedMillis);
+    }
+  }
+
+  /** A repeated view starts a new stream, whereas a later one may have waited in a buffer. */
+  @ParameterizedTest
+  @CsvSource({"PHASE_COLLECTING, 9, 9", "PHASE_COLLECTING, 1, 5", "PHASE_OPEN, 1, 1"})
+  void furtherViewCorrectsTheRoundsAge(Phase phase, int ageHours, int expectedHours) {
+    try (var client = new RegionClient(site);
+        var subscription = new RoundSubscription(site, client, () -> {})) {
+      var view = RoundView.newBuilder().setRound(1).setPhase(Phase.PHASE_OPEN);
+      subscription.handleView(view.setAgeMillis(Duration.ofHours(5).toMillis()).build());
+      subscription.handleView(
+          view.setPhase(phase).setAgeMillis(Duration.ofHours(ageHours).toMillis()).build());
+
+      assertThat(Duration.ofNanos(System.nanoTime() - subscription.getOpenedAtNanos()).toHours())
+          .isEqualTo(expectedHours);
     }
   }
 }

@@ -35,7 +35,6 @@ final class RoundWorker implements Runnable {
   private final SiteStateMachine stateMachine;
   private final long round;
   private final long firstRound;
-  private final long startNanos;
   private final Set<LedgerNote.Kind> notes = EnumSet.noneOf(LedgerNote.Kind.class);
   private RoundProgress progress;
   private boolean payloadVerified;
@@ -50,7 +49,6 @@ final class RoundWorker implements Runnable {
     this.self = config.getSelf();
     this.settings = config.getRoster().getSettings();
     this.stateMachine = site.createStateMachine();
-    this.startNanos = site.subscription().getOpenedAtNanos();
     this.round = round;
     this.progress = site.createProgress(round);
   }
@@ -171,7 +169,7 @@ final class RoundWorker implements Runnable {
   private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
     Optional<FileStamp> recordsStamp = site.getRecordsStamp();
     var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
-    var release = new ScheduledRelease(site, draw, schedule, startNanos);
+    var release = new ScheduledRelease(site, draw, schedule);
     try {
       Signed header = release.buildPayload();
       if (site.getRecordsState() != RecordsState.CURRENT

@@ -25,7 +25,6 @@ final class ScheduledRelease {
   private final SiteAction.Draw draw;
   private final ReleaseSchedule schedule;
   private final long round;
-  private final long openingNanos;
   private boolean started;
   private boolean hasUnfinishedOverrun;
   private long startNanos;
@@ -34,10 +33,7 @@ final class ScheduledRelease {
   /** The part of a sum over patients that is added after the noise. */
   private int @Nullable [] quotients;
 
-  /** {@code openingNanos} is the {@link System#nanoTime} at which the round opened. */
-  ScheduledRelease(
-      SiteContext site, SiteAction.Draw draw, ReleaseSchedule schedule, long openingNanos) {
-    this.openingNanos = openingNanos;
+  ScheduledRelease(SiteContext site, SiteAction.Draw draw, ReleaseSchedule schedule) {
     this.site = site;
     this.draw = draw;
     this.schedule = schedule;
@@ -104,7 +100,8 @@ final class ScheduledRelease {
 
   /** The duration is never shortened, which would make a healthy trainer pay for an overrun. */
   private void requireTimeForRelease() {
-    Duration roundAge = Duration.ofNanos(System.nanoTime() - openingNanos);
+    Duration roundAge =
+        Duration.ofNanos(System.nanoTime() - site.subscription().getOpenedAtNanos());
     Duration deadline = site.config().getRoster().getSettings().schedule().deadline();
     if (!schedule.fitsRound(roundAge, deadline)) {
       throw new RefusedException(

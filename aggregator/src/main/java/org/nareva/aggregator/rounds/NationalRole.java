@@ -253,7 +253,7 @@ public final class NationalRole implements TierRole {
             keyReport,
             keys.reachesWitnesses(),
             liveness,
-            recoveryGrace.adjustOpening(round, replica.getSchedule(), timed.openedAtNanos()),
+            getOpenedAtNanos(timed),
             recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
             clock));
   }
@@ -311,6 +311,12 @@ public final class NationalRole implements TierRole {
     var regionIds = replica.getRoster().getRegionIds();
     return Futures.awaitSuccesses(
         regionIds, regionIds.size(), id -> regions.getClient(id).reachesLeader(timeout));
+  }
+
+  @Override
+  public long getOpenedAtNanos(AppliedState.TimedState timed) {
+    return recoveryGrace.adjustOpening(
+        timed.state().getRound(), replica.getSchedule(), timed.openedAtNanos());
   }
 
   @Override

@@ -177,6 +177,14 @@ public final class RegionalRole implements TierRole {
     // Their hashes are verified, and only the key holders can open them.
   }
 
+  /** A region without the round's national view offers no spec, so its own time suffices. */
+  @Override
+  public long getOpenedAtNanos(AppliedState.TimedState timed) {
+    return subscription.getView().getRound() == timed.state().getRound().getNumber()
+        ? subscription.getOpenedAtNanos()
+        : timed.openedAtNanos();
+  }
+
   @Override
   public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
     return Probation.mayOfferSpec(round, childId, subscription.getView());

@@ -155,7 +155,8 @@ public final class Subscriptions {
         return;
       }
       RoundView.Builder view = Rounds.addChildFields(common, timed.state(), childId).toBuilder();
-      view.setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - timed.openedAtNanos()));
+      view.setAgeMillis(
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - role.getOpenedAtNanos(timed)));
       if (sendsProbationSpec) {
         view.setProbationSpec(round.getSpec());
         sentProbationRound = round.getNumber();

@@ -58,6 +58,9 @@ public interface TierRole extends AutoCloseable {
     return Optional.of(Rounds.createView(state.getRound()));
   }
 
+  /** Returns the {@link System#nanoTime} from which the national leader measures the deadline. */
+  long getOpenedAtNanos(AppliedState.TimedState timed);
+
   /** Returns whether the child may get the spec, with keys confirmed since it subscribed. */
   boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos);
 

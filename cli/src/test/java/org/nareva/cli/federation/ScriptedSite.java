@@ -83,6 +83,10 @@ final class ScriptedSite implements AutoCloseable {
     subscription.awaitView(view -> !view.getSpec().isEmpty());
   }
 
+  long getOpenedAtNanos() {
+    return subscription.getOpenedAtNanos();
+  }
+
   void declineRound(long round, Refusal refusal) throws InterruptedException {
     awaitPhase(round, Phase.PHASE_OPEN);
     subscription.updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
