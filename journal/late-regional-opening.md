@@ -9,4 +9,7 @@ which a restarted region sends before it has heard the national tier.
 
 **Fix.** Each tier sends the elapsed part of the national deadline, including the extension after a recovery. Each view corrects a child's figure, and a site reads it just before it trains.
 
-**Tests.** `RoundAgeTest` and `RoundSubscriptionTest.furtherViewCorrectsTheRoundsAge`.
+That alone did not pass the tester's case, in which the view itself shares the slow connection with a download. So each acknowledgement of a heartbeat states the age too,
+and the child keeps the highest.
+
+**Tests.** `RoundAgeTest`, and `furtherViewCorrectsTheRoundsAge` and `acknowledgementCorrectsTheAgeOfADelayedView` in `RoundSubscriptionTest`.

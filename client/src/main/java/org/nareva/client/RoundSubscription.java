@@ -170,7 +170,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   @Override
   public synchronized void handleView(RoundView next) {
     answeredAtNanos = System.nanoTime();
-    // An acknowledgement has no field, whereas even the view before round 1 has a model.
+    // Unlike an acknowledgement, even the view before round 1 has a model.
     if (firstView == null && next.hasModel()) {
       firstView = next;
     }
@@ -190,17 +190,22 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
   }
 
   /**
-   * A round's later view may have waited in a buffer, so it can only raise the age. A repeated one
-   * starts a new stream, whose leader may have extended the deadline after a restart.
+   * Any message may have waited behind a download, so a round's later views and acknowledgements
+   * can only raise the age. A repeated view starts a new stream, whose leader may have extended the
+   * deadline after a restart.
    */
   private void updateOpeningTime(RoundView next) {
-    if (next.getRound() == 0 || next.getRound() < view.getRound()) {
+    boolean isAcknowledgement = next.getRound() == 0;
+    if (isAcknowledgement
+        ? next.getAgeRound() != view.getRound()
+        : next.getRound() < view.getRound()) {
       return;
     }
     long claimedNanos =
         answeredAtNanos
             - TimeUnit.MILLISECONDS.toNanos(Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
-    boolean isUpdate = next.getRound() == view.getRound() && isLater(next, view);
+    boolean isUpdate =
+        isAcknowledgement || (next.getRound() == view.getRound() && isLater(next, view));
     if (!isUpdate || claimedNanos - openedAtNanos < 0) {
       openedAtNanos = claimedNanos;
     }

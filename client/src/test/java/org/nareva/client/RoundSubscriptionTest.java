@@ -55,6 +55,24 @@ class RoundSubscriptionTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 9, 9", "2, 1, 5", "1, 9, 5", "0, 0, 5"})
+  void acknowledgementCorrectsTheAgeOfADelayedView(long round, int ageHours, int expectedHours) {
+    try (var client = new RegionClient(site);
+        var subscription = new RoundSubscription(site, client, () -> {})) {
+      subscription.handleView(
+          RoundView.newBuilder().setRound(2).setAgeMillis(Duration.ofHours(5).toMillis()).build());
+      subscription.handleView(
+          RoundView.newBuilder()
+              .setAgeRound(round)
+              .setAgeMillis(Duration.ofHours(ageHours).toMillis())
+              .build());
+
+      assertThat(Duration.ofNanos(System.nanoTime() - subscription.getOpenedAtNanos()).toHours())
+          .isEqualTo(expectedHours);
+    }
+  }
+
   /** A repeated view starts a new stream, whereas a later one may have waited in a buffer. */
   @ParameterizedTest
   @CsvSource({"PHASE_COLLECTING, 9, 9", "PHASE_COLLECTING, 1, 5", "PHASE_OPEN, 1, 1"})

@@ -100,6 +100,8 @@ public final class Subscriptions {
     private long sentSpecRound;
     private long sentProbationRound;
     private long sentLostRound;
+    private long ageRound;
+    private long roundOpenedAtNanos = openedAtNanos;
     private boolean ended;
 
     Stream(String memberId, String childId, ServerCallStreamObserver<RoundView> response) {
@@ -118,7 +120,12 @@ public final class Subscriptions {
         children.recordReport(replica.group.getTerm(), childId, report);
         if (response.isReady()) {
           // The leader may have adopted its roster between two of the child's streams.
-          response.onNext(RoundView.newBuilder().setRosterVersion(rosterVersion).build());
+          response.onNext(
+              RoundView.newBuilder()
+                  .setRosterVersion(rosterVersion)
+                  .setAgeRound(ageRound)
+                  .setAgeMillis(getRoundAgeMillis())
+                  .build());
         }
       }
     }
@@ -136,6 +143,8 @@ public final class Subscriptions {
     /** The state has every reservation of earlier rounds, so its highest header is complete. */
     synchronized void sendView(RoundView common, AppliedState.TimedState timed, Liveness liveness) {
       Round round = timed.state().getRound();
+      ageRound = round.getNumber();
+      roundOpenedAtNanos = role.getOpenedAtNanos(timed);
       boolean lacksSpec =
           sentSpecRound != round.getNumber()
               && !round.getSpec().isEmpty()
@@ -155,8 +164,7 @@ public final class Subscriptions {
         return;
       }
       RoundView.Builder view = Rounds.addChildFields(common, timed.state(), childId).toBuilder();
-      view.setAgeMillis(
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - role.getOpenedAtNanos(timed)));
+      view.setAgeMillis(getRoundAgeMillis());
       if (sendsProbationSpec) {
         view.setProbationSpec(round.getSpec());
         sentProbationRound = round.getNumber();
@@ -166,6 +174,10 @@ public final class Subscriptions {
       sentLostRound = lostRound;
       sentPhase = round.getPhase();
       sentSpecRound = sendsSpec ? sentRound : sentSpecRound;
+    }
+
+    private long getRoundAgeMillis() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - roundOpenedAtNanos);
     }
 
     synchronized void end(Reason reason, String detail) {

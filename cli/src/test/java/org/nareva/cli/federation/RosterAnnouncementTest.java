@@ -244,7 +244,9 @@ class RosterAnnouncementTest {
           view = call.read(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
         }
 
-        assertThat(view).isEqualTo(RoundView.newBuilder().setRosterVersion(1).build());
+        assertThat(view.getAgeMillis()).isPositive();
+        assertThat(view.toBuilder().clearAgeMillis().build())
+            .isEqualTo(RoundView.newBuilder().setRosterVersion(1).setAgeRound(1).build());
       } finally {
         channel.shutdownNow();
       }
