@@ -10,15 +10,17 @@ An empty machine has no earlier roster against which `enrol install` could check
 **Fix.** A roster travels with the sender's word on whether the national group has committed it. Only then may it replace a roster from which it does not descend.
 National replicas know that from their log. Other nodes learn it from each reply, also one without a file, so a region that started with the published roster can still correct its sites.
 
-The same mistake was in three other places:
+The same mistake was in two other places:
 
 | Place | Now |
 | --- | --- |
 | A national leader committed any higher roster that it had started with. | A replica whose roster conflicts with its log returns to the active one. |
 | A replica accepted or deferred a sibling of the pending roster. | It compares with the last committed roster too. |
-| A restart preferred a higher file that was copied by hand. | It keeps the adopted roster, unless the file descends from it. |
 
 **Rejected.** Replacing a roster of the same or a higher version on a peer's word: one dishonest aggregator with a signed draft could then undo any revocation.
+
+**Undone.** A restart kept the adopted roster unless the configured file descended from it. A second model tester showed that this brought a replaced draft back, and stranded the node.
+So a file that is copied by hand, without the checks of `enrol install`, still counts at start-up.
 
 **Cost.** A node with a draft rejoins only through a server of 0.4.2. An urgent roster that conflicts with a pending one has no effect until it is signed again.
 

@@ -12,7 +12,6 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,16 +155,6 @@ class DiscardedDraftTest {
   }
 
   @Test
-  void restartIgnoresACopiedRosterThatUndoesTheAdoptedOne() throws IOException {
-    Path node = consortium.getNode("north-replica-0");
-    NodeConfig.load(node).adoptRoster(readBytes(revocation), DurableFiles::write);
-
-    Files.copy(signFrom(draft), node.resolve("roster"), StandardCopyOption.REPLACE_EXISTING);
-
-    assertThat(NodeConfig.load(node).getRoster().toBytes()).isEqualTo(readBytes(revocation));
-  }
-
-  @Test
   void installNamesAProcedureThatReplacesADraftOfTheSameVersion() throws IOException {
     Path node = consortium.getNode("north-replica-0");
     NodeConfig.load(node).adoptRoster(readBytes(draft), DurableFiles::write);
@@ -176,6 +165,8 @@ class DiscardedDraftTest {
     runSuccessfully("enrol", "install", node, revocation);
 
     assertThat(NodeConfig.load(node).getRoster().toBytes()).isEqualTo(readBytes(revocation));
+    runSuccessfully("enrol", "install", node, signFrom(revocation));
+    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(3);
   }
 
   private Path signFrom(Path previous, Object... changes) {

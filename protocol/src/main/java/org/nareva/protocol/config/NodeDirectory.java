@@ -159,7 +159,7 @@ public final class NodeDirectory {
     Roster configured = RosterFiles.load(rosterFile, rootPublicKey);
     try {
       Roster stored = RosterFiles.load(dataDirectory.resolve(ROSTER_FILE_NAME), rootPublicKey);
-      if (!stored.hasReplacedRootKeyOf(configured) && !configured.hasOtherAncestorThan(stored)) {
+      if (!stored.hasReplacedRootKeyOf(configured)) {
         RosterRules.requireCompatible(configured, stored);
       }
       return stored;
