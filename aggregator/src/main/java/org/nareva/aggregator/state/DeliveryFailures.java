@@ -50,7 +50,9 @@ final class DeliveryFailures {
     Map<String, Child> records = computeRecords(previous, NO_REPORTS);
     for (int index = 0; index < next.getChildrenCount(); index++) {
       Child record = records.get(next.getChildren(index).getId());
-      if (record != null && record.getLastFailedRound() > resumedRound) {
+      if (record != null
+          && record.getFailedDeliveryCount() > 0
+          && record.getLastFailedRound() > resumedRound) {
         next.getChildrenBuilder(index)
             .setFailedDeliveryCount(record.getFailedDeliveryCount())
             .setLastFailedRound(record.getLastFailedRound());
@@ -80,6 +82,7 @@ final class DeliveryFailures {
       if (ended.getRosterVersion() == next.getRosterVersion()
           && record.getLastFailedRound() > next.getResumedRound()) {
         site.setUndeliveredReleaseCount(record.getUndeliveredReleaseCount())
+            .setLastFailedRound(record.getLastFailedRound())
             .setRetryRound(record.getRetryRound());
       }
       if (site.getRetryRound() > number) {
@@ -129,7 +132,7 @@ final class DeliveryFailures {
     return exponent < 0 ? 0 : failedRound + 1 + (1L << Math.min(exponent, MAX_DELAY_EXPONENT));
   }
 
-  /** Returns the sites that have a failure, including the outcome of {@code round} so far. */
+  /** Returns the sites without a delivery, including the outcome of {@code round} so far. */
   private static Map<String, Child> computeRecords(Round round, Liveness liveness) {
     Reason reason = round.getRefusal().getReason();
     boolean hasSummaryFailed = SUMMARY_FAILURES.contains(reason);
@@ -155,7 +158,7 @@ final class DeliveryFailures {
       boolean hasPaid = !isInBackoff && hasPaid(site, liveness.getReport(site.getId()));
       // A probation's spec counts no site, so its refusal may record no failure.
       boolean hasWastedRelease = hasPaid && (hasFailed || round.hasRefusal());
-      if (failureCount > 0 && (hasFailed || !site.getAccepted())) {
+      if (hasFailed || !site.getAccepted()) {
         Child.Builder record =
             site.toBuilder()
                 .setFailedDeliveryCount(failureCount)

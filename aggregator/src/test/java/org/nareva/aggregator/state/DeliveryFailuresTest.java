@@ -344,6 +344,25 @@ class DeliveryFailuresTest {
   }
 
   @Test
+  void siteThatMissesEachOpeningAndFailsItsUploadPaysAtDoublingIntervals() {
+    checkInSites(9);
+    List<Long> releaseRounds = new ArrayList<>();
+
+    while (view.getRound() < 30) {
+      ChildReport report = reports.remove(getSiteId(0));
+      openRound();
+      assertThat(region.getRound().getChildren(0).getIsCounted()).isFalse();
+      reports.put(getSiteId(0), report);
+      collectReleases(view.getRound(), Fault.FAILED_UPLOAD);
+      if (region.getRound().getChildren(0).hasOffer()) {
+        releaseRounds.add(view.getRound());
+      }
+    }
+
+    assertThat(releaseRounds).containsExactly(1L, 2L, 3L, 4L, 6L, 9L, 14L, 23L);
+  }
+
+  @Test
   void spareSiteWhoseReservationsAreLostPaysAtDoublingIntervals() {
     checkInSites(9);
 
