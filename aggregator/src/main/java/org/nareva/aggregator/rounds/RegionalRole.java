@@ -208,10 +208,12 @@ public final class RegionalRole implements TierRole {
     this.liveness = liveness;
     RegionalPolicy.Inputs inputs = getInputs();
     ChildReport report = RegionalPolicy.createReport(round, inputs);
-    boolean canOpen =
-        openingFailureCount.get() < OPENING_FAILURE_LIMIT && !replica.work.hasOverdueOperation();
+    boolean hasBlockedDisk = replica.work.hasOverdueOperation();
+    boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk;
     subscription.updateReport(
-        _ -> (canOpen ? report : RegionalPolicy.withdrawCheckIn(report)).toBuilder());
+        _ ->
+            (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
+                .toBuilder().setHasBlockedDisk(hasBlockedDisk));
     Set<Action> actions =
         Sets.union(
             RegionalPolicy.decide(round, inputs),

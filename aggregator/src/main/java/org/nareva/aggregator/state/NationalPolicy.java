@@ -1,5 +1,6 @@
 package org.nareva.aggregator.state;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -359,7 +360,10 @@ public final class NationalPolicy {
     }
     return (report == null || inputs.reachesWitnesses())
             && WitnessQuorum.create(state, inputs.roster())
-                .isWriteQuorum(inputs.liveness().reports().keySet())
+                .isWriteQuorum(
+                    Maps.filterValues(
+                            inputs.liveness().reports(), region -> !region.getHasBlockedDisk())
+                        .keySet())
         ? Optional.empty()
         : Optional.of(
             RefusedException.createRefusal(

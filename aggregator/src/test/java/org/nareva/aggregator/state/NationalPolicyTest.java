@@ -175,6 +175,15 @@ class NationalPolicyTest {
   }
 
   @Test
+  void regionWithABlockedDiskIsNoWitness() {
+    openAndReport(true, 10, 10);
+    reports.replaceAll((_, report) -> report.toBuilder().setHasBlockedDisk(true).build());
+
+    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
+    assertProposesRefusal(decideActions(DEADLINE), Reason.TOO_FEW_REGIONS);
+  }
+
+  @Test
   void specNeedsRegionsThatAnswerTheLeadersOwnCalls() {
     openAndReport(true, 10, 10);
     reachesWitnesses = false;
