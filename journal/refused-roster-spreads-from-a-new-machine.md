@@ -22,6 +22,9 @@ The same mistake was in two other places:
 **Undone.** A restart kept the adopted roster unless the configured file descended from it. A second model tester showed that this brought a replaced draft back, and stranded the node.
 So a file that is copied by hand, without the checks of `enrol install`, still counts at start-up.
 
+The same tester restored a backup from before a conflicting roster that 0.4.1 had committed. So a replica discards its roster only once it has caught up, and only if it has the active roster's keys.
+A recovery counts the roster of a region's chain as published.
+
 **Cost.** A node with a draft rejoins only through a server of 0.4.2. An urgent roster that conflicts with a pending one has no effect until it is signed again.
 
 **Open.** The word is not signed, and a node that has not seen the published roster has nothing to compare with. `RosterChangesTest.replicaCannotDeliverAnUnpublishedRoster` stays expected to fail.

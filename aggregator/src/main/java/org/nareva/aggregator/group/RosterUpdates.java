@@ -193,6 +193,11 @@ public final class RosterUpdates implements AutoCloseable {
       Roster next = readRoster(replica, active);
       replica.config.adoptRoster(next.toBytes(), next.getHash(), DurableFiles::write);
     } else if (replica.config.hasDiscardedDraft() && !Rosters.isCommitted(state, current)) {
+      if (!replica.group.isReady()) {
+        // Its log may be outdated, and it may need this roster to pass the fence.
+        change.await(RETRY_DELAY);
+        return;
+      }
       replica.config.replaceDiscardedDraft(readRoster(replica, active), DurableFiles::write);
       LOGGER.error(
           "{} has discarded its roster {}, which conflicts with the published roster {}; sign its changes again from that one",

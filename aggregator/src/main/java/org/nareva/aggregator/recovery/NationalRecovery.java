@@ -257,6 +257,7 @@ public final class NationalRecovery {
         answer.setControls(page.getControls());
       }
       rostersByFile.put(page.getHead().getRoster(), roster);
+      replica.config.recordPublishedRoster(roster);
       replica.config.adoptRoster(roster.toBytes(), roster.getHash(), DurableFiles::write);
       List<ByteString> records = fetchRecords(region, page, witnessed.getCount());
       if (RecordChains.isContinuation(

@@ -154,6 +154,30 @@ class DiscardedDraftTest {
     assertThat(config.adoptRoster(readBytes(revocation), DurableFiles::write)).isTrue();
   }
 
+  /** Up to 0.4.1, a group could commit such a roster after the backup that it is restored from. */
+  @Test
+  void replicaWithoutItsLogsKeysKeepsARosterUntilARegionShowsItsPublication() throws IOException {
+    Path node = consortium.getNode("national-0");
+    Path fork = signFrom(draft);
+    runSuccessfully("enrol", "renew", node);
+    runSuccessfully(
+        "enrol",
+        "install",
+        node,
+        signFrom(fork, "--replace", node.resolve("keys-2/national-0.request")));
+    Files.delete(node.resolve("tls.key"));
+    NodeConfig config = NodeConfig.load(node);
+    config.recordPublishedRoster(config.readRoster(revocation));
+
+    assertThatThrownBy(
+            () -> config.replaceDiscardedDraft(config.readRoster(revocation), DurableFiles::write))
+        .hasMessageContaining("whose keys this replica lacks");
+    config.recordPublishedRoster(config.readRoster(fork));
+
+    assertThat(config.hasDiscardedDraft()).isFalse();
+    assertThat(config.getRoster().getVersion()).isEqualTo(4);
+  }
+
   @Test
   void installNamesAProcedureThatReplacesADraftOfTheSameVersion() throws IOException {
     Path node = consortium.getNode("north-replica-0");

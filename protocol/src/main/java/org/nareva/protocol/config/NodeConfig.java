@@ -203,6 +203,11 @@ public final class NodeConfig {
   public synchronized void replaceDiscardedDraft(Roster active, NodeDirectory.FileWriter writer)
       throws IOException {
     if (hasDiscardedDraft()) {
+      ConfigException.require(
+          active.findMember(getSelf().id()).flatMap(this::findIdentity).isPresent(),
+          "roster %d conflicts with the published roster %d, whose keys this replica lacks; sign its changes again from the last published roster",
+          getRoster().getVersion(),
+          active.getVersion());
       switchRoster(active, writer);
     }
   }
