@@ -129,8 +129,10 @@ final class CsvTable {
       // It may be a footer's legend or summary, so only a possible record below it rejects the
       // file.
       Row conflictingHeader = null;
+      var legends = new LegendDetector(repeatedHeaders);
       while (scanner.hasNextLine()) {
         Row row = reader.readRow().orElse(null);
+        boolean isLegend = mode == Mode.UNLABELLED && row != null && legends.checkRow(row);
         if (row == null || row.isBlank()) {
           continue;
         }
@@ -141,8 +143,8 @@ final class CsvTable {
               .filter(this::changesColumns)
               .isPresent()) {
             rejectHeader(row, skippedRows);
-          } else if (conflictingHeader != null && mayBeRecord(row)) {
-            if (repeatedHeaders.startsWithName(row.fields())) {
+          } else if ((conflictingHeader != null || isLegend) && mayBeRecord(row)) {
+            if (conflictingHeader == null || repeatedHeaders.startsWithName(row.fields())) {
               skippedRows.accept(new SkippedRow(row.line(), Kind.INVALID, null, "a legend"));
             } else {
               rejectHeader(conflictingHeader, skippedRows);

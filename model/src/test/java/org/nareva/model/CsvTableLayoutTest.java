@@ -106,6 +106,12 @@ class CsvTableLayoutTest {
           extent,mrn,sex,dx/Part,1,F,J44/Total,2,M,I10/Total,3,,/Total,,M, | 2 3? 4?
           id,sex,dx/1,M,I10/1 Average,,/Grand Count,,/CD4 count,, | 2 3? 4? 5
           mrn,sex,dx,a,b/1,M,I10,,/A1,,,Day,Unit                 | 2 3?
+          mrn,sex,dx/1,M,I10/Legend,,/mrn,record number,/sex,at birth, | 2 3? 4? 5?
+          id,sex,dx/1,M,I10/Column,Description,Type/dx,ICD-10,codes/2,F, | 2 3? 4? 5
+          sex,dx,ward/M,I10,a/Key:,,/M,male,/F,J44,/F,,          | 2 3? 4? 5 6
+          id,sex,dx/1,M,I10/,,/sex,at birth,/dx,diagnoses,       | 2 4? 5?
+          name,sex,dx/Key,M,/Field,F,I10/,,/Legend,F,            | 2 3 5
+          smoker,sex,dx/no,M,/smoker,M,                          | 2 3
           """)
   void scoresOrListsEachPossibleRecord(String text, String expectedLines, @TempDir Path directory)
       throws IOException {
@@ -162,6 +168,16 @@ class CsvTableLayoutTest {
             softly
                 .assertThat(catchThrowable(() -> readLines(directory, text)))
                 .isInstanceOf(InvalidRecordsException.class));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the row has the same bytes as a record with a missing value",
+      withExceptions = MultipleFailuresError.class)
+  void skipsLegendWithAnUnknownTitle(@TempDir Path directory) throws IOException {
+    List<Long> lines = readLines(directory, "id,sex,dx\n1,M,I10\nLeyenda,,\nM,hombre,\n");
+
+    assertSoftly(softly -> softly.assertThat(lines).containsExactly(2L));
   }
 
   @Test
