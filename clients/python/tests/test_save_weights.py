@@ -65,3 +65,16 @@ def test_freezes_the_names_of_an_iterator(tmp_path):
 
     with safe_open(tmp_path / "model", "numpy") as file:
         assert file.metadata() == {"frozen_tensors": '["backbone"]'}
+
+
+@pytest.mark.parametrize(
+    ("value", "message"),
+    [
+        ({"version": 1}, "entry 'extra' of type dict"),
+        ([1, [2]], "entry 'extra' of type list"),
+        (np.array([0, -np.inf]), r"'extra' holds NaN or infinity.*persistent=False"),
+    ],
+)
+def test_refusal_names_the_unsupported_entry(tmp_path, value, message):
+    with pytest.raises((TypeError, ValueError), match=message):
+        nareva.save_weights({"weight": np.ones(3), "extra": value}, tmp_path / "model")

@@ -87,12 +87,21 @@ def convert_weights(weights: Mapping[str, ArrayLike]) -> Weights:
         raise TypeError(f"expected a mapping from names to tensors, got {type(weights).__name__}")
     converted: Weights = {}
     for name, tensor in weights.items():
-        array = convert_tensor(tensor)
-        if array.dtype.kind in "biu":
-            continue
-        converted[name] = array.astype(np.float32, order="C", casting="same_kind")
+        try:
+            array = convert_tensor(tensor)
+            if array.dtype.kind in "biu":
+                continue
+            converted[name] = array.astype(np.float32, order="C", casting="same_kind")
+        except (TypeError, ValueError) as error:
+            raise TypeError(
+                f"entry {name!r} of type {type(tensor).__name__} is not a tensor of real numbers;"
+                " pass a mapping without it"
+            ) from error
         if not np.isfinite(converted[name]).all():
-            raise ValueError(f"tensor {name!r} holds NaN or infinity")
+            raise ValueError(
+                f"tensor {name!r} holds NaN or infinity; if it is a constant mask, omit it,"
+                " as register_buffer does with persistent=False"
+            )
     return converted
 
 
