@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.serving.FileLease;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.model.Evaluation;
 import org.nareva.model.FloatTensors;
@@ -25,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The AUC of saved versions on the validation records, computed on demand by one background thread.
- * The scores are a cache: any replica derives the same ones from the saved weights.
+ * The AUC of served versions on the validation records, computed on demand by one background
+ * thread. The scores are a cache: any replica derives the same ones from the saved weights.
  */
 final class ValidationScores implements AutoCloseable {
   /** {@code problem} says why scores are missing, or is empty. */
@@ -58,7 +60,9 @@ final class ValidationScores implements AutoCloseable {
     if (validation.isEmpty()) {
       return new Scores(new TreeMap<>(), "This replica's node.toml has no [validation] table.");
     }
-    List<Integer> selected = selectVersions(state.getVersionsCount() - 1);
+    // The cache's key is the number, which a recovery can reuse until the version is served.
+    List<Integer> selected =
+        selectVersions((int) WitnessPolicy.getServedCount(Tier.NATIONAL, state) - 1);
     aucByVersion.keySet().retainAll(selected);
     if (worker == null || !worker.isAlive()) {
       worker =

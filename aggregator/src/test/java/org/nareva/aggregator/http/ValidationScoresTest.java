@@ -18,6 +18,7 @@ import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
 
 class ValidationScoresTest {
   private static final int DIMENSION = 1000;
@@ -31,7 +32,9 @@ class ValidationScoresTest {
 
     @Override
     public GroupState getState() {
-      return GroupState.newBuilder()
+      GroupState.Builder state = GroupState.newBuilder();
+      state.getRecoveryBuilder().getWitnessedBuilder().setCount(2);
+      return state
           .addVersions(Version.getDefaultInstance().toByteString())
           .addVersions(Version.newBuilder().setNumber(1).build().toByteString())
           .build();
@@ -61,6 +64,25 @@ class ValidationScoresTest {
       Files.writeString(csv, "label,ward\n0,a\n1,b\n1,b\n");
 
       assertThat(awaitOtherAuc(scores, source.getState(), auc)).isEqualTo(1 - auc);
+    }
+  }
+
+  @Test
+  void versionThatIsNotServedHasNoScore(@TempDir Path directory) throws Exception {
+    Path csv = Files.writeString(directory.resolve("validation.csv"), "label,ward\n1,a\n0,b\n");
+    var source = new TwoVersions(directory.resolve("weights"));
+    DurableFiles.write(
+        source.weightsFile(), output -> ModelFile.write(output, new float[DIMENSION]));
+    GroupState state =
+        source.getState().toBuilder()
+            .addVersions(Version.newBuilder().setNumber(2).build().toByteString())
+            .build();
+
+    try (var scores = new ValidationScores(createConfig(directory, csv), source)) {
+      // The newest version is scored first.
+      var _ = awaitOtherAuc(scores, state, Double.NaN);
+
+      assertThat(scores.getScores(state).aucByVersion()).containsOnlyKeys(1);
     }
   }
 
