@@ -157,6 +157,26 @@ class FederationStatusTest {
   }
 
   @Test
+  void serversThatRejectTheOperatorAreNotReportedAsStopped() {
+    List.copyOf(replicas.keySet()).forEach(id -> failProbe(id, State.UNKNOWN));
+    List.copyOf(holders.keySet()).forEach(id -> failProbe(id, State.UNKNOWN));
+    failProbe("national-2", State.DOWN);
+
+    List<Problem> problems = createStatus().problems();
+
+    assertThat(problems).hasSize(2);
+    assertThat(problems.getFirst().severity()).isEqualTo(Problem.Severity.CRITICAL);
+    assertThat(problems.getFirst().action()).contains("may be healthy", "a cause");
+    assertThat(problems.getLast().summary()).isEqualTo("No answer from 1 replica: national-2.");
+    assertThat(createStatus().canServeNewVersions()).isFalse();
+
+    failProbe("national-1", State.DOWN);
+    assertThat(createStatus().problems())
+        .map(Problem::summary)
+        .contains("No national leader answers, so no round can run.");
+  }
+
+  @Test
   void outdatedServersAreTheFirstProblem() {
     failProbe("region-0-replica-0", State.OUTDATED);
 

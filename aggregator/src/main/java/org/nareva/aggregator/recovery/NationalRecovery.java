@@ -59,7 +59,8 @@ public final class NationalRecovery {
 
   private static final Duration SITE_ROUND_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FILE_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final String WAIVER_ADVICE = "; start them, or see 'nareva waive --help'";
+  private static final String WAIVER_ADVICE =
+      "; start each that is down, check the disks and network of each that runs, or see 'nareva waive --help'";
   private static final String CLAIM_DETAIL =
       "waiting until half of the regions store its generation";
 

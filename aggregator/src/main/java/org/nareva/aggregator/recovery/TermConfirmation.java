@@ -123,7 +123,7 @@ public final class TermConfirmation {
     } else if (!waiverRisk.isEmpty()) {
       throw new RefusedException(
           Reason.MALFORMED,
-          "this waiver could lose a served version: %s. Start the missing nodes, or add --accept-data-loss"
+          "this waiver could lose a served version: %s. Start or repair those nodes, or add --accept-data-loss"
               .formatted(waiverRisk));
     }
     waivedIds.addAll(waiver.getRegionIdsList());

@@ -218,8 +218,13 @@ class IncompleteBackupTest {
     federation.isMethodBlocked = "Download"::equals;
     restartWithoutFiles();
 
-    federation.awaitLeaderStatus(
-        status -> status.getRecoveryProgress().contains("[region-0] may have the only copy"));
+    String progress =
+        federation
+            .awaitLeaderStatus(
+                status ->
+                    status.getRecoveryProgress().contains("[region-0] may have the only copy"))
+            .getRecoveryProgress();
+    assertThat(progress).contains("check the disks and network of each that runs");
     Path operator = federation.directory.path();
     assertThat(CommandResult.runCommand("waive", operator, "region-0").err())
         .contains("--accept-data-loss");

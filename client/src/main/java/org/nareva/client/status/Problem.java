@@ -6,7 +6,7 @@ import java.util.Locale;
 public record Problem(Severity severity, String summary, String action) {
   /** In decreasing order. */
   public enum Severity {
-    /** Training has stopped, or a whole region is out. */
+    /** Training has stopped, a whole region is out, or the caller cannot exclude either. */
     CRITICAL,
     WARNING,
     INFO;

@@ -47,7 +47,8 @@ final class ProblemFinder {
   List<Problem> findProblems(Instant now) {
     List<String> downRegionIds =
         roster.getRegionIds().stream().filter(id -> !replies.getNewest(id).getLeader()).toList();
-    checkServers(downRegionIds);
+    checkUnknownServers();
+    checkServers(downRegionIds.stream().filter(id -> !isLeaderUnknown(id)).toList());
     checkSites(downRegionIds);
     checkTraining(downRegionIds, now);
     addProblem(
@@ -58,6 +59,36 @@ final class ProblemFinder {
         "'nareva status' shows the dates and the commands.");
     problems.sort(Comparator.comparing(Problem::severity));
     return problems;
+  }
+
+  private void checkUnknownServers() {
+    List<String> ids = listIdsInState(ProbeFailure.State.UNKNOWN).toList();
+    if (ids.isEmpty()) {
+      return;
+    }
+    boolean mayHaveOutage =
+        isLeaderUnknown(Roster.NATIONAL_GROUP)
+            || roster.getRegionIds().stream().anyMatch(this::isLeaderUnknown)
+            || replies.getUsableHolders().size() < Roster.KEY_THRESHOLD;
+    addProblem(
+        mayHaveOutage ? CRITICAL : WARNING,
+        ids.stream(),
+        "Authentication or the status call fails at",
+        "server",
+        "Each may be healthy. Check the certificates and the roster at both ends. The first cause: %s."
+            .formatted(replies.getFailure(ids.getFirst()).cause()));
+  }
+
+  /** Returns whether a majority of the group may be healthy, although no leader answered. */
+  private boolean isLeaderUnknown(String groupId) {
+    List<Member> replicas = roster.getReplicas(groupId);
+    return !replies.getNewest(groupId).getLeader()
+        && 2 * replicas.stream().map(Member::id).filter(this::isUnknown).count() > replicas.size();
+  }
+
+  private boolean isUnknown(String serverId) {
+    ProbeFailure failure = replies.failures().get(serverId);
+    return failure != null && failure.state() == ProbeFailure.State.UNKNOWN;
   }
 
   private void checkServers(List<String> downRegionIds) {
@@ -73,7 +104,7 @@ final class ProblemFinder {
         "Another protocol version runs on",
         "server",
         "Upgrade each, or the operator, to the same release.");
-    if (!national.getLeader()) {
+    if (!national.getLeader() && !isLeaderUnknown(Roster.NATIONAL_GROUP)) {
       problems.add(
           new Problem(
               CRITICAL,
@@ -272,7 +303,10 @@ final class ProblemFinder {
   }
 
   private Stream<String> listFailedIds(Stream<Member> servers) {
-    return servers.map(Member::id).filter(replies.failures()::containsKey);
+    return servers
+        .map(Member::id)
+        .filter(replies.failures()::containsKey)
+        .filter(id -> !isUnknown(id));
   }
 
   private Stream<String> listReplicaIds(Predicate<ReplicaStatus> filter) {
