@@ -9,7 +9,6 @@
 **Cost.** 9 bytes a heartbeat. The region and the dashboard's viewers can learn a site's delta.
 
 **What remains.** Only the memory of a region's leader holds the report. Without that leader, until the site has reported to a new one, and for a site of 0.4.0 or earlier, the figure is at the roster's delta.
-It is a true guarantee at that delta, but below the ledger's figure. A fix would put the delta in the signed header and the national state; it was not tried.
+It is a true guarantee at that delta, but below the ledger's figure. [A later fix](removed-site-lowered-epsilon.md) put the delta in the signed header.
 
 **Tests.** `ProblemsTest.epsilonUsesTheSmallerOfTheSitesAndTheRostersDelta` and `DashboardTest.budgetCardEqualsTheLedgerOfASiteWithASmallerDelta`.
-`DashboardTest.budgetCardKeepsASitesSmallerDeltaWithoutItsRegion` is expected to fail.

@@ -208,7 +208,10 @@ final class StatusCommand implements Callable<Integer> {
                 site.state(),
                 site.lastContactAt(),
                 site.lastIncludedRound(),
-                site.epsilonSpent() == null ? null : Output.formatEpsilon(site.epsilonSpent()),
+                site.epsilonSpent() == null
+                    ? null
+                    : (site.epsilonIsUpperBound() ? "at most " : "")
+                        + Output.formatEpsilon(site.epsilonSpent()),
                 site.remainingReleases(),
                 site.softwareVersion(),
                 site.lastRefusal() == null

@@ -50,4 +50,10 @@ public record Budget(double epsilon, double delta, long plannedRounds) {
     }
     return cap.units;
   }
+
+  /** Converts {@code totalSpent} at the lower of this delta and {@code siteDelta}, if positive. */
+  public double computeSiteEpsilon(long totalSpent, double siteDelta) {
+    return Accountant.computeEpsilonForUnits(
+        totalSpent, siteDelta > 0 ? Math.min(siteDelta, delta) : delta);
+  }
 }

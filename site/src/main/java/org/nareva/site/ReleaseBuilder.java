@@ -60,6 +60,7 @@ final class ReleaseBuilder {
             .setCost(spec.getCost())
             .setPatientUnit(spec.getCalibration().query().hasPatientUnit())
             .setTotalSpent(totalSpent)
+            .setDelta(config.getPolicy().budget().delta())
             .addAllFingerprint(fingerprint)
             .build();
     return SiteHeader.sign(config.getIdentity(), header);

@@ -69,9 +69,11 @@ record SiteContext(
   }
 
   SiteBudget createBudgetReport() throws IOException {
-    long totalSpent = ledger.getState().totalSpent();
+    LedgerState state = ledger.getState();
+    long totalSpent = state.totalSpent();
     return SiteBudget.newBuilder()
         .setTotalSpent(totalSpent)
+        .setMaxTotalSpent(state.getOpenDoubt() == null ? 0 : state.getMaxTotal())
         .setDelta(config.getPolicy().budget().delta())
         .setRemainingReleases(
             BudgetStatus.countRemainingReleases(

@@ -108,18 +108,10 @@ final class DetailsReport {
             .setVersionSavedAtMillis(history.getVersionSavedAtMillis())
             .setServedVersionSavedAtMillis(RoundHistory.getServedVersionSavedAtMillis(state))
             .addAllSuspects(state.getFaultSearch().getSuspectsList())
-            .putAllSiteHistories(history.getSitesMap());
+            .putAllSiteHistories(RoundHistory.createSiteHistories(state, config.getRoster()));
     rounds.reversed().stream()
         .limit(state.getRecentRoundsCount())
         .forEach(round -> details.putEndedAtMillis(round.getRound(), round.getEndedAtMillis()));
-    state
-        .getHighestHeadersMap()
-        .keySet()
-        .forEach(
-            id ->
-                details
-                    .putSiteHistoriesBuilderIfAbsent(id)
-                    .setTotalSpent(RoundHistory.getTotalSpent(state, id)));
     return details;
   }
 

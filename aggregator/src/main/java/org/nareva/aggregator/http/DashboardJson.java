@@ -1,8 +1,10 @@
 package org.nareva.aggregator.http;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
@@ -14,6 +16,7 @@ import org.nareva.client.status.SiteStatus;
 import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.SiteHistory;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -72,16 +75,22 @@ record DashboardJson(
 
   private void addBudget(ObjectNode json) {
     Budget budget = roster.getSettings().budget();
+    Collection<SiteHistory> histories = RoundHistory.createSiteHistories(state, roster).values();
     long spent =
-        roster.getSites().stream()
-            .mapToLong(site -> RoundHistory.getTotalSpent(state, site.id()))
+        histories.stream()
+            .mapToLong(SiteHistory::getTotalSpent)
             .reduce(state.getHistory().getHighestTotalSpent(), Math::max);
     double epsilon = Accountant.computeEpsilonForUnits(spent, budget.delta());
     long rosterCount = Math.max(0, budget.getCap() - spent) / budget.getAllowance();
-    double listedEpsilon =
-        status.sites().stream()
-            .mapToDouble(site -> Objects.requireNonNullElse(site.epsilonSpent(), 0.0))
-            .reduce(0, Math::max);
+    double listedEpsilon = computeMaxEpsilon(status.sites().stream());
+    double signedEpsilon =
+        histories.stream()
+            .mapToDouble(site -> budget.computeSiteEpsilon(site.getTotalSpent(), site.getDelta()))
+            .reduce(epsilon, Math::max);
+    double knownEpsilon =
+        Math.max(
+            signedEpsilon,
+            computeMaxEpsilon(status.sites().stream().filter(site -> !site.epsilonIsUpperBound())));
     long listedCount =
         status.sites().stream()
             .filter(site -> site.state() != SiteStatus.State.REVOKED)
@@ -92,9 +101,16 @@ record DashboardJson(
     long remainingCount =
         listedEpsilon < epsilon ? Math.min(listedCount, rosterCount) : listedCount;
     json.put("epsilon_cap", budget.epsilon())
-        .put("epsilon_spent", Math.max(epsilon, listedEpsilon))
+        .put("epsilon_spent", Math.max(knownEpsilon, listedEpsilon))
+        .put("epsilon_is_upper_bound", listedEpsilon > knownEpsilon)
         .put("planned_releases", budget.plannedRounds())
         .put("remaining_releases", remainingCount);
+  }
+
+  private static double computeMaxEpsilon(Stream<SiteStatus> sites) {
+    return sites
+        .mapToDouble(site -> Objects.requireNonNullElse(site.epsilonSpent(), 0.0))
+        .reduce(0, Math::max);
   }
 
   private void addRegion(ObjectNode json, FederationStatus.Group region) {

@@ -1,16 +1,24 @@
 package org.nareva.aggregator.state;
 
+import static com.google.common.math.LongMath.saturatedAdd;
+import static com.google.common.math.LongMath.saturatedMultiply;
+
+import com.google.common.collect.Maps;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.History;
+import org.nareva.aggregator.v1.MissedRounds;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Refusal;
@@ -145,15 +153,36 @@ public final class RoundHistory {
         .collect(Collectors.toMap(Version::getRound, version -> version, (newer, _) -> newer));
   }
 
-  /** Returns the highest spend that {@code siteId} has signed, in units of 1e-12 rho. */
-  public static long getTotalSpent(GroupState state, String siteId) {
-    return Math.max(
-        state
-            .getHistory()
-            .getSitesOrDefault(siteId, SiteHistory.getDefaultInstance())
-            .getTotalSpent(),
-        SiteHeader.parse(state.getHighestHeadersOrDefault(siteId, Signed.getDefaultInstance()))
-            .getTotalSpent());
+  /** Returns the history of each site that {@code roster} lists or that has signed a spend. */
+  public static Map<String, SiteHistory> createSiteHistories(GroupState state, Roster roster) {
+    Set<String> siteIds = new HashSet<>(state.getHistory().getSitesMap().keySet());
+    siteIds.addAll(state.getHighestHeadersMap().keySet());
+    roster.getSites().forEach(site -> siteIds.add(site.id()));
+    List<MissedRounds> losses =
+        state.getMissedRoundsList().stream().filter(missed -> !missed.getIsInterrupted()).toList();
+    long allowance = roster.getSettings().budget().getAllowance();
+    return Maps.toMap(siteIds, id -> createSiteHistory(state, id, losses, allowance));
+  }
+
+  private static SiteHistory createSiteHistory(
+      GroupState state, String siteId, List<MissedRounds> losses, long allowance) {
+    Header header =
+        SiteHeader.parse(state.getHighestHeadersOrDefault(siteId, Signed.getDefaultInstance()));
+    SiteHistory.Builder history =
+        state.getHistory().getSitesOrDefault(siteId, SiteHistory.getDefaultInstance()).toBuilder();
+    long totalSpent = Math.max(history.getTotalSpent(), header.getTotalSpent());
+    long lostRoundCount =
+        losses.stream()
+            .filter(lost -> lost.getLastRound() > header.getRound())
+            .mapToLong(
+                lost -> lost.getLastRound() - Math.max(lost.getFirstRound() - 1, header.getRound()))
+            .sum();
+    if (lostRoundCount > 0) {
+      long maxCost = Math.max(allowance, header.getCost());
+      history.setMaxTotalSpent(
+          saturatedAdd(totalSpent, saturatedMultiply(lostRoundCount, maxCost)));
+    }
+    return history.setTotalSpent(totalSpent).setDelta(header.getDelta()).build();
   }
 
   private static void addEndedRound(History.Builder history, GroupState state, long endedAtMillis) {

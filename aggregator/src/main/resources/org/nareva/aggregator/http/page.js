@@ -33,7 +33,7 @@ const getServerTime = () => Date.now() + serverClockOffset;
 const formatCount = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 const formatDate = (time) => ABSOLUTE_TIME.format(new Date(time));
 /** Rounds up, so that a displayed spend is never too low. */
-const formatEpsilon = (epsilon) => `ε ${Math.ceil(epsilon * 100) / 100}`;
+const formatEpsilon = (spend) => `ε ${spend.epsilon_is_upper_bound ? "at most " : ""}${Math.ceil(spend.epsilon_spent * 100) / 100}`;
 const isUp = (node) => UP_STATES.includes(node.state);
 
 function createTime(time) {
@@ -71,7 +71,7 @@ const siteTable = new Table("sites", 10, (site) => [
   site.last_included_round
     ? [`round ${site.last_included_round}`, ...(site.last_included_at ? [", ", createTime(site.last_included_at)] : [])]
     : site.epsilon_spent === 0 ? "never" : "unknown",
-  site.epsilon_spent === null ? "unknown" : `${formatEpsilon(site.epsilon_spent)} spent, ${formatCount(site.remaining_releases, "round")} left`,
+  site.epsilon_spent === null ? "unknown" : `${formatEpsilon(site)} spent, ${formatCount(site.remaining_releases, "round")} left`,
   site.software_version ?? "unknown",
   site.last_refusal && `Round ${site.last_refused_round}: ${site.last_refusal.summary} (${site.last_refusal.detail})`,
 ]);
@@ -115,11 +115,13 @@ function renderSummary() {
     download: `${state.federation}-version-${state.latest_version}.safetensors`,
   });
   setContent("budget", formatCount(budget.remaining_releases, "round"));
-  const exceedsPlan = budget.remaining_releases > budget.planned_releases || budget.epsilon_spent > budget.epsilon_cap;
+  const exceedsPlan = budget.remaining_releases > budget.planned_releases || (!budget.epsilon_is_upper_bound && budget.epsilon_spent > budget.epsilon_cap);
   setLines(
     "budget-note",
     exceedsPlan ? `by the sites' own caps; the roster plans ε ${budget.epsilon_cap}` : `of ${budget.planned_releases.toLocaleString("en")} planned`,
-    `${formatEpsilon(budget.epsilon_spent)}${exceedsPlan ? "" : ` of ${budget.epsilon_cap}`} spent`,
+    state.sites.some((site) => site.epsilon_spent === null)
+      ? "spend unknown"
+      : `${formatEpsilon(budget)}${exceedsPlan ? "" : ` of ${budget.epsilon_cap}`} spent`,
     timeline.budget_ends_at && `Ends ${formatDate(timeline.budget_ends_at)}`,
   );
   const end = timeline.training_ends_at;

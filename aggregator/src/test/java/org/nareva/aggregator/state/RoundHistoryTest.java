@@ -3,11 +3,18 @@ package org.nareva.aggregator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.EndedRound;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SiteHistory;
 
 class RoundHistoryTest {
   private final TestGroup group = new TestGroup(Tier.NATIONAL);
@@ -56,6 +63,25 @@ class RoundHistoryTest {
     state.addRostersBuilder().setVersion(1);
 
     assertThat(OpeningPolicy.findDelayCause(state.build())).contains("version 0 is not served yet");
+  }
+
+  @Test
+  void maxTotalCountsOnlyLostRoundsAfterTheSitesHeader(@TempDir Path directory) {
+    Roster roster = new TestRoster(directory, Schedule.DEFAULT).roster;
+    long allowance = roster.getSettings().budget().getAllowance();
+    var state = group.state.toBuilder();
+    state.addMissedRoundsBuilder().setFirstRound(2).setLastRound(4);
+    state.addMissedRoundsBuilder().setFirstRound(5).setLastRound(5).setIsInterrupted(true);
+    for (int round : new int[] {2, 4}) {
+      Header header = Header.newBuilder().setRound(round).setTotalSpent(7).build();
+      state.putHighestHeaders(
+          "region-0-site-" + round, Signed.newBuilder().setBody(header.toByteString()).build());
+    }
+
+    assertThat(RoundHistory.createSiteHistories(state.build(), roster))
+        .extractingByKeys("region-0-site-0", "region-0-site-2", "region-0-site-4")
+        .map(SiteHistory::getMaxTotalSpent)
+        .containsExactly(3 * allowance, 7 + 2 * allowance, 0L);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
 import java.io.File;
@@ -21,7 +22,6 @@ import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.client.ModelReader;
 import org.nareva.client.ReadEndpoints;
 import org.nareva.model.Evaluation;
@@ -38,7 +38,6 @@ import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
-import org.opentest4j.MultipleFailuresError;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -264,9 +263,6 @@ class DashboardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the memory of a region's leader holds a site's delta",
-      withExceptions = MultipleFailuresError.class)
   void budgetCardKeepsASitesSmallerDeltaWithoutItsRegion() throws Exception {
     try (var federation =
         new InProcessFederation(directory, List.of(8), 1, 1, DashboardTest::addToken)) {
@@ -281,6 +277,31 @@ class DashboardTest {
               .asDouble();
 
       assertSoftly(softly -> softly.assertThat(epsilon).isEqualTo(ledgerEpsilon));
+    }
+  }
+
+  @Test
+  void budgetCardKeepsTheSmallerDeltaOfARemovedSite() throws Exception {
+    try (var federation =
+        new InProcessFederation(directory, List.of(9), 1, 1, DashboardTest::addToken)) {
+      double ledgerEpsilon = runRoundWithSmallerDelta(federation);
+      Path rosterFile = directory.resolve("roster-2");
+      runSuccessfully(
+          List.of("roster", "sign", "--root-key", federation.directory.getRootKeyFile()),
+          List.of("--from", federation.directory.getRosterFile(), "-o", rosterFile),
+          "--remove=region-0-site-1");
+
+      runSuccessfully(
+          "roster",
+          "publish",
+          federation.directory.getNodeFile("operator"),
+          rosterFile,
+          "--timeout=120");
+
+      JsonNode state =
+          waitUntil(
+              () -> fetchState(federation, "national-0"), each -> each.get("sites").size() == 8);
+      assertThat(state.at("/budget/epsilon_spent").asDouble()).isEqualTo(ledgerEpsilon);
     }
   }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +22,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
+import org.nareva.client.NodeProber;
+import org.nareva.client.NodeStatuses;
 import org.nareva.client.RosterWatcher;
+import org.nareva.client.status.FederationStatus;
+import org.nareva.client.status.SiteStatus;
+import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.FederationFile;
@@ -34,6 +40,7 @@ import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SiteContact;
 import org.nareva.site.Ledger;
 import org.nareva.site.LedgerEntry;
 import org.nareva.site.LedgerState;
@@ -222,6 +229,7 @@ class SpendRecoveryTest {
 
     replaceData(List.of(NATIONAL_ID), "backup");
     startNodes(regionNodeIds);
+    assertStatusShowsMaxSpend(siteIds.getFirst());
     resolveDoubts(siteIds, "--confirm-current");
     trainAndPause(siteIds);
 
@@ -334,6 +342,29 @@ class SpendRecoveryTest {
     trainAndPause(List.of(returningId));
 
     assertExactSpend(returningId);
+  }
+
+  private void assertStatusShowsMaxSpend(String id) throws Exception {
+    waitUntil(() -> readLedger(id).getOpenDoubt() != null);
+    try (var prober = new NodeProber(federation.directory.loadOperator(), 1 << 20)) {
+      NodeStatuses replies =
+          waitUntil(
+              () -> prober.probeNodes(TIMEOUT),
+              each ->
+                  each.getNewest(Roster.NATIONAL_GROUP).hasDetails()
+                      && each.getNewest("region-0")
+                          .getDetails()
+                          .getSiteContactsOrDefault(id, SiteContact.getDefaultInstance())
+                          .hasBudget());
+      double expectedEpsilon =
+          Accountant.computeEpsilonForUnits(
+              readLedger(id).getMaxTotal(), federation.roster.getSettings().budget().delta());
+
+      assertThat(FederationStatus.create(replies, Instant.now()).sites())
+          .filteredOn(site -> site.id().equals(id))
+          .map(SiteStatus::epsilonSpent)
+          .containsExactly(expectedEpsilon);
+    }
   }
 
   private void resolveDoubts(List<String> ids, String option) throws Exception {

@@ -6,7 +6,6 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.nareva.privacy.Accountant;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.Reason;
@@ -20,8 +19,10 @@ import org.nareva.protocol.v1.SiteHistory;
  * One hospital, as its region and the national tier know it.
  *
  * @param lastContactAt its last message to the region's current leader, or else its last inclusion
- * @param epsilonSpent the higher of the site's report and its headers, at the lower of the reported
- *     delta and the roster's; null if no national replica answered
+ * @param epsilonSpent the higher of the site's report and its headers, at the lowest of their
+ *     deltas and the roster's; null if no national replica answered, or if only a possibly outdated
+ *     one knows the site
+ * @param epsilonIsUpperBound {@code epsilonSpent} includes lost rounds that it may have paid for
  * @param remainingReleases as the site reports them, or against the roster's cap if it has not
  *     reported that spend
  * @param lastRefusal the newest reason for which a recent round left it out
@@ -34,6 +35,7 @@ public record SiteStatus(
     @Nullable Long lastIncludedRound,
     @Nullable Instant lastIncludedAt,
     @Nullable Double epsilonSpent,
+    boolean epsilonIsUpperBound,
     @Nullable Long remainingReleases,
     @Nullable String softwareVersion,
     @Nullable Long lastRefusedRound,
@@ -88,8 +90,16 @@ public record SiteStatus(
               ? reportedCount
               : Math.min(remainingCount, reportedCount);
     }
-    double delta =
-        reported.getDelta() > 0 ? Math.min(reported.getDelta(), budget.delta()) : budget.delta();
+    // A site reports only after it has compared its ledger with the record of lost rounds.
+    long maxTotalSpent =
+        Math.max(
+            totalSpent,
+            contact.hasBudget() ? reported.getMaxTotalSpent() : history.getMaxTotalSpent());
+    double epsilon =
+        Math.max(
+            budget.computeSiteEpsilon(maxTotalSpent, reported.getDelta()),
+            budget.computeSiteEpsilon(maxTotalSpent, history.getDelta()));
+    boolean isNationalCurrent = national.getLeader() && national.getRecoveryProgress().isEmpty();
     State state;
     if (site.isRevoked()) {
       state = State.REVOKED;
@@ -118,7 +128,8 @@ public record SiteStatus(
                 : history.getIncludedAtMillis()),
         history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
         Timeline.toInstant(history.getIncludedAtMillis()),
-        national.hasDetails() ? Accountant.computeEpsilonForUnits(totalSpent, delta) : null,
+        national.hasDetails() && (isNationalCurrent || contact.hasBudget()) ? epsilon : null,
+        maxTotalSpent > totalSpent,
         national.hasDetails() ? remainingCount : null,
         Strings.emptyToNull(truncateVersion(contact.getSoftwareVersion())),
         refused.map(RoundResult::getRound).orElse(null),

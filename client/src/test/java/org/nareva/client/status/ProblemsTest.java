@@ -132,6 +132,7 @@ class ProblemsTest {
                 null,
                 null,
                 0.0,
+                false,
                 100L,
                 null,
                 null,
@@ -223,6 +224,37 @@ class ProblemsTest {
 
     assertThat(createStatus().sites().getFirst().epsilonSpent())
         .isEqualTo(Accountant.computeEpsilonForUnits(36 * BUDGET.getAllowance(), expectedDelta));
+  }
+
+  @Test
+  void lostRoundsCountUntilTheSiteReportsASpendWithoutDoubt() {
+    long maxTotal = 40 * BUDGET.getAllowance();
+    national
+        .getDetailsBuilder()
+        .putSiteHistoriesBuilderIfAbsent("region-0-site-0")
+        .setMaxTotalSpent(maxTotal);
+    assertThat(createStatus().sites().getFirst())
+        .returns(Accountant.computeEpsilonForUnits(maxTotal, 1e-6), SiteStatus::epsilonSpent)
+        .returns(true, SiteStatus::epsilonIsUpperBound);
+
+    long total = 38 * BUDGET.getAllowance();
+    region
+        .getDetailsBuilder()
+        .putSiteContactsBuilderIfAbsent("region-0-site-0")
+        .getBudgetBuilder()
+        .setTotalSpent(total);
+    assertThat(createStatus().sites().getFirst())
+        .returns(Accountant.computeEpsilonForUnits(total, 1e-6), SiteStatus::epsilonSpent)
+        .returns(false, SiteStatus::epsilonIsUpperBound);
+  }
+
+  @Test
+  void epsilonWithoutAReportIsUnknownWhileTheNationalStateMayBeOutdated() {
+    national.setRecoveryProgress("no answer from [region-0]");
+    assertThat(createStatus().sites().getFirst().epsilonSpent()).isNull();
+
+    national.clearRecoveryProgress().setLeader(false);
+    assertThat(createStatus().sites().getFirst().epsilonSpent()).isNull();
   }
 
   @Test
