@@ -52,21 +52,34 @@ final class FinetuneCommand extends ScoringCommand {
         EncodedRecords.encodeFile(
             new CsvRecords(csvFile, schema, weights.length),
             output.toAbsolutePath().resolveSibling(""))) {
-      deviation =
-          priorDeviation == null ? selectDeviation(weights, schema, records) : priorDeviation;
-      adapted = FineTuning.fitWeights(weights, records, deviation);
       summary = records.getSummary();
+      float[] priorMean =
+          hasEnoughOutcomes(summary) ? FineTuning.fitIntercept(weights, records) : weights;
+      deviation =
+          priorDeviation == null ? selectDeviation(priorMean, schema, records) : priorDeviation;
+      adapted = FineTuning.fitWeights(priorMean, records, deviation);
     }
-    saveLocalModel(adapted, output);
+    saveLocalModel(adapted, output, /* hasFittedIntercept= */ hasEnoughOutcomes(summary));
+    if (!hasEnoughOutcomes(summary)) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "The mean risk is not corrected: that needs %d records of each outcome, but one outcome has %d.%n",
+              FineTuning.MIN_OUTCOME_COUNT, summary.getMinorityClassCount());
+    }
     out.printf(
         "Saved %s, adapted to %d records with prior deviation %s. It has no privacy guarantee: keep it at the site.%n",
         output, summary.getRecordCount(), deviation);
     return summary;
   }
 
+  private static boolean hasEnoughOutcomes(CsvSummary summary) {
+    return summary.getMinorityClassCount() >= FineTuning.MIN_OUTCOME_COUNT;
+  }
+
   private double selectDeviation(float[] weights, RecordSchema schema, EncodedRecords records)
       throws IOException {
-    if (records.getSummary().getMinorityClassCount() < FineTuning.MIN_OUTCOME_COUNT) {
+    if (!hasEnoughOutcomes(records.getSummary())) {
       return FineTuning.FALLBACK_PRIOR_DEVIATION;
     }
     String column = patientColumn == null ? schema.patientId() : patientColumn;

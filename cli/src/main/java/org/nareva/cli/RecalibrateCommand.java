@@ -50,7 +50,7 @@ final class RecalibrateCommand extends ScoringCommand {
           csvFile,
           "these records do not determine a positive calibration slope; add records, or pass --intercept-only");
     }
-    saveLocalModel(line.transformWeights(weights), output);
+    saveLocalModel(line.transformWeights(weights), output, /* hasFittedIntercept= */ true);
     out.printf(
         Locale.ROOT,
         "Saved %s: log-odds = %.3f + %.3f * the model's, fitted to %d records. Their mean risk goes"

@@ -9,6 +9,8 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.nareva.model.CsvSummary;
@@ -63,13 +65,19 @@ abstract class ScoringCommand extends VersionCommand {
     }
   }
 
-  /** Saves {@code weights}, which depend on the records without noise, as not publishable. */
-  void saveLocalModel(float[] weights, Path output) throws IOException {
+  /**
+   * Saves {@code weights}, which depend on the records without noise, as not publishable. Unless
+   * {@code hasFittedIntercept}, the file keeps the calibration warning.
+   */
+  void saveLocalModel(float[] weights, Path output, boolean hasFittedIntercept) throws IOException {
+    Map<String, String> metadata = new HashMap<>(new ScoreExplainer(model).getMetadata());
+    if (!hasFittedIntercept) {
+      metadata.putAll(RiskCalibration.fromWeights(model).toMetadata());
+    }
     FloatTensors adapted =
         new ModelDescription(
                 description.federation(), ModelDescription.Privacy.UNNOISED, description.records())
-            .attachTo(
-                new FloatTensors(model.layout(), weights, new ScoreExplainer(model).getMetadata()));
+            .attachTo(new FloatTensors(model.layout(), weights, metadata));
     OutputFiles.write(output, stream -> Safetensors.writeFloats(stream, adapted));
   }
 

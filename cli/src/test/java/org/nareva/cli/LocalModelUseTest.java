@@ -172,6 +172,35 @@ class LocalModelUseTest {
         .contains("100.0% of ward, 100.0% of codes");
   }
 
+  /** The model of zeros predicts 0.5, and no feature of these records predicts their outcome. */
+  @Test
+  void finetuneCorrectsTheMeanRiskUnderTheSmallestDeviation() throws IOException {
+    writeRecords(200, 25);
+    Path zeros = writeModel("zeros", 0);
+    Path selected = directory.resolve("selected");
+    Path explicit = directory.resolve("explicit");
+
+    assertThat(runCommand("model", "finetune", zeros, csv, "-o", selected).out())
+        .contains("deviation 0.005.");
+    runCommand("model", "finetune", zeros, csv, "--prior-deviation=0.005", "-o", explicit);
+
+    JsonNode report = runCommand("model", "evaluate", selected, csv, "--json").parseJson();
+    assertThat(report.get("mean_prediction").asDouble()).isCloseTo(0.125, within(0.001));
+    assertThat(explicit).hasSameBinaryContentAs(selected);
+    assertThat(runCommand("model", "predict", selected, csv).err()).doesNotContain("calibration");
+  }
+
+  @Test
+  void finetuneOnTooFewOutcomesKeepsTheCalibrationWarning() throws IOException {
+    writeRecords(200, 24);
+    Path output = directory.resolve("tuned");
+
+    runCommand("model", "finetune", model, csv, "-o", output);
+
+    assertThat(runCommand("model", "predict", output, csv).err())
+        .contains("risk_calibration is uncalibrated");
+  }
+
   @Test
   void finetuneKeepsARecordWhosePatientIdIsNotUtf8() throws IOException {
     String rows =
@@ -183,6 +212,14 @@ class LocalModelUseTest {
 
     assertThat(runCommand("model", "finetune", model, csv, "--patient-id=mrn", "-o", output).out())
         .contains("adapted to 100 records");
+  }
+
+  private void writeRecords(int recordCount, int positiveCount) throws IOException {
+    Files.writeString(
+        csv,
+        IntStream.range(0, recordCount)
+            .mapToObj(id -> "%d,A,1,c,%d\n".formatted(id, id < positiveCount ? 1 : 0))
+            .collect(Collectors.joining("", HEADER, "")));
   }
 
   private Path writeModel(String name, double deviation) throws IOException {

@@ -75,7 +75,8 @@ class ModelFilesTest {
         "positive_values":["1"],"negative_values":["0"],"categorical":["ward","diagnosis"],\
         "numeric":["stay"],"code_lists":[],"code_systems":{"diagnosis":"icd10"},"encoding":4}}\
         """;
-    assertThat(ModelFile.readFinite(tuned).metadata()).isEqualTo(Map.of("nareva.model", expected));
+    assertThat(ModelFile.readFinite(tuned).metadata())
+        .isEqualTo(Map.of("nareva.model", expected, "risk_calibration", "uncalibrated"));
   }
 
   @Test

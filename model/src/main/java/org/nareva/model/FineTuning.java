@@ -27,21 +27,29 @@ public final class FineTuning {
   private FineTuning() {}
 
   /**
+   * Returns {@code model} with the intercept under which the mean risk is the observed rate. A
+   * prior that is centred on it needs no large deviation for a different base rate alone.
+   *
+   * @param records at least {@link #MIN_OUTCOME_COUNT} of each outcome
+   */
+  public static float[] fitIntercept(float[] model, RecordSource records) throws IOException {
+    var evaluation = new Evaluation(model);
+    records.forEach(evaluation::addRecord);
+    return evaluation.fitIntercept().transformWeights(model);
+  }
+
+  /**
    * Returns the smallest prior deviation whose cross-validated log loss is within one standard
-   * error of the best. The mean risk is corrected first, so that a different base rate alone does
-   * not select a large deviation for every weight.
+   * error of the best. It is valid only for {@link #fitWeights} with the same {@code model}.
    *
    * @param patientKeys by record position; equal for the records of one patient
    */
   public static double selectPriorDeviation(float[] model, RecordSource records, int[] patientKeys)
       throws IOException {
-    var evaluation = new Evaluation(model);
-    records.forEach(evaluation::addRecord);
-    float[] centered = evaluation.fitIntercept().transformWeights(model);
     List<double[]> losses = new ArrayList<>();
     int bestIndex = 0;
     for (int index = 0; index < PRIOR_DEVIATIONS.size(); index++) {
-      losses.add(computeHeldOutLosses(centered, records, patientKeys, PRIOR_DEVIATIONS.get(index)));
+      losses.add(computeHeldOutLosses(model, records, patientKeys, PRIOR_DEVIATIONS.get(index)));
       if (Arrays.stream(losses.get(index)).sum() < Arrays.stream(losses.get(bestIndex)).sum()) {
         bestIndex = index;
       }

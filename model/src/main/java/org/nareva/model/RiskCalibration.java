@@ -50,7 +50,7 @@ public enum RiskCalibration {
     return new FloatTensors(weights.layout(), weights.values(), metadata);
   }
 
-  /** Returns false for a model that was fitted to a hospital's records, and for format 1. */
+  /** Returns false for a model whose intercept was fitted to local records, and for format 1. */
   public static boolean hasLabel(FloatTensors weights) {
     return weights.metadata().containsKey(KEY);
   }
@@ -77,7 +77,7 @@ public enum RiskCalibration {
     return this == UNASSESSED ? "" : name().toLowerCase(Locale.ROOT);
   }
 
-  Map<String, String> toMetadata() {
+  public Map<String, String> toMetadata() {
     return Map.of(KEY, getLabel());
   }
 }
