@@ -59,7 +59,10 @@ class _Row:
 
     def count_used_cells(self) -> int:
         """Return the cell count without the empty cells that spreadsheets append."""
-        return max((index for index, cell in enumerate(self.cells, 1) if cell.strip()), default=0)
+        count = len(self.cells)
+        while count and not self.cells[count - 1].strip():
+            count -= 1
+        return count
 
 
 class _Scanner:
@@ -182,12 +185,20 @@ class _Table:
             return f"it has more than {_MAX_ROW_LENGTH} characters", row.end
         if max(map(len, row.cells)) > _MAX_CELL_LENGTH:
             return f"a cell has more than {_MAX_CELL_LENGTH} characters", row.end
+        return self._align_cells(row), row.end
+
+    def _align_cells(self, row: _Row) -> list[str] | str:
+        """Return the cells of row that correspond to the header's, or why they may not."""
+        cells = row.cells
         if self._trailing_separator and self._has_trailing_separator(row):
-            return row.cells[:-1], row.end
-        if len(row.cells) not in self._cell_counts and row.count_used_cells():
-            expected = len(self.header.cells)
-            return f"it has {len(row.cells)} fields and the header has {expected}", row.end
-        return row.cells, row.end
+            cells = cells[:-1]
+        used_count = row.count_used_cells()
+        if len(cells) not in self._cell_counts and used_count:
+            return f"it has {len(cells)} fields and the header has {len(self.header.cells)}"
+        # A spreadsheet pads the header to the widest row, which may be shifted.
+        if used_count > self._cell_counts.start:
+            return f"it has a value in field {used_count}, after the header's last name"
+        return cells
 
     def _has_trailing_separator(self, row: _Row) -> bool:
         return len(row.cells) == len(self.header.cells) + 1 and not row.cells[-1].strip()

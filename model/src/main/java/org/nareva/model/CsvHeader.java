@@ -93,6 +93,14 @@ record CsvHeader(Row row, char separator, Position end) {
         && (dataRow.isTooLong() || dataRow.fields().getLast().isBlank());
   }
 
+  /**
+   * Returns whether {@code dataRow} has a value after the last name. A spreadsheet pads the header
+   * to the widest row, so the field count does not show that the row may be shifted.
+   */
+  boolean hasUnnamedValue(Row dataRow) {
+    return dataRow.countUsedFields() > row.countUsedFields();
+  }
+
   boolean matchesFieldCount(long fieldCount) {
     return !isIncomplete(fieldCount) && fieldCount <= row.fields().size();
   }

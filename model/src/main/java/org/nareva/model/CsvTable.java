@@ -258,6 +258,12 @@ final class CsvTable {
       return Optional.of(
           new SkippedRow(line, kind, null, endsWithSeparator ? detail + advice : detail));
     }
+    if (header.hasUnnamedValue(row)) {
+      String detail =
+          "%s has a value in field %d, after the header's last name, so its cells may be shifted; correct the row, or name that column"
+              .formatted(describeRow(row), row.countUsedFields());
+      return Optional.of(new SkippedRow(line, Kind.INVALID, null, detail));
+    }
     for (int column = 0; column < fieldIndices.length; column++) {
       String cell = row.fields().get(fieldIndices[column]);
       boolean isTooLong = cell.length() > MAX_CELL_LENGTH;

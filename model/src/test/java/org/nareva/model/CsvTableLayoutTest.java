@@ -93,6 +93,8 @@ class CsvTableLayoutTest {
           """
           id,sex,dx,note/1,M,I10,a/id,sex,dx,remark/2,M,I10,b    | 2 4
           id,sex,dx,/1,M,I10,/id,sex,dx/2,M,I10                  | 2 4
+          id,sex,dx,/1,M,I10,/Doe, J,M,I10/3,F,J44               | 2 3? 4
+          id,sex,dx,,/1,M,I10,,/Doe, J, Jr,,I10                  | 2 3?
           id,sex,dx/1,M,I10id,sex,dx/2,M,I10                     | 2? 3
           "a, b",sex,dx/1,M,I10/\uFEFF"a, b",sex,dx/2,M,I10      | 2 4
           mrn,sex,dx/MRN,Sex at birth,Diagnosis/1,M,I10          | 3
@@ -241,6 +243,18 @@ class CsvTableLayoutTest {
             softly
                 .assertThat(catchThrowable(() -> records.forEach(_ -> {})))
                 .isInstanceOf(InvalidRecordsException.class));
+  }
+
+  /** The true cells of line 3 are "Doe, J", M and an empty dx. */
+  @Test
+  @ExpectedToFail(
+      value = "the row has the same bytes as a padded one with rare categories",
+      withExceptions = MultipleFailuresError.class)
+  void skipsAShiftedRowWithAnEmptyLastCellUnderAPaddedHeader(@TempDir Path directory)
+      throws IOException {
+    List<Long> lines = readLines(directory, "id,sex,dx,\nRoe,M,I10,\nDoe, J,M,\n");
+
+    assertSoftly(softly -> softly.assertThat(lines).containsExactly(2L));
   }
 
   @Test
