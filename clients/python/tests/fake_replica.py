@@ -3,7 +3,7 @@
 import hashlib
 import itertools
 import urllib.parse
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import numpy as np
@@ -86,7 +86,7 @@ class FakeReplica(ThreadingHTTPServer):
         fork_number: int | None = None,
         key_names: Sequence[str] = ("a1", "b1"),
         risk_calibration: str = "",
-        approved_version: int = 0,
+        approved_by_number: Mapping[int, int] | None = None,
     ) -> None:
         """The records from fork_number on differ from those of the default history."""
         records: list[bytes] = []
@@ -102,7 +102,7 @@ class FakeReplica(ThreadingHTTPServer):
                 number=number,
                 round=number,
                 risk_calibration=risk_calibration,
-                approved_version=approved_version if number == latest_number else 0,
+                approved_version=(approved_by_number or {}).get(number, 0),
                 site_count=9 if number == fork_number else 8,
                 previous_hash=hashlib.sha256(records[0]).digest() if records else b"",
                 weights=create_blob_ref(weights),

@@ -397,7 +397,7 @@ def test_verifies_and_describes_responses_of_a_real_replica(
 
 
 def test_follows_only_a_signed_approval(replica: FakeReplica, state_file: Path) -> None:
-    replica.publish_versions(3, approved_version=1)
+    replica.publish_versions(3, approved_by_number={3: 1})
     reader = nareva.ModelReader(replica.url, state_file)
     with pytest.raises(nareva.VersionNotFoundError):
         reader.get_approved_version()
@@ -406,3 +406,46 @@ def test_follows_only_a_signed_approval(replica: FakeReplica, state_file: Path) 
         reader.get_approved_version()
     replica.files["approval/signed_record"] = replica.files["3/signed_record"]
     assert reader.get_approved_version().number == 1
+
+
+def publish_approvals(replica: FakeReplica, latest_number: int) -> None:
+    """Version 3 approves version 2, and version 4 approves version 1."""
+    replica.publish_versions(latest_number, approved_by_number={3: 2, 4: 1})
+    if latest_number >= 3:
+        replica.files["approval/signed_record"] = replica.files["latest/signed_record"]
+
+
+@pytest.mark.parametrize("outdated_number", [2, 3])
+def test_refuses_the_approval_of_a_server_that_lacks_a_seen_version(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path, outdated_number: int
+) -> None:
+    publish_approvals(replica, 4)
+    publish_approvals(other_replica, outdated_number)
+    nareva.ModelReader(replica.url, state_file).get_latest_version()
+    with pytest.raises(nareva.ReadError, match="the server lacks version 4"):
+        nareva.ModelReader(other_replica.url, state_file).get_approved_version()
+    reader = nareva.ModelReader([other_replica.url, replica.url], state_file)
+    assert reader.get_approved_version().number == 1
+
+
+def test_refuses_a_replaced_approval(replica: FakeReplica, state_file: Path) -> None:
+    publish_approvals(replica, 3)
+    assert nareva.ModelReader(replica.url, state_file).get_approved_version().number == 2
+    publish_approvals(replica, 4)
+    assert nareva.ModelReader(replica.url, state_file).get_approved_version().number == 1
+    replica.files["approval/signed_record"] = replica.files["3/signed_record"]
+    with pytest.raises(nareva.ReadError, match="that in version 4 was already seen"):
+        nareva.ModelReader(replica.url, state_file).get_approved_version()
+
+
+def test_asks_again_if_another_reader_saw_a_newer_approval_during_the_request(
+    replica: FakeReplica, state_file: Path
+) -> None:
+    def advance_other_reader() -> None:
+        replica.before_response = lambda: None
+        publish_approvals(replica, 4)
+        nareva.ModelReader(replica.url, state_file).get_approved_version()
+
+    publish_approvals(replica, 3)
+    replica.before_response = advance_other_reader
+    assert nareva.ModelReader(replica.url, state_file).get_approved_version().number == 1

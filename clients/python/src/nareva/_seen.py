@@ -27,10 +27,22 @@ class SeenVersions:
                 "CREATE TABLE IF NOT EXISTS rosters "
                 "(version INTEGER PRIMARY KEY, content BLOB NOT NULL)"
             )
+            database.execute("CREATE TABLE IF NOT EXISTS approvals (number INTEGER PRIMARY KEY)")
 
     def get_highest(self) -> int | None:
         with self._open_transaction() as database:
             return _select_highest(database)
+
+    def get_highest_approval(self) -> int:
+        """Return the highest number that was passed to record_approval, or 0."""
+        with self._open_transaction() as database:
+            return _select_highest_approval(database)
+
+    def record_approval(self, number: int) -> bool:
+        """Commit that version number holds an approval. Return False if a later one is stored."""
+        with self._open_transaction() as database:
+            database.execute("INSERT OR IGNORE INTO approvals VALUES (?)", (number,))
+            return number == _select_highest_approval(database)
 
     def get_roster(self) -> bytes | None:
         """Return the file of the newest roster."""
@@ -91,6 +103,10 @@ class SeenVersions:
 def _select_highest(database: sqlite3.Connection) -> int | None:
     highest: int | None = database.execute("SELECT MAX(number) FROM versions").fetchone()[0]
     return highest
+
+
+def _select_highest_approval(database: sqlite3.Connection) -> int:
+    return int(database.execute("SELECT MAX(number) FROM approvals").fetchone()[0] or 0)
 
 
 def _select_neighbor(database: sqlite3.Connection, number: int) -> tuple[int, str] | None:

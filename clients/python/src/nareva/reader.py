@@ -119,7 +119,10 @@ class ModelReader:
         return self._read_from_any(lambda endpoint: self._fetch_version(endpoint, number))
 
     def get_approved_version(self) -> Version:
-        """Return the version that an operator has approved for clinical use."""
+        """Return the version that an operator has approved for clinical use.
+
+        Its number can decrease, but no approval is older than one that was returned before.
+        """
         return self._read_from_any(self._fetch_approved)
 
     def load_weights(self, version: Version) -> Weights:
@@ -178,10 +181,23 @@ class ModelReader:
         return version
 
     def _fetch_approved(self, endpoint: str) -> Version:
-        approval = self._fetch_version(endpoint, self._fetch_signed(endpoint, "approval").number)
-        if "approved_version" not in approval.description:
-            raise InvalidAnswerError(f"version {approval.number} holds no approval")
-        return self._fetch_version(endpoint, approval.description["approved_version"])
+        if (highest := self._seen.get_highest()) is not None:
+            # Any seen version that endpoint lacks may hold a newer approval.
+            self._fetch_version(endpoint, highest)
+        while True:
+            highest_approval = self._seen.get_highest_approval()
+            number = self._fetch_signed(endpoint, "approval").number
+            approval = self._fetch_version(endpoint, number)
+            if "approved_version" not in approval.description:
+                raise InvalidAnswerError(f"version {number} holds no approval")
+            if number < highest_approval:
+                raise InvalidAnswerError(
+                    f"the latest approval is in version {number}, "
+                    f"but that in version {highest_approval} was already seen"
+                )
+            version = self._fetch_version(endpoint, approval.description["approved_version"])
+            if self._seen.record_approval(number):
+                return version
 
     def _fetch_signed(self, endpoint: str, name: str) -> Version:
         content = self._fetch_bytes(endpoint, f"models/{name}/signed_record")
