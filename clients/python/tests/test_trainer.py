@@ -1,5 +1,6 @@
 import array
 import json
+import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from functools import partial
@@ -319,6 +320,16 @@ def compute_gradients(layer: object, compute_gradient: Callable[[float], float])
     return [-update["weight"] for update in updates]
 
 
+def test_last_patient_does_not_affect_the_next_call() -> None:
+    layer = SimpleNamespace(total=np.zeros(()))
+
+    def compute_gradient(patient: float) -> float:
+        layer.total += patient
+        return float(layer.total)
+
+    assert [compute_gradients(layer, compute_gradient) for _ in range(2)] == [[10, 3], [10, 3]]
+
+
 def test_state_in_elements_and_slots_does_not_affect_the_next_patient() -> None:
     @dataclass(slots=True)
     class Statistics:
@@ -376,6 +387,53 @@ def test_state_in_a_trainable_attribute_does_not_affect_the_next_patient() -> No
         return float(gradient)
 
     assert compute_gradients(layer, compute_gradient) == [10, 3]
+
+
+@pytest.mark.parametrize("requires_grad", [True, False])
+def test_state_in_an_attribute_of_a_tensor_does_not_affect_the_next_patient(
+    *, requires_grad: bool
+) -> None:
+    class Tensor:
+        data = Mock()
+        data_ptr = 0
+        is_leaf = True
+        requires_grad = False
+
+        def clone(self) -> "Tensor":
+            """As in PyTorch, the result has no attributes."""
+            return Tensor()
+
+    layer = SimpleNamespace(weight=Tensor())
+    vars(layer.weight).update(requires_grad=requires_grad, total=np.zeros(()))
+
+    def compute_gradient(patient: float) -> float:
+        layer.weight.total += patient
+        return float(layer.weight.total + vars(layer.weight).setdefault("cached", patient))
+
+    assert compute_gradients(layer, compute_gradient) == [20, 6]
+
+
+def test_state_in_a_scripted_module_does_not_affect_the_next_patient(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    attributes: dict[str, Any] = {"total": 0.0, "totals": [np.zeros(())]}
+
+    class ScriptModule:
+        """As in PyTorch, its attributes are in no __dict__."""
+
+        setattr = attributes.__setitem__
+
+    extension = Mock(
+        _jit_debug_module_iterators=lambda _: {"named_attributes": list(attributes.items())}
+    )
+    monkeypatch.setitem(sys.modules, "torch", Mock(ScriptModule=ScriptModule, _C=extension))
+
+    def compute_gradient(patient: float) -> float:
+        attributes["total"] += patient
+        attributes["totals"][0] += patient
+        return float(attributes["total"] + attributes["totals"][0])
+
+    assert compute_gradients(SimpleNamespace(_c=ScriptModule()), compute_gradient) == [20, 6]
 
 
 def test_state_in_other_kinds_of_array_does_not_affect_the_next_patient() -> None:

@@ -2,6 +2,7 @@
 
 import array
 import copy
+import sys
 from collections import OrderedDict, deque
 from collections.abc import Iterable
 from functools import partial
@@ -33,6 +34,7 @@ class StateSnapshot:
         # Each container has its base type, its contents, and whether they need _copy_arrays.
         self._containers: list[tuple[Any, Any, Any, bool]] = []
         self._slots: list[tuple[Any, MemberDescriptorType, Any]] = []
+        self._script_attributes: list[tuple[Any, str, Any]] = []
         # Each parameter has its data, a copy of that, and its requires_grad.
         self._parameters: list[tuple[Any, Any, Any, bool]] = []
         visited: dict[int, Any] = {}
@@ -71,6 +73,9 @@ class StateSnapshot:
             slot.__set__(owner, _copy_arrays(value, copies))
             if value is _UNSET:
                 slot.__delete__(owner)
+        # TorchScript copies a container on assignment, so the containers are restored first.
+        for owner, name, value in self._script_attributes:
+            owner.setattr(name, _copy_arrays(value, copies))
 
     def _save_elements(self, container: Any) -> list[Any]:
         """Return the elements of container, or none if it is another object."""
@@ -92,8 +97,19 @@ class StateSnapshot:
             return [owner.__self__]
         if isinstance(owner, partial):
             return [vars(owner), owner.func, owner.args, owner.keywords]
+        torch = sys.modules.get("torch")
+        if torch and isinstance(owner, torch.ScriptModule):
+            # PyTorch has no public function that lists these attributes.
+            iterators = torch._C._jit_debug_module_iterators(owner)
+            attributes = [
+                (owner, name, value)
+                for name, value in iterators["named_attributes"]
+                if not isinstance(value, torch.ScriptModule)
+            ]
+            self._script_attributes += attributes
+            return [value for _, _, value in attributes]
         package = type(owner).__module__.partition(".")[0]
-        if package in _SHARED_PACKAGES or isinstance(owner, type | ModuleType) or _is_array(owner):
+        if package in _SHARED_PACKAGES or isinstance(owner, type | ModuleType) or _is_table(owner):
             return []
         values: list[Any] = [vars(owner)] if type(owner).__dictoffset__ else []
         for base in type(owner).__mro__:
@@ -109,12 +125,16 @@ def _is_tensor(value: Any) -> bool:
     return hasattr(type(value), "data_ptr")
 
 
+def _is_table(value: Any) -> bool:
+    return hasattr(type(value), "iloc")
+
+
 def _is_array(value: Any) -> bool:
     """Include tensors, and the tables of pandas."""
     return (
         isinstance(value, np.ndarray | array.array | bytearray)
         or _is_tensor(value)
-        or hasattr(type(value), "iloc")
+        or _is_table(value)
     )
 
 
@@ -144,4 +164,7 @@ def _copy_arrays(value: Any, copies: dict[int, Any]) -> Any:
         return value
     if id(value) not in copies:
         copies[id(value)] = value.clone() if _is_tensor(value) else copy.copy(value)
+        if _is_tensor(value):
+            # clone omits the attributes, whose dictionary is restored in place.
+            copies[id(value)].__dict__ = vars(value)
     return copies[id(value)]

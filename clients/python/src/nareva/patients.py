@@ -103,21 +103,29 @@ def compute_patient_updates(
     network.eval()
     initial_state = copy.deepcopy(network.state_dict())
     snapshot = StateSnapshot(network.modules())
-    for patient in patients:
+
+    def restore_network() -> None:
         snapshot.restore_state()
         # A forward pass can modify the state in evaluation mode too, as Embedding's max_norm does.
         network.load_state_dict(initial_state)
         network.zero_grad(set_to_none=True)
-        try:
-            compute_loss(patient).backward()
-        except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
-            traceback.print_exc()
-            continue
-        yield {
-            name: -parameter.grad
-            for name, parameter in network.named_parameters()
-            if parameter.grad is not None
-        }
+
+    try:
+        for patient in patients:
+            restore_network()
+            try:
+                compute_loss(patient).backward()
+            except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
+                traceback.print_exc()
+                continue
+            yield {
+                name: -parameter.grad
+                for name, parameter in network.named_parameters()
+                if parameter.grad is not None
+            }
+    finally:
+        # Otherwise a call for further patients would start from the last patient's state.
+        restore_network()
 
 
 def _merge_tied_tensors(
