@@ -1,5 +1,7 @@
 package org.nareva.cli;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -29,6 +31,7 @@ import org.nareva.protocol.config.InitialModel;
 import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Settings;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine.Command;
@@ -111,12 +114,14 @@ final class SimulateCommand implements Callable<Integer> {
                 .settings()
                 .withDimension(Math.min(maxDimension, federation.settings().dimension()))
             : federation.settings();
-    List<NodePlan> plans =
+    List<NodePlan> rosterSites =
         federation.nodes().stream().filter(node -> node.records() != null).toList();
+    List<NodePlan> plans = omitSmallRegions(rosterSites);
     int minSiteCount = Math.max(Calibration.MIN_FLOOR, settings.minSites());
     if (plans.size() < minSiteCount) {
       throw new ConfigException(
-          "%s has %d sites, but a round needs %d".formatted(file, plans.size(), minSiteCount));
+          "%s has %d sites in regions of at least %d, but a round needs %d"
+              .formatted(file, plans.size(), Roster.MIN_REGION_SITES, minSiteCount));
     }
     RecordSource heldOut = openHeldOut(plans.getFirst(), settings, directory, closer);
     List<TrainingSimulation.Site> sites = new ArrayList<>();
@@ -142,6 +147,7 @@ final class SimulateCommand implements Callable<Integer> {
         new TrainingSimulation(
             settings,
             sites,
+            rosterSites.stream().mapToDouble(NodePlan::weight).summaryStatistics(),
             initial == null
                 ? settings.createBuiltInModel()
                 : ServerOptimizer.createInitial(initial.tensors()),
@@ -158,6 +164,24 @@ final class SimulateCommand implements Callable<Integer> {
       addBaseline("largest site", findLargestSite(sources), heldOut);
       addBaseline("pooled", RecordSource.concatenate(sources), heldOut);
     }
+  }
+
+  /** Names each omitted region on standard error. */
+  private List<NodePlan> omitSmallRegions(List<NodePlan> sites) {
+    Multiset<String> regionIds = LinkedHashMultiset.create();
+    sites.forEach(site -> regionIds.add(site.group()));
+    for (Multiset.Entry<String> region : regionIds.entrySet()) {
+      if (region.getCount() < Roster.MIN_REGION_SITES) {
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "Region %s has %d sites, fewer than %d, so it is omitted, as in every real round.%n",
+                region.getElement(), region.getCount(), Roster.MIN_REGION_SITES);
+      }
+    }
+    return sites.stream()
+        .filter(site -> regionIds.count(site.group()) >= Roster.MIN_REGION_SITES)
+        .toList();
   }
 
   private RecordSource openHeldOut(

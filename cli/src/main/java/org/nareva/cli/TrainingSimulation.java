@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -25,8 +26,8 @@ import org.nareva.protocol.v1.Version;
 
 /**
  * A federation's rounds in one process, with the product's trainers, clipping, rounding, training
- * copy and server step. There is no masking or network, and every site takes part. One site's noise
- * is drawn, and scaled to the deviation of the total.
+ * copy and server step. There is no masking or network, and no site drops out. One site's noise is
+ * drawn, and scaled to the deviation of the total.
  */
 final class TrainingSimulation {
   /** {@code weight} is the site's in the roster. */
@@ -34,14 +35,24 @@ final class TrainingSimulation {
 
   private final Settings settings;
   private final List<Site> sites;
+  private final DoubleSummaryStatistics rosterWeights;
   private final Path copyFile;
   private Checkpoint checkpoint;
   private long round;
 
-  /** {@code copyFile} is overwritten in each round. */
-  TrainingSimulation(Settings settings, List<Site> sites, Checkpoint initial, Path copyFile) {
+  /**
+   * {@code rosterWeights} include the sites that take no part. {@code copyFile} is overwritten in
+   * each round.
+   */
+  TrainingSimulation(
+      Settings settings,
+      List<Site> sites,
+      DoubleSummaryStatistics rosterWeights,
+      Checkpoint initial,
+      Path copyFile) {
     this.settings = settings;
     this.sites = sites;
+    this.rosterWeights = rosterWeights;
     this.copyFile = copyFile;
     checkpoint = initial;
   }
@@ -56,7 +67,7 @@ final class TrainingSimulation {
         Calibration.compute(
             RoundSpec.selectQuery(settings.unit(), base.build()),
             settings.dimension(),
-            sites.size(),
+            (int) rosterWeights.getCount(),
             Calibration.computeFloor(settings.minSites(), settings.floorFraction(), sites.size()),
             settings.budget().getAllowance());
     FloatTensors model =
@@ -85,7 +96,8 @@ final class TrainingSimulation {
                 calibration,
                 aggregate,
                 sites.size(),
-                sites.stream().mapToDouble(Site::weight).average().orElseThrow(),
+                sites.stream().mapToDouble(Site::weight).sum(),
+                rosterWeights.getSum(),
                 settings.countRounds() - round)
             .apply(checkpoint.optimizerState())
             .withDescription(

@@ -53,8 +53,45 @@ class SimulateCommandTest {
         .contains("other.csv: the records are unusable", "held-out.csv: skipped line 4");
   }
 
+  @Test
+  void omitsARegionOfSevenSites() throws IOException {
+    CommandResult result =
+        simulateCsvRegions(
+            "hospital",
+            "1,a,0\n2,b,1\n",
+            formatRegion("north", "{ csv = 'usual.csv', weight = 0.3 },".repeat(8))
+                + formatRegion("south", "{ csv = 'other.csv' },".repeat(7)));
+
+    assertThat(result.parseJson().get(1).get("auc").asDouble()).isEqualTo(1);
+    assertThat(result.err()).contains("Region south has 7 sites");
+  }
+
+  @Test
+  void refusesAFederationWithoutARegionOfEightSites() throws IOException {
+    String sites = "{ csv = 'usual.csv' },".repeat(7);
+
+    CommandResult result =
+        simulateCsvRegions(
+            "hospital", "", formatRegion("north", sites) + formatRegion("south", sites));
+
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(result.err()).contains("has 0 sites in regions of at least 8");
+  }
+
+  private static String formatRegion(String id, String sites) {
+    return "{ id = '%s', sites = [%s] },".formatted(id, sites);
+  }
+
   /** Of 8 sites, 5 have {@code otherRows} and {@code otherWeight}. */
   private CommandResult simulateCsvSites(String unit, String otherRows, double otherWeight)
+      throws IOException {
+    String sites =
+        "{ csv = 'usual.csv' },".repeat(3)
+            + "{ csv = 'other.csv', weight = %s },".formatted(otherWeight).repeat(5);
+    return simulateCsvRegions(unit, otherRows, formatRegion("north", sites));
+  }
+
+  private CommandResult simulateCsvRegions(String unit, String otherRows, String regions)
       throws IOException {
     String rows = "1,a,1\n2,b,0\n";
     Files.writeString(directory.resolve("usual.csv"), "id,x,y\n" + rows.repeat(50));
@@ -66,12 +103,9 @@ class SimulateCommandTest {
         model.dimension = 4096
         privacy = { unit = '%s', epsilon = 900, planned_rounds = 2 }
         records = { patient_id = 'id', label = 'y', categorical = ['x'] }
-        regions = [{ id = 'north', sites = [%s%s] }]
+        regions = [%s]
         """
-            .formatted(
-                unit,
-                "{ csv = 'usual.csv' },".repeat(3),
-                "{ csv = 'other.csv', weight = %s },".formatted(otherWeight).repeat(5));
+            .formatted(unit, regions);
     Path file = Files.writeString(directory.resolve("f.toml"), text);
     return runCommand("simulate", file, "--json", "--held-out", heldOut);
   }

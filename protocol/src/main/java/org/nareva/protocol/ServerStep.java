@@ -88,25 +88,35 @@ public final class ServerStep {
       int[] aggregate,
       int siteCount,
       long remainingRounds) {
-    return createWeighted(settings, calibration, aggregate, siteCount, 1, remainingRounds);
+    return createWeighted(
+        settings,
+        calibration,
+        aggregate,
+        siteCount,
+        siteCount,
+        calibration.rosterSize(),
+        remainingRounds);
   }
 
-  /** Creates a step without a manifest, for sites whose mean weight is {@code meanWeight}. */
+  /**
+   * Creates a step without a manifest. The weights are the totals of the listed sites and of all.
+   */
   public static ServerStep createWeighted(
       Settings settings,
       Calibration calibration,
       int[] aggregate,
       int siteCount,
-      double meanWeight,
+      double listedWeight,
+      double rosterWeight,
       long remainingRounds) {
     return new ServerStep(
         settings,
         RoundSpec.selectMechanism(settings),
-        meanWeight * calibration.rosterSize(),
+        rosterWeight,
         calibration,
         aggregate,
         siteCount,
-        new Turnout(meanWeight * siteCount, remainingRounds));
+        new Turnout(listedWeight, remainingRounds));
   }
 
   /** Returns the weights and the optimizer state that follow {@code previousState}. */
