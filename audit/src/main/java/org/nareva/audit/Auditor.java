@@ -128,7 +128,7 @@ public final class Auditor {
   private void verifyReturnedVersions(long endNumber, PublishedVersion latest)
       throws IOException, InterruptedException {
     for (long number : state.getLostVersions().headSet(endNumber, false)) {
-      if (history.hasReturned(number)) {
+      if (history.hasReturned(number, state.getLostVersions().contains(number - 1))) {
         repeatAudit(latest);
         return;
       }

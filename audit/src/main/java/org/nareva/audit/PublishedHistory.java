@@ -102,11 +102,15 @@ final class PublishedHistory {
   }
 
   /** Returns whether the files of a version that a signed record lists as lost are served again. */
-  boolean hasReturned(long number) throws IOException, InterruptedException {
+  boolean hasReturned(long number, boolean isPredecessorLost)
+      throws IOException, InterruptedException {
     synchronized (this) {
       lostNumbers.add(number);
     }
-    boolean isLost = downloadVersion(number).isLost();
+    DownloadedVersion published = downloadVersion(number);
+    boolean isLost =
+        published.isLost()
+            || (isPredecessorLost && published.isPacked() && !downloadModel(published.version()));
     deleteFiles(number);
     return !isLost;
   }
@@ -126,11 +130,14 @@ final class PublishedHistory {
     }
   }
 
-  /** Downloads the files of a packed version that cannot be recomputed. */
-  void downloadModel(Version version) throws IOException, InterruptedException {
+  /** Downloads the files of a packed version that cannot be recomputed, unless they are lost. */
+  boolean downloadModel(Version version) throws IOException, InterruptedException {
     for (Artifact artifact : List.of(Artifact.WEIGHTS, Artifact.OPTIMIZER_STATE)) {
-      runRead(version.getNumber(), Rule.FILE, () -> downloadUnlessLost(version, artifact));
+      if (!runRead(version.getNumber(), Rule.FILE, () -> downloadUnlessLost(version, artifact))) {
+        return false;
+      }
     }
+    return true;
   }
 
   /** Downloads only what the check of the next version needs. */
@@ -195,7 +202,7 @@ final class PublishedHistory {
   }
 
   /** Returns whether a later signed record lists the version as lost. Reads each record once. */
-  private synchronized boolean isRecordedAsLost(long number) throws InterruptedException {
+  synchronized boolean isRecordedAsLost(long number) throws InterruptedException {
     if (lostNumbers.contains(number)) {
       return true;
     }

@@ -162,21 +162,27 @@ final class VersionVerifier {
     int[] aggregate = runCheck(Rule.AGGREGATE, () -> verifyAggregate(manifest));
     ServerStep step =
         ServerStep.create(roster, manifest.getSpec(), aggregate, manifest.getHeaders());
-    if (!previous.isLost()) {
-      verifyStep(step, roster, previous);
+    Optional<FloatTensors> state =
+        previous.isPacked()
+            ? TaskFailures.awaitResult(previous.recomputedState())
+            : Optional.empty();
+    // The predecessor's verifier may have found its model lost, although its inputs are served.
+    if (!previous.isLost()
+        && (state.isPresent()
+            || Files.exists(history.getFile(number - 1, Artifact.OPTIMIZER_STATE))
+            || !history.isRecordedAsLost(number - 1))) {
+      verifyStep(step, roster, state);
     } else if (published.isPacked()) {
-      history.downloadModel(version);
+      if (!history.downloadModel(version)) {
+        return createResult(Kind.LOST, suppliedRoster, List.of());
+      }
       verifyTrainingCopy();
     }
     return createResult(Kind.TRAINED, roster, manifest.getHeaders());
   }
 
-  private void verifyStep(ServerStep step, Roster roster, DownloadedVersion previous)
-      throws IOException, InterruptedException {
-    Optional<FloatTensors> state =
-        previous.isPacked()
-            ? TaskFailures.awaitResult(previous.recomputedState())
-            : Optional.empty();
+  private void verifyStep(ServerStep step, Roster roster, Optional<FloatTensors> state)
+      throws IOException {
     Checkpoint checkpoint =
         runCheck(
             Rule.MODEL,
@@ -299,7 +305,7 @@ final class VersionVerifier {
   }
 
   /** Clients rely on the record and its JSON description, which no site or key holder signs. */
-  private void verifyListing(RoundManifest manifest) {
+  private void verifyListing(RoundManifest manifest) throws InterruptedException {
     List<Header> headers = manifest.getHeaders();
     require(
         version.getRound() == manifest.getSpec().getRound()
@@ -312,6 +318,9 @@ final class VersionVerifier {
         manifest.getSpec().getRound(),
         headers.size());
     JsonNode contributions = published.description().path("contributions");
+    if (contributions.isEmpty() && history.isRecordedAsLost(number)) {
+      return; // The description is from an endpoint that has lost the manifest.
+    }
     boolean isEqual = contributions.size() == headers.size();
     for (int index = 0; isEqual && index < headers.size(); index++) {
       JsonNode contribution = contributions.path(index);

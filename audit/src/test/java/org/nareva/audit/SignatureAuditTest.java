@@ -134,6 +134,36 @@ class SignatureAuditTest extends AuditFixture {
         .containsExactly(new AuditState.Restore(4, 2, List.of(1L, 3L)));
   }
 
+  /** A region keeps the input files of more versions than it can derive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void versionsWithOnlyTheirInputsStayLostUntilTheirBaseReturns(boolean omitsContributions)
+      throws Exception {
+    history.packsAggregates = true;
+    for (int number = 2; number <= 4; number++) {
+      history.publishRound(_ -> {});
+    }
+    publishRestored(4, List.of(1L, 2L, 3L));
+    Files.move(history.getFile("1.optimizer_state"), directory.resolve("base"));
+    for (String number : List.of("2", "3")) {
+      Files.delete(history.getFile(number + ".weights"));
+      Files.delete(history.getFile(number + ".optimizer_state"));
+      if (omitsContributions) {
+        var description = (ObjectNode) JsonMapper.shared().readTree(history.getFile(number));
+        description.remove("contributions");
+        JsonMapper.shared().writeValue(history.getFile(number), description);
+      }
+    }
+
+    assertThat(runAudit().state().getLostVersions()).containsExactly(1L, 2L, 3L);
+    api.requestedFiles.clear();
+    assertThat(runAudit().newVersionCount()).isZero();
+    assertThat(api.requestedFiles).doesNotContain("4.manifest");
+
+    Files.move(directory.resolve("base"), history.getFile("1.optimizer_state"));
+    assertThat(runAudit().state().getLostVersions()).isEmpty();
+  }
+
   /** Version 1 is verified before its loss, and stays lost. Version 3 is not, and returns. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -104,8 +104,16 @@ record AuditSummary(
       }
       out.println();
     }
+    boolean hasLostVersions =
+        restores.stream().anyMatch(restore -> !restore.lostVersions().isEmpty());
+    if (site != null && hasLostVersions) {
+      out.printf(
+          "%s may be included in the lost versions, and may have spent budget on them.%n",
+          site.id());
+    }
     if (site != null && site.versions().isEmpty()) {
-      out.printf("%s is not included in any version.%n", site.id());
+      out.printf(
+          "%s is not included in any %sversion.%n", site.id(), hasLostVersions ? "other " : "");
     } else if (site != null) {
       out.printf(
           "%s is included in %s %s, and had then spent epsilon %s.%n",
