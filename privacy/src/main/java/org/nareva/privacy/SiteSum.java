@@ -25,10 +25,16 @@ public final class SiteSum {
     this.values = values;
   }
 
-  /** Wraps the finite result of a trainer that is trusted to have clipped each patient's term. */
-  public static SiteSum fromTrustedUpdate(float[] update, double clipNorm) {
+  /**
+   * Wraps the finite result of a trainer that is trusted to have clipped each patient's term, and
+   * scales it by the site's {@code weight} in (0, 1].
+   */
+  public static SiteSum fromTrustedUpdate(float[] update, double clipNorm, double weight) {
+    if (!(weight > 0 && weight <= 1)) {
+      throw new IllegalArgumentException("weight must be in (0, 1], got " + weight);
+    }
     double[] values = new double[update.length];
-    Arrays.setAll(values, index -> update[index] / clipNorm);
+    Arrays.setAll(values, index -> weight * update[index] / clipNorm);
     return new SiteSum(IntStream.range(0, update.length).toArray(), values);
   }
 

@@ -46,7 +46,7 @@ class PatientSumTest {
         Calibration.compute(query, DIMENSION, siteCount, siteCount, ALLOWANCE);
     float[] update = new float[DIMENSION];
     Arrays.fill(update, 0, valueCount, -Float.MAX_VALUE);
-    SiteSum sum = SiteSum.fromTrustedUpdate(update, 1);
+    SiteSum sum = SiteSum.fromTrustedUpdate(update, 1, 1);
     int[] remainders = new int[Release.getLength(DIMENSION)];
     int[] quotients = sum.splitValues(calibration, remainders);
     long step = calibration.quantizationStep();

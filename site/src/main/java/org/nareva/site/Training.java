@@ -231,7 +231,9 @@ final class Training implements AutoCloseable {
           "under the patient unit, an own trainer needs model.optimizer \"averaging\", and trust_trainer_clipping = true in policy.toml");
     }
     return SiteSum.fromTrustedUpdate(
-        computeUpdate(model, round, TimeBudget.createUnlimited()), settings.clipNorm());
+        computeUpdate(model, round, TimeBudget.createUnlimited()),
+        settings.clipNorm(),
+        config.getSelf().weight());
   }
 
   private Duration runTask(Task task, ReleaseSchedule schedule, Duration timeout)

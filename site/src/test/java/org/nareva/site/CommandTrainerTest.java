@@ -51,6 +51,7 @@ class CommandTrainerTest {
   @TempDir Path directory;
   private Path code;
   private String extraSettings = "";
+  private double siteWeight = 1;
   private String recordsPath = "records.csv";
 
   @BeforeEach
@@ -399,6 +400,26 @@ class CommandTrainerTest {
   }
 
   @Test
+  void patientSumIsScaledByTheSitesWeight() throws Exception {
+    extraSettings = "privacy.unit = 'patient'\nmodel.server_rate = 1\n";
+    siteWeight = 0.25;
+    NodeConfig site = createSite("none", "");
+    RoundSpec spec = RoundSpec.createForWarmUp(site.getRoster(), 3);
+    Duration duration = Duration.ofMinutes(1);
+    Trainer trainer = (_, _) -> new float[] {30, 0, 0};
+    int[] remainders = new int[Release.getLength(3)];
+    try (var training =
+        new Training(
+            site, new TrainingPlan(trainer, MODEL.layout(), duration, /* sharesCores= */ false))) {
+      Training.PatientResult result =
+          training.computePatientSum(MODEL, spec, remainders, ReleaseSchedule.create(duration, 3));
+
+      assertThat(result.quotients()[0] * spec.getCalibration().quantizationStep() + remainders[0])
+          .isEqualTo(25 * spec.getCalibration().getGrid());
+    }
+  }
+
+  @Test
   void roundDeletesOnlyTheRunsThatHaveEnded() throws Exception {
     NodeConfig site =
         createSite("none", COPY_TRAINED + "; cd; mkdir copy; touch copy/rows; chmod 0 copy");
@@ -467,7 +488,7 @@ class CommandTrainerTest {
         """
         name = "test"
         model.initial = "code/initial"
-        regions = [{ id = "north", sites = [{ csv = "%s" }] }]
+        regions = [{ id = "north", sites = [{ csv = "%s", weight = %s }] }]
         [trainer]
         command = ["bash", "-e", "train.sh"]
         directory = "code"
@@ -475,7 +496,7 @@ class CommandTrainerTest {
         sandbox = "%s"
         %s
         """
-            .formatted(recordsPath, sandbox, String.join("\n", trainerLines));
+            .formatted(recordsPath, siteWeight, sandbox, String.join("\n", trainerLines));
     Path file = Files.writeString(directory.resolve("federation.toml"), extraSettings + toml);
     return Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
         .loadNode("north-site-0");
