@@ -3,6 +3,7 @@ package org.nareva.model;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.nareva.model.CsvScanner.Position;
 import org.nareva.model.CsvScanner.Row;
 
@@ -82,6 +83,12 @@ record CsvHeader(Row row, char separator, Position end) {
     return row.fields().stream().map(CellText::normalizeColumnName).toList();
   }
 
+  int[] listNamedFields() {
+    return IntStream.range(0, row.fields().size())
+        .filter(field -> !row.fields().get(field).isBlank())
+        .toArray();
+  }
+
   /** Returns whether a row of {@code fieldCount} fields lacks a named column. */
   boolean isIncomplete(long fieldCount) {
     return fieldCount < row.countUsedFields();
@@ -91,6 +98,14 @@ record CsvHeader(Row row, char separator, Position end) {
   boolean hasTrailingSeparator(Row dataRow) {
     return dataRow.fieldCount() == row.fieldCount() + 1
         && (dataRow.isTooLong() || dataRow.fields().getLast().isBlank());
+  }
+
+  /**
+   * Returns whether {@code dataRow} has a value after the last name. A spreadsheet pads the header
+   * to the widest row, so the field count does not show that the row may be shifted.
+   */
+  boolean hasUnnamedValue(Row dataRow) {
+    return dataRow.countUsedFields() > row.countUsedFields();
   }
 
   boolean matchesFieldCount(long fieldCount) {
