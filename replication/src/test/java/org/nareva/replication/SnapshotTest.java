@@ -206,6 +206,30 @@ class SnapshotTest {
   }
 
   @Test
+  void startsWithASegmentThatASnapshotInstallationFailedToDelete() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 3)) {
+      Node node = cluster.getOthers(cluster.commit("first")).getFirst();
+      for (int count = 0; count < 4; count++) {
+        cluster.commit("x".repeat(400_000)); // Closes the first segment.
+      }
+      assertSameState(cluster, node, "closed");
+      node.stop();
+      Path segment = TestLogs.findFiles(node.getDirectory(), "log_0-.*").getFirst();
+      byte[] content = Files.readAllBytes(segment);
+      commitUntilPurged(cluster, node);
+      node.start();
+      assertSameState(cluster, node, "installed");
+      node.stop();
+      assertThat(segment).doesNotExist();
+      Files.write(segment, content);
+
+      node.start();
+
+      assertSameState(cluster, node, "restarted");
+    }
+  }
+
+  @Test
   void startsWithLogThatEndsBeforeInstalledSnapshot() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
       Node node = cluster.getOthers(cluster.awaitLeader()).getFirst();

@@ -59,7 +59,7 @@ final class LogRecovery {
   }
 
   /**
-   * Deletes an open segment that an installed snapshot supersedes, and cuts off a torn write.
+   * Deletes the leftover segments that an installed snapshot supersedes, and cuts off a torn write.
    * Returns an index of the remaining log that is known to be committed, or -1.
    *
    * @throws IOException if a group of one replica lacks a committed entry; no file is changed
@@ -86,7 +86,11 @@ final class LogRecovery {
                   + " Move the data directory aside, and restore a backup")
               .formatted(lastIndex + 1, storage.getStorageDir().getCurrentDir()));
     }
-    for (Segment segment : segments) {
+    int leftoverCount = countLeftoverSegments(segments, snapshotIndex);
+    for (Segment segment : segments.subList(0, leftoverCount)) {
+      Files.delete(segment.path);
+    }
+    for (Segment segment : segments.subList(leftoverCount, segments.size())) {
       if (segment.isOpen()) {
         cutSegment(segment, snapshotIndex, staleMarker);
       }
@@ -101,6 +105,20 @@ final class LogRecovery {
       return RaftLog.INVALID_LOG_INDEX;
     }
     return committedIndex;
+  }
+
+  /**
+   * Counts the segments before the last gap that the snapshot covers. Ratis only logs a failure to
+   * delete a purged segment, and refuses the resulting gap at its next start.
+   */
+  private static int countLeftoverSegments(List<Segment> segments, long snapshotIndex) {
+    for (int index = segments.size() - 1; index > 0; index--) {
+      long precedingIndex = segments.get(index).lastIndex - segments.get(index).entryCount;
+      if (precedingIndex <= snapshotIndex && precedingIndex > segments.get(index - 1).lastIndex) {
+        return index;
+      }
+    }
+    return 0;
   }
 
   private static Segment readSegment(LogSegmentPath segment, boolean allowsDamage)
