@@ -62,6 +62,9 @@ final class Blob {
   /** Whether its file comes from the {@link SpareFiles} and returns to them. */
   volatile boolean isRecyclable;
 
+  /** Such a file is not recycled, or each would add one to the number of spare files. */
+  private boolean startedAsNonRecyclable;
+
   private boolean hasTrailer;
   private volatile long length;
   private volatile boolean complete;
@@ -249,6 +252,7 @@ final class Blob {
   /** Returns false if the file has lost a part of the prefix. */
   private boolean writePrefix(ByteBuffer data) throws IOException {
     if (appendChannel == null) {
+      startedAsNonRecyclable |= length == 0 && !isRecyclable;
       hasTrailer = isRecyclable && length == 0 && spares.moveFileTo(prefixFile, id.size());
       appendChannel = FileChannel.open(prefixFile, CREATE, WRITE);
       if (!hasTrailer) {
@@ -481,7 +485,7 @@ final class Blob {
   /** As {@link #deleteFiles}, for a file that is not known to be damaged. */
   synchronized void recycleFiles() throws IOException {
     try (var _ = work.startOperation(id.size())) {
-      if (isRecyclable && complete) {
+      if (isRecyclable && complete && !startedAsNonRecyclable) {
         spares.addFile(completeFile);
       }
       deleteFiles();

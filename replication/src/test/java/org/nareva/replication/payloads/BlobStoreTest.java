@@ -147,6 +147,25 @@ class BlobStoreTest {
   }
 
   @Test
+  void uploadsThatStartAsFetchesDoNotAccumulateSpareFiles() throws IOException {
+    var store = new BlobStore(directory, writeFailures::add);
+    for (int seed = 0; seed < 5; seed++) {
+      byte[] content = TestCluster.createContent(seed, 1000);
+      BlobId id = BlobId.compute(content);
+      try (BlobStore.Pin pin = store.acquirePin(id)) {
+        Blob blob = pin.getBlob();
+        blob.append(0, ByteBuffer.wrap(content, 0, 300));
+        blob.isRecyclable = true;
+        blob.append(300, ByteBuffer.wrap(content, 300, 700));
+        assertThat(blob.seal()).isTrue();
+      }
+      store.deleteIfIdle(id, System.nanoTime() + 1);
+    }
+
+    assertThat(directory.resolve("uploads").toFile().list()).hasSizeLessThanOrEqualTo(1);
+  }
+
+  @Test
   void changesOriginWhenPrefixRestarts() throws IOException {
     Blob blob = createBlob("original", new byte[2]);
     blob.append(0, ByteBuffer.allocate(1));
