@@ -60,6 +60,13 @@ public final class SiteHeader {
     return header;
   }
 
+  /**
+   * Returns whether the key of {@code site} made the signature, whether or not a roster lists it.
+   */
+  public static boolean isSignedBy(Signed signed, Identity site) {
+    return site.verify(DOMAIN, signed);
+  }
+
   /** Verifies the signature, and that the header is for exactly this spec at its exact cost. */
   public static Header verify(Signed signed, RoundSpec spec, Roster roster) {
     Header header = verifySignature(signed, roster);

@@ -3,7 +3,12 @@ package org.nareva.site;
 import java.io.IOException;
 import java.time.Instant;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
 
 /** A ledger cannot tell that it is old, so each start compares it with the aggregators' record. */
@@ -20,9 +25,11 @@ final class SpendRecovery {
     }
     SpendRecord record = site.upstream().getSpend();
     NodeConfig config = site.config();
+    Roster roster = config.getRoster();
+    requireCurrentRoster(config, roster, ledger.getState(), record);
     Budget budget = config.getPolicy().budget();
     SpendReconciler.Result result =
-        new SpendReconciler(config.getSelf().id(), config.getRoster(), budget.getAllowance())
+        new SpendReconciler(config.getSelf().id(), roster, budget.getAllowance())
             .reconcileLedger(
                 ledger.getState(), ledger.hasLostEntries(), record, Instant.now().toString());
     PlatformTask.run(() -> ledger.recordReconciliation(result, lostRound));
@@ -33,6 +40,29 @@ final class SpendRecovery {
     SpendDoubt doubt = ledger.getState().getOpenDoubt();
     if (doubt != null) {
       site.listener().accept(new SiteEvent.SpendInDoubt(round, doubt));
+    }
+  }
+
+  /**
+   * Refuses if the site has signed a release with renewed keys that {@code roster} does not list
+   * yet, as after a restore. That header would raise a doubt, which no later roster resolves.
+   */
+  private static void requireCurrentRoster(
+      NodeConfig config, Roster roster, LedgerState ledger, SpendRecord record) {
+    if (roster.wasSiteRemoved(config.getSelf().id())) {
+      return; // No roster lists its keys from before the removal.
+    }
+    for (Signed header : record.getHeadersList()) {
+      if (ledger.isBehind(SiteHeader.parse(header))
+          && !LedgerOwner.hasKnownSignature(header, roster)
+          && config.listIdentities().stream()
+              .anyMatch(keys -> SiteHeader.isSignedBy(header, keys))) {
+        throw new RefusedException(
+            Reason.INVALID_HEADER,
+            ("roster %d lacks the keys of the site's last release, so the site waits for a newer one;"
+                    + " if those keys have since been replaced, delete their private keys")
+                .formatted(roster.getVersion()));
+      }
     }
   }
 }

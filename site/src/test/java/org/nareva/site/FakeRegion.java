@@ -157,6 +157,10 @@ final class FakeRegion implements Upstream {
     highestHeader = null;
   }
 
+  synchronized void setHighestHeader(Signed header) {
+    highestHeader = header;
+  }
+
   @Override
   public void close() {}
 

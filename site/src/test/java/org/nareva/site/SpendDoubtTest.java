@@ -24,6 +24,7 @@ import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
 import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Reason;
@@ -31,6 +32,7 @@ import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SpendRecord;
 import org.nareva.protocol.v1.UnrecordedRounds;
 import org.nareva.site.SpendDoubt.Resolution;
+import org.nareva.storage.DurableFiles;
 import org.opentest4j.MultipleFailuresError;
 
 /** Each test starts with a stopped site that has delivered round 1. */
@@ -204,6 +206,31 @@ class SpendDoubtTest {
   }
 
   @Test
+  void headerUnderARenewedKeyWaitsForItsRosterWithoutADoubt() throws Exception {
+    NodeConfig config = site.federation.site;
+    Roster renewed = signRenewal();
+    site.region.setHighestHeader(
+        SiteHeader.sign(
+            config.findIdentity(renewed.findMember(SITE_ID).orElseThrow()).orElseThrow(),
+            site.readLedger().getFirst().getHeader().toBuilder()
+                .setRound(2)
+                .setTotalSpent(2 * cost)
+                .build()));
+    site.startSite();
+    site.publishView(3, Phase.PHASE_COLLECTING);
+    site.awaitEvent(SiteEvent.Declined.class);
+    assertThat(Ledger.readContents(site.dataDirectory).doubts()).isEmpty();
+    assertThat(readTotal()).isEqualTo(cost);
+
+    config.adoptRoster(renewed.toBytes(), DurableFiles::write);
+    site.publishView(3, Phase.PHASE_ENDED);
+    site.awaitEvent(SiteEvent.TotalAdopted.class);
+
+    assertThat(readTotal()).isEqualTo(2 * cost);
+    assertThat(Ledger.readContents(site.dataDirectory).doubts()).isEmpty();
+  }
+
+  @Test
   void headerForgedWithAReplacedKeyIsNotAdopted() throws Exception {
     NodeConfig config = site.federation.site;
     Signed forged =
@@ -213,13 +240,7 @@ class SpendDoubtTest {
                 .setRound(2)
                 .setTotalSpent(TestFederation.PLANNED_ROUNDS * cost)
                 .build());
-    Path request =
-        NodeDirectory.open(config.getFile()).renewKeys(Instant.now().plus(Duration.ofDays(100)));
-    Path rosterFile = site.federation.nodes.getRosterFile();
-    var draft = new RosterDraft(RootKey.load(site.federation.nodes.getRootKeyFile()), rosterFile);
-    draft.replaceMember(EnrolmentRequest.read(request));
-    var reconciler =
-        new SpendReconciler(SITE_ID, draft.signRoster(rosterFile.resolveSibling("roster-2")), cost);
+    var reconciler = new SpendReconciler(SITE_ID, signRenewal(), cost);
 
     SpendReconciler.Result result =
         reconciler.reconcileLedger(
@@ -230,6 +251,16 @@ class SpendDoubtTest {
 
     assertSoftly(softly -> softly.assertThat(result.adoptedEntries()).isEmpty());
     assertThat(result.doubt().maxTotal()).isEqualTo(TestFederation.PLANNED_ROUNDS * cost);
+  }
+
+  private Roster signRenewal() throws IOException {
+    Path request =
+        NodeDirectory.open(site.federation.site.getFile())
+            .renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Path rosterFile = site.federation.nodes.getRosterFile();
+    var draft = new RosterDraft(RootKey.load(site.federation.nodes.getRootKeyFile()), rosterFile);
+    draft.replaceMember(EnrolmentRequest.read(request));
+    return draft.signRoster(rosterFile.resolveSibling("roster-2"));
   }
 
   private UnrecordedRounds.Builder createSecondRound() {

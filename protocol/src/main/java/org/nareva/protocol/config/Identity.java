@@ -131,6 +131,11 @@ public final class Identity {
     return sign(domain, body.toByteString());
   }
 
+  /** Returns whether these keys signed {@code signed} in {@code domain}. */
+  public boolean verify(String domain, Signed signed) {
+    return Signatures.verify(getPublicSigningKey(), domain, signed);
+  }
+
   public Signed sign(String domain, ByteString body) {
     return Signatures.sign(signingKey, domain, body);
   }
