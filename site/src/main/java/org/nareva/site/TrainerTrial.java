@@ -14,6 +14,7 @@ import org.nareva.model.TensorNames;
 import org.nareva.model.Trainer;
 import org.nareva.privacy.Release;
 import org.nareva.protocol.config.ConfigException;
+import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
 import org.nareva.protocol.config.Settings;
@@ -139,9 +140,9 @@ public final class TrainerTrial {
     return TimeBuckets.roundUp(trialTime.multipliedBy(SAFETY_FACTOR), minimum);
   }
 
-  private static TrainingPlan runWithRetries(
-      NodeConfig config, Trainer trainer, boolean sharesCores)
+  static TrainingPlan runWithRetries(NodeConfig config, Trainer initialTrainer, boolean sharesCores)
       throws IOException, InterruptedException {
+    Trainer trainer = initialTrainer;
     var backoff = new ExponentialBackoff(FIRST_RETRY_DELAY, ReloadPolicy.RETRY_DELAY);
     while (true) {
       try {
@@ -150,8 +151,28 @@ public final class TrainerTrial {
         LOGGER.error(
             "{}; the trial is retried in {} s", e.getMessage(), backoff.getDelay().toSeconds());
         backoff.sleep();
+        trainer = reloadChangedRecords(config, trainer);
       }
     }
+  }
+
+  /** Keeps {@code trainer} if its changed file is invalid, since an export may be in progress. */
+  private static Trainer reloadChangedRecords(NodeConfig config, Trainer trainer)
+      throws IOException {
+    if (!(trainer instanceof CsvTrainer previous)
+        || !(config.getRecords() instanceof RecordsConfig.Csv(Path file))
+        || previous.getStamp().equals(FileStamp.read(file))) {
+      return trainer;
+    }
+    Trainer reloaded;
+    try {
+      reloaded = CsvTrainer.loadStableFile(config, file);
+    } catch (IOException e) {
+      LOGGER.error("{} cannot reload its records: {}", config.getSelf().id(), e.getMessage());
+      return trainer;
+    }
+    previous.close();
+    return reloaded;
   }
 
   /** Tells the trainer the latest cutoff that a round could have, but waits for a slower one. */
