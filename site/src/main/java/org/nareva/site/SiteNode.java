@@ -121,7 +121,7 @@ public final class SiteNode implements AutoCloseable {
               new Standby(),
               recordsMonitor,
               new UnpaidTrainingLimit(
-                  config.getRoster().getSettings().schedule().period(), System.nanoTime()),
+                  () -> config.getRoster().getSettings().schedule().period(), System.nanoTime()),
               upstream,
               subscription,
               listener);

@@ -2,6 +2,7 @@ package org.nareva.site;
 
 import com.google.common.collect.Comparators;
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * A token bucket for trainings that end without a recorded release, which a region can cause by
@@ -13,16 +14,17 @@ final class UnpaidTrainingLimit {
 
   private static final Duration MIN_REFILL_INTERVAL = Duration.ofMinutes(1);
 
-  private final long refillIntervalNanos;
+  private final Supplier<Duration> period;
   private double tokenCount = CAPACITY;
   private long refilledAtNanos;
 
-  UnpaidTrainingLimit(Duration period, long nowNanos) {
-    refillIntervalNanos = Comparators.max(period, MIN_REFILL_INTERVAL).toNanos();
+  UnpaidTrainingLimit(Supplier<Duration> period, long nowNanos) {
+    this.period = period;
     refilledAtNanos = nowNanos;
   }
 
   boolean allowsTraining(long nowNanos) {
+    long refillIntervalNanos = Comparators.max(period.get(), MIN_REFILL_INTERVAL).toNanos();
     double refill = (double) (nowNanos - refilledAtNanos) / refillIntervalNanos;
     tokenCount = Math.min(CAPACITY, tokenCount + refill);
     refilledAtNanos = nowNanos;

@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,9 +166,24 @@ class ReleaseTimingTest {
   }
 
   @Test
+  void limitRefillsAtThePeriodOfTheCurrentRoster() {
+    var period = new AtomicReference<>(Duration.ofDays(1));
+    var limit = new UnpaidTrainingLimit(period::get, 0);
+    for (int count = 0; count < UnpaidTrainingLimit.CAPACITY; count++) {
+      limit.recordTraining();
+    }
+    period.set(Duration.ofMinutes(20));
+    assertThat(limit.allowsTraining(Duration.ofMinutes(20).toNanos())).isTrue();
+
+    limit.recordTraining();
+    period.set(Duration.ofDays(1));
+    assertThat(limit.allowsTraining(Duration.ofMinutes(60).toNanos())).isFalse();
+  }
+
+  @Test
   void limitAllowsAnyPaidTrainingAndOneUnpaidInEachPeriod() {
     Duration period = Duration.ofMinutes(20);
-    var limit = new UnpaidTrainingLimit(period, 0);
+    var limit = new UnpaidTrainingLimit(() -> period, 0);
     for (int count = 0; count < 100 + UnpaidTrainingLimit.CAPACITY; count++) {
       assertThat(limit.allowsTraining(0)).isTrue();
       limit.recordTraining();
