@@ -1,8 +1,10 @@
-# `model approve` fails if the national group is renewed while it waits
+# `model approve` failed if the national group was renewed while it waited
 
-**Found by** a model tester. After `roster publish` and `model approve` in one round, the second exits with "peer certificate is not in the roster". A later `approve` works.
+**Found by** a model tester. After `roster publish` and `model approve` in one round, the second exited with "peer certificate is not in the roster".
 
-**Cause.** Both take effect at the round's end, and the command fetches the roster only at its start.
+**Cause.** Both take effect at the round's end, and the command fetched the roster only at its start.
 
-**A failed attempt.** The command ran `RosterRecovery` after each authentication failure, as a node does. That passed a test in one process, in which the renewal preceded the request.
-The tester's case on real processes, with `--timeout 8`, still exited with 1. There was no time to find why, so the change was discarded, and the bug is open.
+**Fix.** `approve`, `publish` and `republish` exchange rosters after an authentication failure, as a node does.
+A first attempt did that only during the request, and failed the tester's case: `approve` also reads the latest version between its requests.
+
+**Test.** `NationalRenewalTest.approvalFollowsARenewalThatTakesEffectWhileItWaits`.

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.nareva.client.Blobs;
 import org.nareva.client.GroupClient;
+import org.nareva.client.RosterWatcher;
 import org.nareva.client.UnavailableException;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.FloatTensors;
@@ -50,6 +51,17 @@ abstract class PublishCommand implements Callable<Integer> {
   boolean allowNewLayout;
 
   private long printedNumber = -1;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig config = options.loadOperatorConfig();
+    // A pending roster, which may renew the national keys, takes effect at the same round's end.
+    try (var _ = RosterWatcher.startRecovery(config)) {
+      return runRequest(config);
+    }
+  }
+
+  abstract int runRequest(NodeConfig config) throws IOException, InterruptedException;
 
   int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
       throws IOException, InterruptedException {
@@ -119,8 +131,7 @@ abstract class PublishCommand implements Callable<Integer> {
     Path modelFile;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
-      NodeConfig config = options.loadOperatorConfig();
+    int runRequest(NodeConfig config) throws IOException, InterruptedException {
       FloatTensors model = ModelFiles.readForPublication(config, modelFile, options.getTimeout());
       Checkpoint initial =
           ServerOptimizer.createInitial(model)
@@ -153,11 +164,10 @@ abstract class PublishCommand implements Callable<Integer> {
     long versionNumber;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    int runRequest(NodeConfig config) throws IOException, InterruptedException {
       if (versionNumber < 1) {
         throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
       }
-      NodeConfig config = options.loadOperatorConfig();
       // One wait for the round in progress, and one until its version is served.
       long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
       while (true) {
@@ -189,11 +199,9 @@ abstract class PublishCommand implements Callable<Integer> {
     long versionNumber;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    int runRequest(NodeConfig config) throws IOException, InterruptedException {
       return publishModel(
-          options.loadOperatorConfig(),
-          PublishRequest.newBuilder().setRepublishedVersion(versionNumber),
-          null);
+          config, PublishRequest.newBuilder().setRepublishedVersion(versionNumber), null);
     }
   }
 }

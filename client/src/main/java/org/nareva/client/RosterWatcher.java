@@ -77,6 +77,13 @@ public final class RosterWatcher implements AutoCloseable {
     return watcher;
   }
 
+  /** Starts only {@link RosterRecovery}, for a command that a renewal can overtake. */
+  public static RosterWatcher startRecovery(NodeConfig config) {
+    var watcher = new RosterWatcher(config, OptionalLong::empty);
+    watcher.recoveryThread.start();
+    return watcher;
+  }
+
   private void reloadFiles() throws IOException, InterruptedException {
     Path file = config.getInstalledRosterFile();
     FileStamp stamp = FileStamp.read(file);

@@ -125,7 +125,10 @@ public final class RosterUpdates implements AutoCloseable {
     }
   }
 
-  /** A replica without a leader, or with an overdue round, may need the roster to continue. */
+  /**
+   * A replica without a leader, in a recovery, or with an overdue round may need the roster to
+   * continue.
+   */
   private boolean isRosterDeferred() {
     AppliedState.TimedState timed = replica.applied.getCurrent();
     Round round = timed.state().getRound();
@@ -134,6 +137,7 @@ public final class RosterUpdates implements AutoCloseable {
         && !round.getSpec().isEmpty()
         && round.getRosterVersion() == replica.getRoster().getVersion()
         && replica.group.findLeaderId().isPresent()
+        && !replica.confirmation.needsRecovery()
         && System.nanoTime() - timed.openedAtNanos() < maxAge.toNanos();
   }
 
