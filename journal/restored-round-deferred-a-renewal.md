@@ -6,8 +6,6 @@
 
 **Cause.** During a paid round, a replica takes no roster from a region. That also applied to the backup's round, which had ended long ago, until its deadline and `grace` had passed again.
 
-**Fix.** A leader in a recovery defers no roster.
-
-**Cost.** If a regional replica starts with a pending roster, and the whole national group restarts in the same round, that round can be refused.
+**Fix.** A leader that recovers with a restored or emptied disk defers no roster. An ordinary restart still protects its paid round.
 
 **Test.** `NationalRenewalTest.openRoundOfABackupDoesNotDeferTheRegionsRoster`.

@@ -126,7 +126,7 @@ public final class RosterUpdates implements AutoCloseable {
   }
 
   /**
-   * A replica without a leader, in a recovery, or with an overdue round may need the roster to
+   * A replica without a leader, after a restore, or with an overdue round may need the roster to
    * continue.
    */
   private boolean isRosterDeferred() {
@@ -137,7 +137,7 @@ public final class RosterUpdates implements AutoCloseable {
         && !round.getSpec().isEmpty()
         && round.getRosterVersion() == replica.getRoster().getVersion()
         && replica.group.findLeaderId().isPresent()
-        && !replica.confirmation.needsRecovery()
+        && !(replica.confirmation.needsRecovery() && replica.dataLossMarker.isPresent())
         && System.nanoTime() - timed.openedAtNanos() < maxAge.toNanos();
   }
 

@@ -35,7 +35,7 @@ public final class DataLossMarker {
     DurableFiles.write(dataDirectory.resolve(FILE_NAME), new byte[0]);
   }
 
-  boolean isPresent() {
+  public boolean isPresent() {
     return isPresent;
   }
 

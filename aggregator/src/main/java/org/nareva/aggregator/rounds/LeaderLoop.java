@@ -25,6 +25,9 @@ public final class LeaderLoop implements AutoCloseable {
   /** A later wake-up means that this process was paused and could not hear children. */
   private static final Duration STALL_THRESHOLD = Duration.ofSeconds(1);
 
+  /** An ordinary failover is shorter, so frequent ones do not postpone a deadline for ever. */
+  private static final Duration OUTAGE_THRESHOLD = Duration.ofSeconds(5);
+
   private final LocalReplica replica;
   private final TierRole role;
   private final RunningSum sum;
@@ -76,12 +79,15 @@ public final class LeaderLoop implements AutoCloseable {
     Action startTerm =
         new Action.Propose(Commands.forRound(0).setStartTerm(Commands.MARKER).build());
     long activeSinceNanos = timers.startTerm();
+    long lastActiveNanos = System.nanoTime();
+    reportInterruption(timers.getTimeWithoutLeader());
 
     role.setLeading(true);
     try {
       while (replica.group.isLeader() && replica.group.getTerm() == term) {
         Signal.Subscription change = replica.applied.stateChanged.subscribe();
         var clock = new PolicyClock(System.nanoTime());
+        lastActiveNanos = clock.getNowNanos();
         try {
           AppliedState.TimedState timed = replica.applied.getCurrent();
           Liveness liveness = children.classifyChildren(term, timed.state().getRound(), clock);
@@ -97,9 +103,10 @@ public final class LeaderLoop implements AutoCloseable {
         }
         Duration timeout = clock.getTimeToDeadline();
         change.await(timeout.minusNanos(System.nanoTime() - clock.getNowNanos()));
-        if (System.nanoTime() - clock.getNowNanos() - timeout.toNanos()
-            > STALL_THRESHOLD.toNanos()) {
+        Duration stall = Duration.ofNanos(System.nanoTime() - clock.getNowNanos()).minus(timeout);
+        if (stall.compareTo(STALL_THRESHOLD) > 0) {
           activeSinceNanos = timers.setActiveTime(0);
+          reportInterruption(stall);
         }
       }
     } finally {
@@ -107,8 +114,14 @@ public final class LeaderLoop implements AutoCloseable {
       role.setLeading(false);
       subscriptions.endAll();
       children.endTerm();
-      timers.endTerm();
+      timers.endTerm(lastActiveNanos);
       replica.listener.accept(new AggregatorEvent.LeadershipChanged(false, term));
+    }
+  }
+
+  private void reportInterruption(Duration duration) {
+    if (duration.compareTo(OUTAGE_THRESHOLD) > 0) {
+      role.recordOutage();
     }
   }
 

@@ -314,6 +314,11 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
+  public void recordOutage() {
+    wasRecovering = true;
+  }
+
+  @Override
   public long getOpenedAtNanos(AppliedState.TimedState timed) {
     return recoveryGrace.adjustOpening(
         timed.state().getRound(), replica.getSchedule(), timed.openedAtNanos());

@@ -53,6 +53,9 @@ public interface TierRole extends AutoCloseable {
   /** Reports, on the leader loop's thread, that this replica gained or lost the leadership. */
   default void setLeading(boolean leading) {}
 
+  /** Reports, on the leader loop's thread, that the group has just had no working leader. */
+  default void recordOutage() {}
+
   /** Returns what all children see of the round, unless the leader cannot vouch for it yet. */
   default Optional<RoundView> createView(GroupState state) {
     return Optional.of(Rounds.createView(state.getRound()));

@@ -1,6 +1,7 @@
 package org.nareva.aggregator.rounds;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.group.AppliedState;
@@ -19,6 +20,7 @@ final class TimerExchange {
   private final ChildMonitor children;
   private volatile LeaderTimers inherited = LeaderTimers.getDefaultInstance();
   private volatile OptionalLong activeSinceNanos = OptionalLong.empty();
+  private volatile long leaderSeenAtNanos = System.nanoTime();
 
   TimerExchange(AppliedState applied, ChildMonitor children) {
     this.applied = applied;
@@ -38,7 +40,14 @@ final class TimerExchange {
     return sinceNanos;
   }
 
-  void endTerm() {
+  /** Returns how long this replica has neither been a leader nor heard one. */
+  Duration getTimeWithoutLeader() {
+    return Duration.ofNanos(System.nanoTime() - leaderSeenAtNanos);
+  }
+
+  /** {@code lastActiveNanos} is the leader's last decision, which may precede a long pause. */
+  void endTerm(long lastActiveNanos) {
+    leaderSeenAtNanos = lastActiveNanos;
     inherited = exportTimers();
     activeSinceNanos = OptionalLong.empty();
   }
@@ -60,6 +69,7 @@ final class TimerExchange {
 
   void inheritTimers(LeaderTimers timers) {
     inherited = timers;
+    leaderSeenAtNanos = System.nanoTime();
     children.inheritSilences(timers.getSilences().toByteArray());
     applied.adoptEarlierTimes(
         timers.getRound(),

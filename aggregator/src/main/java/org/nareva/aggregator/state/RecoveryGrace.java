@@ -7,8 +7,8 @@ import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.Phase;
 
 /**
- * Keeps a recovery from using up a paid round's timeouts, since no site or region can deliver
- * during it. Times are {@link System#nanoTime} values.
+ * Keeps a recovery or a national outage from using up a paid round's timeouts, since no site or
+ * region can deliver during it. Times are {@link System#nanoTime} values.
  *
  * @param resumedAtNanos when the national leader could first work on rounds after the recovery
  */

@@ -1,0 +1,13 @@
+# A national outage used up a paid round's deadline
+
+**Found by** a model tester, who cut the national replicas off from each other from just after a spec until after its deadline.
+
+**Symptom.** All 30 sites paid. As the partition healed, the regions sealed before the uploads, and the round was refused with `BELOW_FLOOR`. Killing the replicas for as long saved it.
+
+**Cause.** No payload leaves a site without a national leader, but only a recovery extended the round's timeouts.
+
+**Fix.** They are also extended after over 5 s without a leader, or with a paused one. A shorter failover extends nothing, so frequent ones cannot keep a round open.
+
+**Cost.** A site that hangs is awaited for up to `grace` after each such outage.
+
+**Test.** `NationalOutageTest` pauses a leader's process. Only the tester's script covers a partition.
