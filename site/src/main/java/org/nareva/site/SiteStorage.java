@@ -76,8 +76,8 @@ final class SiteStorage {
 
   /** Creates a deleted subdirectory again, but no data directory, whose ledger would be missing. */
   static void restoreSubdirectory(Path directory) throws IOException {
-    if (Files.isDirectory(directory.toAbsolutePath().resolveSibling(""))) {
-      DurableFiles.createDirectories(directory);
+    if (directory.toFile().mkdir()) {
+      DurableFiles.syncDirectory(directory.toAbsolutePath().resolveSibling(""));
     }
   }
 }

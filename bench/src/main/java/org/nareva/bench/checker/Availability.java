@@ -64,11 +64,24 @@ final class Availability {
 
   boolean isHealthy(String group) {
     List<String> replicas = history.getReplicas(group);
-    List<String> running =
-        replicas.stream().filter(node -> !actionsByNode.containsKey(node)).toList();
+    List<String> running = listRunningReplicas(group);
     return running.size() == replicas.size()
         || 2 * running.stream().filter(node -> !fencedNodes.contains(node)).count()
             > replicas.size();
+  }
+
+  /** A group that commits with a bare majority has no running replica at the fence. */
+  void recordQuorum(String group) {
+    List<String> running = listRunningReplicas(group);
+    if (running.size() == history.getReplicas(group).size() / 2 + 1) {
+      running.forEach(fencedNodes::remove);
+    }
+  }
+
+  private List<String> listRunningReplicas(String group) {
+    return history.getReplicas(group).stream()
+        .filter(node -> !actionsByNode.containsKey(node))
+        .toList();
   }
 
   List<String> listHealthyRegions() {

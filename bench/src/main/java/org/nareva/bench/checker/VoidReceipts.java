@@ -53,6 +53,7 @@ final class VoidReceipts {
     long round = 1;
     long earliestOpeningMillis = Long.MIN_VALUE;
     long toleratedMillis = 0;
+    long lastFaultRound = 0;
     for (HistoryEntry entry : entries) {
       if (entry.timeMillis() >= earliestOpeningMillis + toleratedMillis) {
         for (String region : history.getRegions()) {
@@ -73,7 +74,17 @@ final class VoidReceipts {
           earliestOpeningMillis = entry.timeMillis();
         }
         case SpecIssued spec -> round = Math.max(round, spec.round());
-        case FaultStarted fault -> round = Math.max(round, fault.round());
+        case FaultStarted fault -> {
+          round = Math.max(round, fault.round());
+          lastFaultRound = round;
+        }
+        case FaultEnded _ -> lastFaultRound = round;
+        case ReceiptReported receipt -> {
+          if (receipt.round() > lastFaultRound) {
+            availability.recordQuorum(history.getRegion(receipt.site()));
+            availability.recordQuorum(HistoryIndex.NATIONAL_GROUP);
+          }
+        }
         default -> {}
       }
     }

@@ -153,7 +153,7 @@ class ProgressAndChargeTest {
   })
   void voidsReceiptsOnlyWithoutQuorumAtEndOfGrace(
       int firstStart, int firstEnd, int secondStart, int secondEnd, boolean isVoid) {
-    appendReceipts(0);
+    appendReceipts(0, 1);
     new TreeMap<Integer, HistoryEvent>(
             Map.of(
                 firstStart, new FaultStarted(1, "pause", List.of("a0")),
@@ -161,36 +161,48 @@ class ProgressAndChargeTest {
                 secondStart, new FaultStarted(1, "pause", List.of("a1")),
                 secondEnd, new FaultEnded(1, "pause", List.of("a1"))))
         .forEach(this::append);
-    appendVersionWithoutSites(61);
+    appendVersionWithoutSites(61, 1);
     assertThat(findRules(61)).isEqualTo(isVoid ? List.of() : List.of("lost_receipt"));
   }
 
   @Test
+  void receiptsOfALaterRoundShowThatTheFenceWasPassed() {
+    startFault(1, "kill", "a0");
+    append(2, new FaultEnded(1, "kill", List.of("a0")));
+    startFault(10, "kill", "a1");
+    append(11, new RoundEnded(1, 0));
+    appendReceipts(15, 2);
+    appendVersionWithoutSites(71, 2);
+
+    assertThat(findRules(71)).containsExactly("lost_receipt");
+  }
+
+  @Test
   void voidsOnlyReceiptsThatPrecedeRestore() {
-    appendReceipts(1);
+    appendReceipts(1, 1);
     startFault(2, "restore", "a0", "a1", "a2");
     append(3, new FaultEnded(1, "restore", List.of("a0", "a1", "a2")));
-    appendVersionWithoutSites(9);
+    appendVersionWithoutSites(9, 1);
     assertThat(findRules(9)).isEmpty();
-    appendReceipts(9);
+    appendReceipts(9, 1);
     assertThat(findRules(9)).containsExactly("lost_receipt");
   }
 
-  private void appendReceipts(int seconds) {
+  private void appendReceipts(int seconds, long round) {
     for (int index = 0; index < 8; index++) {
       String site = "site" + index;
       append(seconds, new HistoryEvent.SiteStarted(site, "a", 8, 1e-6));
-      append(seconds, new HistoryEvent.ReceiptReceived(site, 1, "payload"));
-      append(seconds, new HistoryEvent.ReceiptReported(site, 1));
+      append(seconds, new HistoryEvent.ReceiptReceived(site, round, "payload"));
+      append(seconds, new HistoryEvent.ReceiptReported(site, round));
     }
   }
 
-  private void appendVersionWithoutSites(int seconds) {
-    var spec = new HistoryEvent.SpecInfo("spec", 1, 1, 8, 1, 1, 1, 1, false);
-    append(seconds, new RoundEnded(1, 1));
+  private void appendVersionWithoutSites(int seconds, long round) {
+    var spec = new HistoryEvent.SpecInfo("spec", round, 1, 8, 1, 1, 1, 1, false);
+    append(seconds, new RoundEnded(round, 1));
     append(
         seconds,
-        new HistoryEvent.VersionAudited(1, 1, "hash", "", 0, "manifest", spec, Map.of(), 0));
+        new HistoryEvent.VersionAudited(1, round, "hash", "", 0, "manifest", spec, Map.of(), 0));
   }
 
   private List<String> findRules(int stopSeconds) {

@@ -176,8 +176,15 @@ final class Consortium {
 
   /** Publishes a roster that the regions may be unable to store, and returns the last result. */
   static CommandResult publishWithoutRegions(Path operator, Path roster) throws Exception {
-    return InProcessFederation.waitUntil(
-        () -> CommandResult.runCommand("roster", "publish", operator, roster, "--timeout=3"),
-        result -> result.out().contains("Published roster"));
+    // Only the short timeout is retried, as the command would do under a longer one.
+    CommandResult result =
+        InProcessFederation.waitUntil(
+            () -> CommandResult.runCommand("roster", "publish", operator, roster, "--timeout=3"),
+            each -> !each.out().isEmpty() || !each.err().contains("got no answer within"));
+    assertThat(result.out()).as("%s", result).contains("Published roster");
+    assertThat(result.status())
+        .as("%s", result)
+        .isEqualTo(result.err().contains("too few regions") ? 1 : 0);
+    return result;
   }
 }

@@ -114,6 +114,7 @@ class CsvFederationTest {
                 && hasGauge("unavailable", 2, 0)
                 && hasGauge("unavailable", 3, 1));
     waitUntil(() -> !readNotes(1).isEmpty() && !readNotes(3).isEmpty());
+    assertThat(hasGauge("unavailable", 2, 0)).isTrue();
     assertThat(readNotes(1).getFirst().kind()).isEqualTo(LedgerNote.Kind.RECORDS_INVALID);
     LedgerNote decline = readNotes(3).getFirst();
     assertThat(decline.kind()).isEqualTo(LedgerNote.Kind.RECORDS_INVALID);
