@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.nareva.replication.TestCluster.waitUntil;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +45,16 @@ class SnapshotTest {
     }
     for (Node node : cluster.getOthers(absent)) {
       waitUntil(() -> node.group.getAppliedIndex() >= target);
-      assertThat(TestLogs.findFiles(node.getDirectory(), "log_0-.*")).isEmpty();
+      // The purge follows the snapshot on another thread.
+      waitUntil(() -> isFirstSegmentPurged(node));
+    }
+  }
+
+  private static boolean isFirstSegmentPurged(Node node) {
+    try {
+      return TestLogs.findFiles(node.getDirectory(), "log_0-.*").isEmpty();
+    } catch (IOException | UncheckedIOException _) {
+      return false; // A file was deleted during the listing.
     }
   }
 
