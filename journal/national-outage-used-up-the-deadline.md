@@ -10,4 +10,8 @@
 
 **Cost.** A site that hangs is awaited for up to `grace` after each such outage.
 
-**Test.** `NationalOutageTest` pauses a leader's process. Only the tester's script covers a partition.
+A second model tester paused all three replicas. A follower then handled a buffered heartbeat before it won, and saw no outage. `OutageDetector` also remembers a gap that has just ended.
+
+**Open.** A leader that keeps running, but is cut off from the regions or has only hung disks, still announces the deadline.
+
+**Tests.** `NationalOutageTest` pauses a leader's process. `OutageDetectorTest` has the elections.

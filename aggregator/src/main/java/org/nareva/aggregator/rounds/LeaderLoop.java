@@ -25,9 +25,6 @@ public final class LeaderLoop implements AutoCloseable {
   /** A later wake-up means that this process was paused and could not hear children. */
   private static final Duration STALL_THRESHOLD = Duration.ofSeconds(1);
 
-  /** An ordinary failover is shorter, so frequent ones do not postpone a deadline for ever. */
-  private static final Duration OUTAGE_THRESHOLD = Duration.ofSeconds(5);
-
   private final LocalReplica replica;
   private final TierRole role;
   private final RunningSum sum;
@@ -80,7 +77,9 @@ public final class LeaderLoop implements AutoCloseable {
         new Action.Propose(Commands.forRound(0).setStartTerm(Commands.MARKER).build());
     long activeSinceNanos = timers.startTerm();
     long lastActiveNanos = System.nanoTime();
-    reportInterruption(timers.getTimeWithoutLeader());
+    if (timers.outages.followsOutage(lastActiveNanos)) {
+      role.recordOutage();
+    }
 
     role.setLeading(true);
     try {
@@ -106,7 +105,9 @@ public final class LeaderLoop implements AutoCloseable {
         Duration stall = Duration.ofNanos(System.nanoTime() - clock.getNowNanos()).minus(timeout);
         if (stall.compareTo(STALL_THRESHOLD) > 0) {
           activeSinceNanos = timers.setActiveTime(0);
-          reportInterruption(stall);
+          if (stall.compareTo(OutageDetector.THRESHOLD) > 0) {
+            role.recordOutage();
+          }
         }
       }
     } finally {
@@ -114,14 +115,9 @@ public final class LeaderLoop implements AutoCloseable {
       role.setLeading(false);
       subscriptions.endAll();
       children.endTerm();
-      timers.endTerm(lastActiveNanos);
+      timers.endTerm();
+      timers.outages.recordOwnTerm(lastActiveNanos);
       replica.listener.accept(new AggregatorEvent.LeadershipChanged(false, term));
-    }
-  }
-
-  private void reportInterruption(Duration duration) {
-    if (duration.compareTo(OUTAGE_THRESHOLD) > 0) {
-      role.recordOutage();
     }
   }
 

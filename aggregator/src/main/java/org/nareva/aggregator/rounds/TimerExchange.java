@@ -1,7 +1,6 @@
 package org.nareva.aggregator.rounds;
 
 import com.google.protobuf.ByteString;
-import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.nareva.aggregator.group.AppliedState;
@@ -20,7 +19,7 @@ final class TimerExchange {
   private final ChildMonitor children;
   private volatile LeaderTimers inherited = LeaderTimers.getDefaultInstance();
   private volatile OptionalLong activeSinceNanos = OptionalLong.empty();
-  private volatile long leaderSeenAtNanos = System.nanoTime();
+  final OutageDetector outages = new OutageDetector(System.nanoTime());
 
   TimerExchange(AppliedState applied, ChildMonitor children) {
     this.applied = applied;
@@ -40,14 +39,7 @@ final class TimerExchange {
     return sinceNanos;
   }
 
-  /** Returns how long this replica has neither been a leader nor heard one. */
-  Duration getTimeWithoutLeader() {
-    return Duration.ofNanos(System.nanoTime() - leaderSeenAtNanos);
-  }
-
-  /** {@code lastActiveNanos} is the leader's last decision, which may precede a long pause. */
-  void endTerm(long lastActiveNanos) {
-    leaderSeenAtNanos = lastActiveNanos;
+  void endTerm() {
     inherited = exportTimers();
     activeSinceNanos = OptionalLong.empty();
   }
@@ -69,7 +61,7 @@ final class TimerExchange {
 
   void inheritTimers(LeaderTimers timers) {
     inherited = timers;
-    leaderSeenAtNanos = System.nanoTime();
+    outages.recordHeartbeat(System.nanoTime());
     children.inheritSilences(timers.getSilences().toByteArray());
     applied.adoptEarlierTimes(
         timers.getRound(),
