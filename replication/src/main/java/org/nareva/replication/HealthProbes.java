@@ -45,6 +45,7 @@ public final class HealthProbes {
   private final GroupConfig config;
   private final PeerNetwork network;
   private volatile @Nullable Listener listener;
+  private volatile boolean hasFailedProbe;
   private volatile long writeFailureExpiryNanos = System.nanoTime();
 
   HealthProbes(GroupConfig config, PeerNetwork network, WorkMonitor work) {
@@ -78,13 +79,27 @@ public final class HealthProbes {
 
   /**
    * Makes the two fsyncs that storing a payload takes and a read, and returns whether the disk
-   * works.
+   * works and has {@code requiredSize} bytes free.
    */
-  public boolean writeToDisk() throws IOException {
-    // A full disk still overwrites a byte.
-    if (System.nanoTime() - writeFailureExpiryNanos < 0) {
-      return false;
+  public boolean writeToDisk(long requiredSize) throws IOException {
+    boolean hasPassed = false;
+    try {
+      hasPassed = probeDisk(requiredSize);
+    } finally {
+      hasFailedProbe = !hasPassed;
     }
+    return hasPassed && System.nanoTime() - writeFailureExpiryNanos >= 0;
+  }
+
+  /**
+   * Returns whether the last {@link #writeToDisk} found the disk full or failing. A payload's
+   * failure does not count, since it may affect only one file.
+   */
+  public boolean hasFailedProbe() {
+    return hasFailedProbe;
+  }
+
+  private boolean probeDisk(long requiredSize) throws IOException {
     Path path = config.dataDirectory().resolve(FILE_NAME);
     try (var _ = work.startOperation(0);
         var file = FileChannel.open(path, CREATE, WRITE)) {
@@ -93,7 +108,10 @@ public final class HealthProbes {
         file.force(true);
       }
     }
-    return Files.readAllBytes(path).length > 0;
+    // A full disk still overwrites a byte. A file system without statistics has a total of 0.
+    boolean isFull =
+        path.toFile().getUsableSpace() < requiredSize && path.toFile().getTotalSpace() > 0;
+    return !isFull && Files.readAllBytes(path).length > 0;
   }
 
   /** Sends {@link #COPY_SIZE} bytes to every peer, and returns whether a majority has them. */

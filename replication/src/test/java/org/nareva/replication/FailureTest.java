@@ -51,13 +51,25 @@ class FailureTest {
   void failedPayloadWriteFailsTheDiskProbe() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 1)) {
       Node leader = cluster.awaitLeader();
-      assertThat(leader.group.getHealthProbes().writeToDisk()).isTrue();
+      assertThat(leader.group.getHealthProbes().writeToDisk(1)).isTrue();
       Files.delete(leader.getDirectory().resolve("uploads"));
 
       assertThatThrownBy(() -> leader.getPayloads().put(output -> output.write(1)))
           .isInstanceOf(IOException.class);
-      assertThat(leader.group.getHealthProbes().writeToDisk()).isFalse();
+      assertThat(leader.group.getHealthProbes().writeToDisk(1)).isFalse();
       assertThat(leader.group.getTermination()).isNotDone();
+    }
+  }
+
+  @Test
+  void diskProbeFailsOnlyWhileFreeSpaceIsInsufficient() throws Exception {
+    try (TestCluster cluster = TestCluster.start(directory, 1)) {
+      HealthProbes probes = cluster.awaitLeader().group.getHealthProbes();
+
+      assertThat(probes.writeToDisk(Long.MAX_VALUE)).isFalse();
+      assertThat(probes.hasFailedProbe()).isTrue();
+      assertThat(probes.writeToDisk(1)).isTrue();
+      assertThat(probes.hasFailedProbe()).isFalse();
     }
   }
 

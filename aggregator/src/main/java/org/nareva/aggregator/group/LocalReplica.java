@@ -64,6 +64,11 @@ public final class LocalReplica implements AutoCloseable {
   public final DataLossMarker dataLossMarker;
   public final Consumer<AggregatorEvent> listener;
 
+  /**
+   * Whether this leader has found that full or failing disks keep its group from storing a round.
+   */
+  public volatile boolean isStorageUnavailable;
+
   private final CommandBatcher batcher;
 
   private volatile @Nullable RoundSpec verifiedSpec;

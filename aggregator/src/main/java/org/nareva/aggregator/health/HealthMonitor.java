@@ -5,6 +5,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -12,9 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.nareva.aggregator.AggregatorEvent;
@@ -22,7 +26,7 @@ import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Rounds;
-import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.replication.HealthProbes;
 
@@ -54,6 +58,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private final LeaderSteps steps;
   private final StepTrials trials;
   private final Semaphore signals = new Semaphore(0);
+  private final Semaphore diskSignals = new Semaphore(0);
   private final AtomicBoolean slowStepReported = new AtomicBoolean();
   private final AtomicReference<Object> lastState = new AtomicReference<>(this);
   private final Thread thread;
@@ -61,6 +66,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private volatile long lastChangeNanos = System.nanoTime();
   private volatile long cooldownEndNanos = lastChangeNanos;
   private volatile boolean isWaitingForChange;
+  private volatile boolean isMonitoringDisks;
 
   // Used by the monitor's thread alone. No peer was better than the tolerated durations.
   private Map<LeaderStep, Duration> toleratedDurations = Map.of();
@@ -84,6 +90,9 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private void handleStateChange() {
     // The signal is also raised without a commit.
     Object state = isElected() ? replica.getState() : this;
+    if (state != this && !isMonitoringDisks) {
+      diskSignals.release(); // A new leader checks the disks at its first child's report.
+    }
     if (lastState.getAndSet(state) == state) {
       return;
     }
@@ -108,6 +117,13 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
       if (request.get() != 0) {
         slowSteps.add(step);
       }
+    }
+    if (request.hasRemaining() && request.get() != 0) {
+      var _ = checkStep(LeaderStep.DISK);
+      boolean isBlocked = probes.hasFailedProbe() || replica.work.hasOverdueOperation();
+      return new HealthReport(
+              false, Map.of(LeaderStep.DISK, isBlocked ? LeaderStep.FAILED : Duration.ZERO))
+          .encode();
     }
     Map<LeaderStep, Duration> durations = new EnumMap<>(LeaderStep.class);
     trials
@@ -169,28 +185,56 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   }
 
   /**
-   * A region's check-in is made ahead, and is withdrawn while a disk operation is overdue. Between
-   * rounds, only a trial is such an operation. This also runs in a group of one.
+   * Check-ins and specs are withheld while the group's disks are hung, full or failing. Trials find
+   * both the fault and its repair without a round. This also runs in a group of one.
    */
   private void monitorIdleDisk(ChildMonitor children) {
     try {
       boolean wasOverdue = false;
-      while (replica.tier == Tier.REGIONAL) {
-        Thread.sleep(IDLE_DISK_INTERVAL);
+      int failureCount = 0;
+      while (true) {
+        if (diskSignals.tryAcquire(IDLE_DISK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+          diskSignals.drainPermits();
+        }
         boolean isOverdue = replica.work.hasOverdueOperation();
         if (isOverdue || wasOverdue) {
           replica.applied.stateChanged.raise();
         }
         wasOverdue = isOverdue;
-        if (!Rounds.isInProgress(replica.getRound())
-            && !children.getReports().isEmpty()
-            && !checkStep(LeaderStep.DISK)) {
+        isMonitoringDisks = isElected() && !children.getReports().isEmpty();
+        if (isMonitoringDisks && !checkStep(LeaderStep.DISK)) {
           handleSlowStep(); // A healthy peer takes over before the check-in is withdrawn.
+        }
+        failureCount = isMonitoringDisks && probes.hasFailedProbe() ? failureCount + 1 : 0;
+        boolean isUnavailable =
+            isMonitoringDisks
+                && StoragePolicy.isUnavailable(
+                    failureCount, checkPeerDisks(), probes.getPeerIds().size());
+        if (isUnavailable != replica.isStorageUnavailable) {
+          replica.isStorageUnavailable = isUnavailable;
+          replica.applied.stateChanged.raise();
         }
       }
     } catch (InterruptedException _) {
       // The node is closing.
     }
+  }
+
+  /** Returns, for each peer that answers, whether its disk works. */
+  private List<Boolean> checkPeerDisks() throws InterruptedException {
+    byte[] request = createRequest(Set.of(), /* isDiskOnly= */ true);
+    List<Future<byte[]>> calls =
+        probes.getPeerIds().stream().map(id -> probes.askPeer(id, request, PEER_TIMEOUT)).toList();
+    List<Boolean> results = new ArrayList<>();
+    for (Future<byte[]> call : calls) {
+      try {
+        var report = HealthReport.decode(call.get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
+        results.add(!report.getDuration(LeaderStep.DISK).equals(LeaderStep.FAILED));
+      } catch (ExecutionException | TimeoutException | CancellationException _) {
+        // The state of this peer's disk is unknown.
+      }
+    }
+    return results;
   }
 
   /** All steps are due 1 s after the last commit, and then at intervals that double. */
@@ -275,7 +319,10 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           }
         }
         if (call == null || call.isDone()) {
-          calls.put(peerId, probes.askPeer(peerId, createRequest(slowSteps), PEER_TIMEOUT));
+          calls.put(
+              peerId,
+              probes.askPeer(
+                  peerId, createRequest(slowSteps, /* isDiskOnly= */ false), PEER_TIMEOUT));
         }
       }
       if (policy.hasNoBetterPeer(calls.size())) {
@@ -287,13 +334,14 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     }
   }
 
-  private byte[] createRequest(Set<LeaderStep> slowSteps) {
-    ByteBuffer request = ByteBuffer.allocate(1 + ALL_STEPS.size());
+  /** A release before 0.4.2 ignores {@code isDiskOnly}, and tries every step. */
+  private byte[] createRequest(Set<LeaderStep> slowSteps, boolean isDiskOnly) {
+    ByteBuffer request = ByteBuffer.allocate(2 + ALL_STEPS.size());
     request.put((byte) (steps.isRecovering ? 1 : 0));
     for (LeaderStep step : LeaderStep.values()) {
       request.put((byte) (slowSteps.contains(step) ? 1 : 0));
     }
-    return request.array();
+    return request.put((byte) (isDiskOnly ? 1 : 0)).array();
   }
 
   private boolean isSlow(LeaderStep step, Duration duration, boolean isBusy) {

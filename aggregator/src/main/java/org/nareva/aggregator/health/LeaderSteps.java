@@ -25,6 +25,8 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
   private static final Duration UNSEALED_CHILD_WINDOW = Duration.ofSeconds(6);
   private static final Duration IDLE_CHILD_WINDOW = Duration.ofSeconds(20);
 
+  private static final long LOG_SEGMENT_SIZE = 1 << 20;
+
   private final LocalReplica replica;
   private final TierRole role;
   private final ChildMonitor children;
@@ -46,13 +48,18 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
       case UPSTREAM -> role.reachesUpstream(TIMEOUT);
       case WITNESSES -> role.reachesWitnesses(isRecovering, TIMEOUT);
       case SIGNERS -> reachesSigners();
-      case DISK -> replica.group.getHealthProbes().writeToDisk();
+      case DISK -> replica.group.getHealthProbes().writeToDisk(getRequiredSize());
       case WORK -> finishesWork();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
       case COMPUTE -> true;
       case CHILDREN -> hearsChild();
       case RECOVERY -> !isRecovering || role.reachesEveryRegion(TIMEOUT);
     };
+  }
+
+  /** Returns a lower bound on the bytes that a round needs: one model and one log segment. */
+  private long getRequiredSize() {
+    return (long) Float.BYTES * replica.getRoster().getSettings().dimension() + LOG_SEGMENT_SIZE;
   }
 
   boolean finishesWork() {

@@ -35,6 +35,7 @@ import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.unmasking.KeyHolders;
@@ -229,6 +230,10 @@ public final class NationalRole implements TierRole {
     if (publisher.isWaiting(clock)
         && timed.state().getVersionsCount() > 0
         && !Rounds.isInProgress(timed.state().getRound())) {
+      return Set.of();
+    }
+    if (replica.isStorageUnavailable && StoragePolicy.isBeforeSpec(timed.state().getRound())) {
+      // Not even a refusal is proposed, since a failed log write stops a replica.
       return Set.of();
     }
     Roster roster = replica.getRoster();

@@ -208,7 +208,7 @@ public final class RegionalRole implements TierRole {
     this.liveness = liveness;
     RegionalPolicy.Inputs inputs = getInputs();
     ChildReport report = RegionalPolicy.createReport(round, inputs);
-    boolean hasBlockedDisk = replica.work.hasOverdueOperation();
+    boolean hasBlockedDisk = replica.work.hasOverdueOperation() || replica.isStorageUnavailable;
     boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk;
     subscription.updateReport(
         _ ->

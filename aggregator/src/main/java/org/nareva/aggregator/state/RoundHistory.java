@@ -65,14 +65,16 @@ public final class RoundHistory {
   /** Returns when the newest served version was saved, or 0 if that is no longer known. */
   public static long getServedVersionSavedAtMillis(GroupState state) {
     long servedCount = state.getRecovery().getWitnessed().getCount();
-    if (servedCount == state.getVersionsCount()) {
-      return state.getHistory().getVersionSavedAtMillis();
-    }
+    // A record has no time, so for a recovered one version_saved_at_millis is that of the recovery.
+    boolean isLastSavedHere =
+        servedCount == state.getVersionsCount()
+            && servedCount > state.getRecovery().getRecoveredCount();
     return state.getHistory().getRoundsList().reversed().stream()
         .filter(round -> round.getVersion() > 0 && round.getVersion() == servedCount - 1)
+        .filter(round -> !isDiscarded(state, round.getVersion(), round.getRound()))
         .mapToLong(EndedRound::getEndedAtMillis)
         .findFirst()
-        .orElse(0);
+        .orElse(isLastSavedHere ? state.getHistory().getVersionSavedAtMillis() : 0);
   }
 
   /**

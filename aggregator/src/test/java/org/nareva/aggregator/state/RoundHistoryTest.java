@@ -58,6 +58,22 @@ class RoundHistoryTest {
   }
 
   @Test
+  void recoveredVersionNeverHasTheTimeOfTheRecovery() {
+    var state = group.state.toBuilder().addVersions(ByteString.EMPTY);
+    state.getRecoveryBuilder().setRecoveredCount(2).getWitnessedBuilder().setCount(2);
+    state.getHistoryBuilder().setVersionSavedAtMillis(2000);
+    assertThat(RoundHistory.getServedVersionSavedAtMillis(state.build())).isZero();
+
+    var round = state.getHistoryBuilder().addRoundsBuilder().setVersion(1).setEndedAtMillis(1000);
+    assertThat(RoundHistory.getServedVersionSavedAtMillis(state.build())).isEqualTo(1000);
+
+    round.setRound(7);
+    assertThat(RoundHistory.getServedVersionSavedAtMillis(state.build()))
+        .as("a discarded version had the same number")
+        .isZero();
+  }
+
+  @Test
   void firstStartAwaitsVersionZero() {
     var state = GroupTransitions.INITIAL_STATE.toBuilder();
     state.addRostersBuilder().setVersion(1);

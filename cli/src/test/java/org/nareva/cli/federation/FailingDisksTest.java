@@ -1,0 +1,76 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.protocol.config.Member;
+
+/** Disks that fail their probe between rounds, as full ones do, while the log still commits. */
+class FailingDisksTest {
+  @TempDir Path directory;
+
+  @Test
+  void regionCountsOnlyWithAMajorityOfWorkingDisks() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 3, 1)) {
+      federation.startNodes();
+      federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 8);
+      List<Path> faults = new ArrayList<>();
+      for (Member replica : federation.roster.getReplicas("region-0")) {
+        if (!federation.getAggregator(replica.id()).getStatus().getLeader()) {
+          faults.add(breakProbe(federation, replica.id()));
+        }
+      }
+      federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 0);
+
+      for (Path fault : faults.subList(1, faults.size())) {
+        Files.delete(fault);
+      }
+
+      federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 8);
+    }
+  }
+
+  @Test
+  void specWaitsForTheNationalDisk() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 1, 1)) {
+      var specCommitted = new CountDownLatch(1);
+      federation.aggregatorListener =
+          (_, event) -> {
+            if (event instanceof AggregatorEvent.SpecCommitted) {
+              specCommitted.countDown();
+            }
+          };
+      federation.startNodes("region-0-replica-0");
+      Path fault = breakProbe(federation, "national-0");
+      waitUntil(() -> !federation.getAggregator("national-0").checkReadiness());
+      federation.startNode("region-0-replica-0");
+      federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 8);
+
+      federation.resumeTraining();
+      assertThat(specCommitted.await(3, TimeUnit.SECONDS)).as("a spec was issued").isFalse();
+
+      Files.delete(fault);
+      assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+    }
+  }
+
+  /** Returns the directory that replaces the probe's file. Deleting it ends the fault. */
+  private static Path breakProbe(InProcessFederation federation, String id) throws Exception {
+    Path path = federation.getStartedConfig(id).getDataDirectory().resolve("latency-probe");
+    waitUntil(
+        () -> {
+          Files.deleteIfExists(path);
+          return path.toFile().mkdir();
+        });
+    return path;
+  }
+}
