@@ -6,5 +6,6 @@
 
 **Fix.** `approve`, `publish` and `republish` exchange rosters after an authentication failure, as a node does.
 A first attempt did that only during the request, and failed the tester's case: `approve` also reads the latest version between its requests.
+A second model tester renewed the operator instead. A refusal of its old certificate is now retried under a newer roster, with the same request id.
 
 **Test.** `NationalRenewalTest.approvalFollowsARenewalThatTakesEffectWhileItWaits`.

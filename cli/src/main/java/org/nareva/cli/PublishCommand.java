@@ -50,14 +50,28 @@ abstract class PublishCommand implements Callable<Integer> {
       description = "Accept tensor names or shapes that differ from the latest version's.")
   boolean allowNewLayout;
 
+  private final byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];
   private long printedNumber = -1;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = options.loadOperatorConfig();
-    // A pending roster, which may renew the national keys, takes effect at the same round's end.
-    try (var _ = RosterWatcher.startRecovery(config)) {
-      return runRequest(config);
+    new SecureRandom().nextBytes(requestId);
+    // A pending roster, which may renew the keys of either side, takes effect at the same round's
+    // end.
+    while (true) {
+      long rosterVersion = config.getRoster().getVersion();
+      try (var _ = RosterWatcher.startRecovery(config)) {
+        return runRequest(config);
+      } catch (RefusedException e) {
+        if (e.getReason() != Reason.UNAUTHORIZED) {
+          throw e;
+        }
+        config = options.loadOperatorConfig();
+        if (config.getRoster().getVersion() <= rosterVersion) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -65,8 +79,6 @@ abstract class PublishCommand implements Callable<Integer> {
 
   int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
       throws IOException, InterruptedException {
-    byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];
-    new SecureRandom().nextBytes(requestId);
     request.setRequestId(ByteString.copyFrom(requestId)).setAllowNewLayout(allowNewLayout);
     Version version;
     try (GroupClient client = ClientOptions.openClient(config)) {

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.nareva.client.RosterWatcher;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.storage.DurableFiles;
@@ -50,7 +52,7 @@ class NationalRenewalTest {
     runSuccessfully("backup", node, backup);
     federation.isMethodBlocked = _ -> false;
     federation.awaitResult(1);
-    publishRenewal();
+    publishRenewal(federation.getStartedConfig(NATIONAL_ID));
     waitUntil(
         () -> federation.getStartedConfig("region-0-replica-0").getRoster().getVersion() == 2);
 
@@ -66,9 +68,13 @@ class NationalRenewalTest {
     assertThat(config.getRoster().getVersion()).isEqualTo(2);
   }
 
-  @Test
-  void approvalFollowsARenewalThatTakesEffectWhileItWaits() {
-    publishRenewal();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void approvalFollowsARenewalThatTakesEffectWhileItWaits(boolean renewsOperator) {
+    publishRenewal(
+        renewsOperator
+            ? federation.directory.loadOperator()
+            : federation.getStartedConfig(NATIONAL_ID));
     var isWaiting = new AtomicBoolean();
     federation.isMethodBlocked =
         method -> {
@@ -80,15 +86,16 @@ class NationalRenewalTest {
         .contains("Version 1 is approved");
   }
 
-  private void publishRenewal() {
+  private void publishRenewal(NodeConfig config) {
+    Path request = config.getFile().resolveSibling("keys-2/" + config.getSelf().id() + ".request");
     Path roster = path.resolve("roster-2");
-    runSuccessfully("enrol", "renew", node);
+    runSuccessfully("enrol", "renew", config.getFile());
     runSuccessfully(
         "roster",
         "sign",
         "--root-key=" + federation.directory.getRootKeyFile(),
         "--from=" + federation.directory.getRosterFile(),
-        "--replace=" + node.resolve("keys-2/national-0.request"),
+        "--replace=" + request,
         "--output=" + roster);
     runSuccessfully("roster", "publish", federation.directory.path(), roster, "--timeout=120");
   }
