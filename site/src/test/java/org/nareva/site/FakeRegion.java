@@ -45,6 +45,7 @@ final class FakeRegion implements Upstream {
 
   private RoundView view = RoundView.getDefaultInstance();
   private RoundView acknowledgedView = view;
+  private long openedAtNanos;
   private ByteString model = ByteString.EMPTY;
   private Signed highestHeader;
   private SpendRecord spendRecord = SpendRecord.getDefaultInstance();
@@ -106,8 +107,14 @@ final class FakeRegion implements Upstream {
   }
 
   private synchronized void exchangeMessages(Subscriber subscriber) throws InterruptedException {
+    if (view.getRound() != acknowledgedView.getRound()) {
+      openedAtNanos = System.nanoTime();
+    }
+    var sent =
+        view.toBuilder()
+            .setAgeMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedAtNanos));
     subscriber.handleView(
-        highestHeader == null ? view : view.toBuilder().setHighestHeader(highestHeader).build());
+        (highestHeader == null ? sent : sent.setHighestHeader(highestHeader)).build());
     acknowledgedView = view;
     if (subscriber.hasNewReport()) {
       reports.add(subscriber.takeReport());
