@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
@@ -46,7 +47,7 @@ record DashboardJson(
                 "recent_rounds", status.getNationalGroup().recentRounds(),
                 "sites", status.sites()));
     json.put("federation", roster.getFederation())
-        .put("latest_version", Math.max(0, state.getRecovery().getWitnessed().getCount() - 1))
+        .put("latest_version", findLatestVersion())
         .put("version_saved_at_millis", RoundHistory.getServedVersionSavedAtMillis(state))
         .put("paused", status.paused())
         .put("finished", status.finishCause() != null)
@@ -63,6 +64,13 @@ record DashboardJson(
     return json;
   }
 
+  /** Returns null without a confirmed leader, since this replica's state may be a backup's. */
+  private @Nullable Long findLatestVersion() {
+    return status.latestVersion() == null
+        ? null
+        : Math.max(0, state.getRecovery().getWitnessed().getCount() - 1);
+  }
+
   private void addRound(ObjectNode json) {
     Round round = state.getRound();
     json.put("number", round.getNumber())
@@ -75,7 +83,8 @@ record DashboardJson(
 
   private void addBudget(ObjectNode json) {
     Budget budget = roster.getSettings().budget();
-    Collection<SiteHistory> histories = RoundHistory.createSiteHistories(state, roster).values();
+    Map<String, SiteHistory> historiesById = RoundHistory.createSiteHistories(state, roster);
+    Collection<SiteHistory> histories = historiesById.values();
     long spent =
         histories.stream()
             .mapToLong(SiteHistory::getTotalSpent)
@@ -91,6 +100,14 @@ record DashboardJson(
         Math.max(
             signedEpsilon,
             computeMaxEpsilon(status.sites().stream().filter(site -> !site.epsilonIsUpperBound())));
+    // A removed site never reports what it paid in lost rounds.
+    double maxEpsilon =
+        historiesById.entrySet().stream()
+            .filter(entry -> !roster.hasSite(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .mapToDouble(
+                site -> budget.computeSiteEpsilon(site.getMaxTotalSpent(), site.getDelta()))
+            .reduce(listedEpsilon, Math::max);
     long listedCount =
         status.sites().stream()
             .filter(site -> site.state() != SiteStatus.State.REVOKED)
@@ -101,8 +118,8 @@ record DashboardJson(
     long remainingCount =
         listedEpsilon < epsilon ? Math.min(listedCount, rosterCount) : listedCount;
     json.put("epsilon_cap", budget.epsilon())
-        .put("epsilon_spent", Math.max(knownEpsilon, listedEpsilon))
-        .put("epsilon_is_upper_bound", listedEpsilon > knownEpsilon)
+        .put("epsilon_spent", Math.max(knownEpsilon, maxEpsilon))
+        .put("epsilon_is_upper_bound", maxEpsilon > knownEpsilon)
         .put("planned_releases", budget.plannedRounds())
         .put("remaining_releases", remainingCount);
   }

@@ -104,13 +104,14 @@ function renderSummary() {
   );
   const saved = state.history.findLast((entry) => entry.version > 0 && entry.version === state.latest_version);
   const score = state.auc.find((entry) => entry.version === state.latest_version);
-  setContent("model", `Version ${state.latest_version}`);
+  setContent("model", `Version ${state.latest_version ?? "unknown"}`);
   setLines(
     "model-note",
     [saved && formatCount(saved.site_count, "site"), score && `AUC ${score.auc.toFixed(3)}`].filter(Boolean).join(", "),
     state.version_saved_at_millis && ["Saved ", createTime(state.version_saved_at_millis)],
   );
   Object.assign(document.getElementById("download"), {
+    hidden: state.latest_version === null,
     href: createLatestUrl("weights"),
     download: `${state.federation}-version-${state.latest_version}.safetensors`,
   });
@@ -212,7 +213,7 @@ let evaluationUrl = null;
 
 /** Requests each version's private evaluation once, and again at the next poll after a failure. */
 async function fetchEvaluation() {
-  const url = state.has_evaluation ? createLatestUrl("evaluation") : null;
+  const url = state.has_evaluation && state.latest_version !== null ? createLatestUrl("evaluation") : null;
   if (!url) document.getElementById("evaluation-section").hidden = true;
   if (url === evaluationUrl) return;
   evaluationUrl = url;

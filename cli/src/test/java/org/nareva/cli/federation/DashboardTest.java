@@ -32,6 +32,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.config.HttpConfig;
 import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.DurableFiles;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -302,6 +303,52 @@ class DashboardTest {
           waitUntil(
               () -> fetchState(federation, "national-0"), each -> each.get("sites").size() == 8);
       assertThat(state.at("/budget/epsilon_spent").asDouble()).isEqualTo(ledgerEpsilon);
+    }
+  }
+
+  @Test
+  void restoreLowersNeitherTheLatestVersionNorARemovedSitesSpend() throws Exception {
+    try (var federation =
+        new InProcessFederation(directory, List.of(9), 1, 2, DashboardTest::addToken)) {
+      Path national = federation.directory.getNodeFile("national-0");
+      Path site = federation.directory.getNodeFile("region-0-site-1");
+      Path backup = directory.resolve("backup");
+      Path rosterFile = directory.resolve("roster-2");
+      federation.isMethodBlocked =
+          method -> method.equals("RecordHeaders") && federation.releases.containsKey(2L);
+      runRoundWithSmallerDelta(federation);
+      runSuccessfully("backup", national, backup);
+      federation.isMethodBlocked = _ -> false;
+      assertThat(federation.awaitResult(2).getSiteCount()).isEqualTo(9);
+      double ledgerEpsilon =
+          runCommand("ledger", site, "--json").parseJson().findValue("epsilon_spent").asDouble();
+      runSuccessfully(
+          List.of("roster", "sign", "--root-key", federation.directory.getRootKeyFile()),
+          List.of("--from", federation.directory.getRosterFile(), "-o", rosterFile),
+          "--remove=region-0-site-1");
+      runSuccessfully(
+          "roster", "publish", federation.directory.path(), rosterFile, "--timeout=120");
+
+      federation.stopNode("national-0");
+      DurableFiles.deleteRecursively(federation.getStartedConfig("national-0").getDataDirectory());
+      runSuccessfully("restore", national, backup);
+      federation.isMethodBlocked = "ReadChain"::equals;
+      federation.startNode("national-0");
+      federation.awaitLeaderStatus(status -> !status.getRecoveryProgress().isEmpty());
+      JsonNode recovering = fetchState(federation, "national-0");
+      federation.isMethodBlocked = _ -> false;
+      JsonNode recovered =
+          waitUntil(
+              () -> fetchState(federation, "national-0"),
+              each -> each.get("sites").size() == 8 && each.get("latest_version").asInt() >= 2);
+
+      assertSoftly(
+          softly -> {
+            softly.assertThat(recovering.get("latest_version").isNull()).isTrue();
+            softly
+                .assertThat(recovered.at("/budget/epsilon_spent").asDouble())
+                .isGreaterThanOrEqualTo(ledgerEpsilon);
+          });
     }
   }
 
