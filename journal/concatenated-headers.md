@@ -28,7 +28,7 @@ Under the patient unit, that row is now the file's first warning however many ro
 
 **Cost.** A file whose second header only renames a used column is rejected, although its scores were right. A row without any number has all its cells normalized.
 
-**What has no fix.** `patient,diagnosis,gender` under `id,sex,dx` has the bytes of a record with rare categories: `rejectsSecondHeaderWithOnlyOtherNames`. [The preceding records](headers-and-totals-in-context.md) later decided that case.
+**What has no fix.** `patient,diagnosis,gender` under `id,sex,dx` has the bytes of a record with rare categories: `rejectsSecondHeaderWithOnlyOtherNames`.
 Under the patient unit, the guarantee covers any inserted rows, valid or not. So a file with a second header is a neighbor of the file without that line, and a reader that rejects or remaps the `n` rows below it
 moves the sum by up to `n` patients: `patientUnitReadsNoRowByTheWrongHeader`. Excluding such lines from the definition of neighbors would allow it, but weakens a released guarantee.
 

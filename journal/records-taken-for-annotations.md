@@ -14,7 +14,6 @@ A row of empty cells is still omitted, since spreadsheets append such rows.
 
 A model tester then found that a subtotal with categories, and a count in the id column, got a score. It has the form of the record above, so `predict` now lists both without a probability
 (`skipsTotalsWithACountInTheIdColumn`). Such a row is still a record if it has no caption (`skipsTotalsWithACountInTheIdColumnAndNoCaption`, expected to fail) or, outside `predict`, a valid label.
-That test has passed since rows are [compared with the records above them](headers-and-totals-in-context.md).
 
 ## Totals without a caption have no fix
 

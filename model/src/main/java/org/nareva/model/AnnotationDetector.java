@@ -33,9 +33,6 @@ final class AnnotationDetector {
               + ")\\b.*| ?[:(.=].*)?|(?:min|minimum|max|maximum|std|stdev)[.:]?",
           Pattern.CASE_INSENSITIVE);
 
-  private static final Pattern GROUP_CAPTION =
-      Pattern.compile(".{1,40} (?:sub-?)?totals?:?", Pattern.CASE_INSENSITIVE);
-
   /** Matches "Total charges" and "North total", but also "Total hip replacement". */
   private static final Pattern POSSIBLE_CAPTION =
       Pattern.compile(
@@ -143,15 +140,6 @@ final class AnnotationDetector {
         ? Optional.of(
             new SkippedRow(line, Kind.INVALID, null, "the row may be a record, or " + detail))
         : annotation;
-  }
-
-  /** Returns whether a complete row lacks every category, or starts with a caption of totals. */
-  boolean mayBeTotals(List<String> fields) {
-    String caption = fields.get(firstNamedField).strip();
-    return SUMMARY_CAPTION.matcher(caption).matches()
-        || GROUP_CAPTION.matcher(caption).matches()
-        || (!textFields.isEmpty()
-            && textFields.stream().allMatch(index -> isPlaceholder(fields.get(index))));
   }
 
   /** Returns what a row is, unless it is a record. */

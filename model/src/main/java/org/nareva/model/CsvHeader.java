@@ -3,7 +3,6 @@ package org.nareva.model;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.nareva.model.CsvScanner.Position;
 import org.nareva.model.CsvScanner.Row;
 
@@ -81,12 +80,6 @@ record CsvHeader(Row row, char separator, Position end) {
 
   List<String> normalizeNames() {
     return row.fields().stream().map(CellText::normalizeColumnName).toList();
-  }
-
-  int[] listNamedFields() {
-    return IntStream.range(0, row.fields().size())
-        .filter(field -> !row.fields().get(field).isBlank())
-        .toArray();
   }
 
   /** Returns whether a row of {@code fieldCount} fields lacks a named column. */

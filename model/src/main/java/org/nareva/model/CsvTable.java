@@ -119,7 +119,7 @@ final class CsvTable {
    * ones and repetitions of the header. After a syntax error, parsing resumes at the next line.
    */
   void visitRows(RowVisitor visitor, Consumer<SkippedRow> skippedRows) throws IOException {
-    readRows(new RecordFilter(visitor, skippedRows), skippedRows);
+    readRows(row -> visitRow(row, visitor, skippedRows), skippedRows);
   }
 
   private void readRows(RowConsumer rows, Consumer<SkippedRow> skippedRows) throws IOException {
@@ -129,10 +129,8 @@ final class CsvTable {
       // It may be a footer's legend or summary, so only a possible record below it rejects the
       // file.
       Row conflictingHeader = null;
-      var legends = new LegendDetector(repeatedHeaders);
       while (scanner.hasNextLine()) {
         Row row = reader.readRow().orElse(null);
-        boolean isLegend = mode == Mode.UNLABELLED && row != null && legends.checkRow(row);
         if (row == null || row.isBlank()) {
           continue;
         }
@@ -143,8 +141,8 @@ final class CsvTable {
               .filter(this::changesColumns)
               .isPresent()) {
             rejectHeader(row, skippedRows);
-          } else if ((conflictingHeader != null || isLegend) && mayBeRecord(row)) {
-            if (conflictingHeader == null || repeatedHeaders.startsWithName(row.fields())) {
+          } else if (conflictingHeader != null && mayBeRecord(row)) {
+            if (repeatedHeaders.startsWithName(row.fields())) {
               skippedRows.accept(new SkippedRow(row.line(), Kind.INVALID, null, "a legend"));
             } else {
               rejectHeader(conflictingHeader, skippedRows);
@@ -190,65 +188,16 @@ final class CsvTable {
     skippedRows.accept(new SkippedRow(row.line(), Kind.CONFLICTING_HEADER, null, detail));
   }
 
-  /** Passes the records among one pass's rows to a visitor. */
-  private final class RecordFilter implements RowConsumer {
-    private final RowVisitor visitor;
-    private final Consumer<SkippedRow> skippedRows;
-    private final int[] namedFields = header.listNamedFields();
-
-    /** Stays empty under the patient unit, so that it recognizes nothing. */
-    private final PrecedingRecords precedingRecords = new PrecedingRecords(annotations);
-
-    /** Applies up to an empty row or a known header. */
-    private @Nullable Row possibleHeader;
-
-    private long lastLine;
-
-    RecordFilter(RowVisitor visitor, Consumer<SkippedRow> skippedRows) {
-      this.visitor = visitor;
-      this.skippedRows = skippedRows;
+  private void visitRow(Row row, RowVisitor visitor, Consumer<SkippedRow> skippedRows)
+      throws IOException {
+    Optional<SkippedRow> skippedRow = checkRow(row);
+    if (skippedRow.isPresent()) {
+      skippedRows.accept(skippedRow.get());
+      return;
     }
-
-    @Override
-    public void acceptRow(Row row) throws IOException {
-      if (row.line() != lastLine + 1) {
-        possibleHeader = null;
-      }
-      lastLine = row.lastLine();
-      Optional<SkippedRow> skippedRow = checkRow(row);
-      if (skippedRow.isEmpty()) {
-        skippedRow = checkContext(row);
-      }
-      if (skippedRow.isPresent()) {
-        skippedRows.accept(skippedRow.get());
-        return;
-      }
-      if (mode != Mode.BY_PATIENT) {
-        precedingRecords.addRecord(row);
-      }
-      String[] cells = new String[fieldIndices.length];
-      Arrays.setAll(cells, column -> row.fields().get(fieldIndices[column]));
-      visitor.visitRow(row.line(), cells);
-    }
-
-    private Optional<SkippedRow> checkContext(Row row) throws InvalidRecordsException {
-      if (possibleHeader != null) {
-        if (precedingRecords.hasMovedValues(row)) {
-          rejectHeader(possibleHeader, skippedRows);
-        }
-        String detail =
-            "line %d may be the header of another table".formatted(possibleHeader.line());
-        return Optional.of(new SkippedRow(row.line(), Kind.INVALID, null, detail));
-      }
-      if (precedingRecords.resemblesHeader(row, namedFields)) {
-        possibleHeader = row;
-        return Optional.of(new SkippedRow(row.line(), Kind.INVALID, null, "a row of names"));
-      }
-      String detail = "the row may be totals, because its id is the count of the rows above it";
-      return precedingRecords.hasCountAsId(row)
-          ? Optional.of(new SkippedRow(row.line(), Kind.INVALID, null, detail))
-          : Optional.empty();
-    }
+    String[] cells = new String[fieldIndices.length];
+    Arrays.setAll(cells, column -> row.fields().get(fieldIndices[column]));
+    visitor.visitRow(row.line(), cells);
   }
 
   /** Returns whether the fields of {@code row} correspond to those of the header. */

@@ -95,15 +95,6 @@ class CsvTableLayoutTest {
           id,sex,dx,/1,M,I10,/id,sex,dx/2,M,I10                  | 2 4
           id,sex,dx,/1,M,I10,/Doe, J,M,I10/3,F,J44               | 2 3? 4
           id,sex,dx,,/1,M,I10,,/Doe, J, Jr,,I10                  | 2 3?
-          id,sex,dx/1,M,I10/UNKNOWN,F,J44/3,M,I10                | 2 3 4
-          id,sex,dx/1,M,I10/UNKNOWN,M,pending/3,M,I10            | 2 3 4
-          id,sex,dx/1,M,I10/Author,Doe,Finance/Review,Roe,Audit  | 2 3? 4?
-          id,sex,dx/1,M,I10/Ward,Beds,Share/ICU,3,50%            | 2 3? 4?
-          id,sex,dx/1,2,I10/P2,other,pending/3,2,I10             | 2 3 4
-          id,sex,dx/0,,/1,,/2,,/3,,                              | 2 3 4 5
-          id,sex,dx/4,,/3,,/2,,/1,,                              | 2 3 4 5
-          id,sex,dx/101,M,I10/102,M,I10/2,M,/003,,               | 2 3 4 5
-          a,mrn,sex,dx/N,91,F,/N,92,F,/N Total,2,F,/S,93,F,/S,94,F,/S Total,2,F,/Mean,4,F, | 2 3 4? 5 6 7? 8?
           id,sex,dx/1,M,I10id,sex,dx/2,M,I10                     | 2? 3
           "a, b",sex,dx/1,M,I10/\uFEFF"a, b",sex,dx/2,M,I10      | 2 4
           mrn,sex,dx/MRN,Sex at birth,Diagnosis/1,M,I10          | 3
@@ -117,12 +108,6 @@ class CsvTableLayoutTest {
           extent,mrn,sex,dx/Part,1,F,J44/Total,2,M,I10/Total,3,,/Total,,M, | 2 3? 4?
           id,sex,dx/1,M,I10/1 Average,,/Grand Count,,/CD4 count,, | 2 3? 4? 5
           mrn,sex,dx,a,b/1,M,I10,,/A1,,,Day,Unit                 | 2 3?
-          mrn,sex,dx/1,M,I10/Legend,,/mrn,record number,/sex,at birth, | 2 3? 4? 5?
-          id,sex,dx/1,M,I10/Column,Description,Type/dx,ICD-10,codes/2,F, | 2 3? 4? 5
-          sex,dx,ward/M,I10,a/Key:,,/M,male,/F,J44,/F,,          | 2 3? 4? 5 6
-          id,sex,dx/1,M,I10/,,/sex,at birth,/dx,diagnoses,       | 2 4? 5?
-          name,sex,dx/Key,M,/Field,F,I10/,,/Legend,F,            | 2 3 5
-          smoker,sex,dx/no,M,/smoker,M,                          | 2 3
           """)
   void scoresOrListsEachPossibleRecord(String text, String expectedLines, @TempDir Path directory)
       throws IOException {
@@ -171,25 +156,6 @@ class CsvTableLayoutTest {
   @ExpectedToFail(
       value = "the row has the same bytes as a record with rare categories",
       withExceptions = MultipleFailuresError.class)
-  void rejectsSecondHeaderWithOtherNamesBelowColumnsOfWords(@TempDir Path directory) {
-    String text = "id,sex,dx\n1,M,gout\npatient,diagnosis,gender\n2,gout,M\n";
-
-    Throwable failure = catchThrowable(() -> readLines(directory, text));
-
-    assertSoftly(softly -> softly.assertThat(failure).isInstanceOf(InvalidRecordsException.class));
-  }
-
-  @Test
-  void patientUnitIgnoresThePrecedingRecords(@TempDir Path directory) throws IOException {
-    Path file =
-        Files.writeString(
-            directory.resolve("records.csv"), "mrn,y,sex,dx\n101,0,M,I10\n102,1,F,J44\n2,1,,\n");
-
-    assertThat(new CsvRecords(file, SCHEMA, 1024).readPatientRows((_, _) -> {}).getRecordCount())
-        .isEqualTo(3);
-  }
-
-  @Test
   void rejectsSecondHeaderWithOnlyOtherNames(@TempDir Path directory) {
     String text = "id,sex,dx\n1,M,I10\npatient,diagnosis,gender\n2,I10,M\n";
 
@@ -198,16 +164,6 @@ class CsvTableLayoutTest {
             softly
                 .assertThat(catchThrowable(() -> readLines(directory, text)))
                 .isInstanceOf(InvalidRecordsException.class));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the row has the same bytes as a record with a missing value",
-      withExceptions = MultipleFailuresError.class)
-  void skipsLegendWithAnUnknownTitle(@TempDir Path directory) throws IOException {
-    List<Long> lines = readLines(directory, "id,sex,dx\n1,M,I10\nLeyenda,,\nM,hombre,\n");
-
-    assertSoftly(softly -> softly.assertThat(lines).containsExactly(2L));
   }
 
   @Test
@@ -273,6 +229,16 @@ class CsvTableLayoutTest {
                 .isInstanceOf(InvalidRecordsException.class));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "each row has the same bytes as a record with missing values",
+      withExceptions = MultipleFailuresError.class)
+  void skipsAPaddedLegend(@TempDir Path directory) throws IOException {
+    List<Long> lines = readLines(directory, "id,sex,dx\n1,M,I10\nLegend,,\nM,male,\n");
+
+    assertSoftly(softly -> softly.assertThat(lines).containsExactly(2L));
+  }
+
   /** The true cells of line 3 are "Doe, J", M and an empty dx. */
   @Test
   @ExpectedToFail(
@@ -297,13 +263,6 @@ class CsvTableLayoutTest {
   @ExpectedToFail(
       value = "the row has the form of a record without a first cell and categories",
       withExceptions = MultipleFailuresError.class)
-  void skipsTotalsWithACountAmongSerialIds(@TempDir Path directory) throws IOException {
-    List<Long> lines = readLines(directory, "site,mrn,sex,dx\nA,1,F,I10\nA,2,F,J44\n,2,,\n", "mrn");
-
-    assertSoftly(softly -> softly.assertThat(lines).containsExactly(2L, 3L));
-  }
-
-  @Test
   void skipsTotalsWithACountInTheIdColumnAndNoCaption(@TempDir Path directory) throws IOException {
     List<Long> lines =
         readLines(directory, "site,mrn,sex,dx\nA,101,F,I10\nA,102,F,J44\n,2,,\n", "mrn");
