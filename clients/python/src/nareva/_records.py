@@ -147,9 +147,10 @@ class _Scanner:
 class _Table:
     """The rows below a header, which alone determines the dialect."""
 
-    def __init__(self, scanner: _Scanner, header: _Row, *, trailing_separator: bool) -> None:
+    def __init__(self, scanner: _Scanner, header: _Row, id_name: str, *, trailing_separator: bool) -> None:
         self.header = header
         self._scanner = scanner
+        self._starts_with_id = normalize_column_name(header.cells[0]) == id_name
         self._trailing_separator = trailing_separator
         self._cell_counts = range(header.count_used_cells(), len(header.cells) + 1)
         self._has_independent_lines = not header.has_quoted_cell and scanner.separator not in ",;"
@@ -195,8 +196,8 @@ class _Table:
         used_count = row.count_used_cells()
         if len(cells) not in self._cell_counts and used_count:
             return f"it has {len(cells)} fields and the header has {len(self.header.cells)}"
-        # A spreadsheet pads the header to the widest row, which may be shifted.
-        if used_count > self._cell_counts.start:
+        # A spreadsheet pads the header to the widest row, whose id may be shifted.
+        if used_count > self._cell_counts.start and not self._starts_with_id:
             return f"it has a value in field {used_count}, after the header's last name"
         return cells
 
@@ -231,7 +232,7 @@ def read_patient_rows(
     id_name = normalize_column_name(id_column)
     scanners = [_Scanner(text, character) for character in separator or _SEPARATORS]
     tables = [
-        _Table(scanner, row, trailing_separator=trailing_separator)
+        _Table(scanner, row, id_name, trailing_separator=trailing_separator)
         for scanner in scanners
         for row in scanner.find_headers(id_name)
     ]

@@ -43,6 +43,7 @@ final class CsvTable {
   private final CsvHeader header;
   private final List<String> columns;
   private final int[] fieldIndices;
+  private final boolean acceptsUnnamedValues;
   private final AnnotationDetector annotations;
   private final RepeatedHeaders repeatedHeaders;
   private final TrailingSeparators trailingSeparators;
@@ -75,6 +76,8 @@ final class CsvTable {
         .map(name -> names.indexOf(CellText.normalizeColumnName(name)))
         .filter(index -> index >= 0)
         .ifPresent(declaredIdFields::add);
+    // No shift changes a first id, and the patient unit would pay although every row is invalid.
+    acceptsUnnamedValues = mode == Mode.BY_PATIENT && declaredIdFields.contains(0);
     int labelField = names.indexOf(CellText.normalizeColumnName(schema.label()));
     annotations =
         new AnnotationDetector(
@@ -256,7 +259,7 @@ final class CsvTable {
       return Optional.of(
           new SkippedRow(line, kind, null, endsWithSeparator ? detail + advice : detail));
     }
-    if (header.hasUnnamedValue(row)) {
+    if (!acceptsUnnamedValues && header.hasUnnamedValue(row)) {
       String detail =
           "%s has a value in field %d, after the header's last name, so its cells may be shifted; correct the row, or name that column"
               .formatted(describeRow(row), row.countUsedFields());
