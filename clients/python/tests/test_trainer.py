@@ -320,6 +320,22 @@ def compute_gradients(layer: object, compute_gradient: Callable[[float], float])
     return [-update["weight"] for update in updates]
 
 
+def test_unfinished_generator_leaves_no_state_and_restores_nothing_later() -> None:
+    layer = SimpleNamespace(total=0.0)
+    network = Mock(state_dict=dict, modules=lambda: [layer], named_parameters=list)
+
+    def compute_loss(patient: float) -> Mock:
+        layer.total += patient
+        return Mock()
+
+    updates = nareva.compute_patient_updates(network, [10.0, 3.0], compute_loss)
+    next(updates)
+    assert layer.total == 0
+    layer.total = 1.0
+    del updates
+    assert layer.total == 1
+
+
 def test_last_patient_does_not_affect_the_next_call() -> None:
     layer = SimpleNamespace(total=np.zeros(()))
 

@@ -147,7 +147,9 @@ class _Scanner:
 class _Table:
     """The rows below a header, which alone determines the dialect."""
 
-    def __init__(self, scanner: _Scanner, header: _Row, id_name: str, *, trailing_separator: bool) -> None:
+    def __init__(
+        self, scanner: _Scanner, header: _Row, id_name: str, *, trailing_separator: bool
+    ) -> None:
         self.header = header
         self._scanner = scanner
         self._starts_with_id = normalize_column_name(header.cells[0]) == id_name

@@ -110,22 +110,22 @@ def compute_patient_updates(
         network.load_state_dict(initial_state)
         network.zero_grad(set_to_none=True)
 
-    try:
-        for patient in patients:
-            restore_network()
-            try:
-                compute_loss(patient).backward()
-            except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
-                traceback.print_exc()
-                continue
-            yield {
+    for patient in patients:
+        restore_network()  # The caller, or the source of patients, may have used the module.
+        try:
+            compute_loss(patient).backward()
+            update = {
                 name: -parameter.grad
                 for name, parameter in network.named_parameters()
                 if parameter.grad is not None
             }
-    finally:
-        # Otherwise a call for further patients would start from the last patient's state.
-        restore_network()
+        except Exception:  # noqa: BLE001 - No patient may decide whether the site takes part.
+            traceback.print_exc()
+            continue
+        finally:
+            # Before the yield, since the caller need not finish this generator.
+            restore_network()
+        yield update
 
 
 def _merge_tied_tensors(
