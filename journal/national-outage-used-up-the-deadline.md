@@ -12,6 +12,6 @@
 
 A second model tester paused all three replicas. A follower then handled a buffered heartbeat before it won, and saw no outage. `OutageDetector` also remembers a gap that has just ended.
 
-**Open.** A leader that keeps running, but is cut off from the regions or has only hung disks, still announces the deadline.
+**Open.** A leader that keeps running, but is cut off from the regions or has only hung disks, still announces the deadline. `NationalPolicyTest.leaderWithoutAnyRegionDoesNotAnnounceTheDeadline` is expected to fail.
 
 **Tests.** `NationalOutageTest` pauses a leader's process. `OutageDetectorTest` has the elections.
