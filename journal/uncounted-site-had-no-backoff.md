@@ -9,5 +9,6 @@
 **Fix.** The leader carries that record forward for every site without a delivery. The opening's transition copies what it did before, so replicas of 0.4.1 reach the same state.
 
 **Open.** If its reservations are lost too, and it is connected at no opening, the region has no total with which to compare its reports.
+`DeliveryFailuresTest.siteThatMissesEachOpeningAndLosesItsReservationsBacksOff` is expected to fail: the site pays in 30 of 30 rounds.
 
 **Test.** `DeliveryFailuresTest.siteThatMissesEachOpeningAndFailsItsUploadPaysAtDoublingIntervals`.

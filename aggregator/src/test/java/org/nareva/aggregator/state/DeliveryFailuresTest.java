@@ -363,6 +363,25 @@ class DeliveryFailuresTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "the region stores a site's total only at an opening",
+      withExceptions = MultipleFailuresError.class)
+  void siteThatMissesEachOpeningAndLosesItsReservationsBacksOff() {
+    checkInSites(9);
+
+    while (view.getRound() < 30) {
+      ChildReport report = reports.remove(getSiteId(0));
+      openRound();
+      reports.put(getSiteId(0), report);
+      collectReleases(view.getRound(), Fault.LOST_RESERVATION);
+    }
+
+    assertThat(paidRounds).hasSize(30);
+    long releaseCount = reports.get(getSiteId(0)).getBudget().getTotalSpent() / TestGroup.COST;
+    assertSoftly(softly -> softly.assertThat(releaseCount).isLessThanOrEqualTo(10));
+  }
+
+  @Test
   void spareSiteWhoseReservationsAreLostPaysAtDoublingIntervals() {
     checkInSites(9);
 
