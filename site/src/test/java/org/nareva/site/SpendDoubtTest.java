@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,8 +22,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.EnrolmentRequest;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
+import org.nareva.protocol.config.NodePlan;
 import org.nareva.protocol.config.RootKey;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.RosterDraft;
@@ -209,13 +213,7 @@ class SpendDoubtTest {
   void headerUnderARenewedKeyWaitsForItsRosterWithoutADoubt() throws Exception {
     NodeConfig config = site.federation.site;
     Roster renewed = signRenewal();
-    site.region.setHighestHeader(
-        SiteHeader.sign(
-            config.findIdentity(renewed.findMember(SITE_ID).orElseThrow()).orElseThrow(),
-            site.readLedger().getFirst().getHeader().toBuilder()
-                .setRound(2)
-                .setTotalSpent(2 * cost)
-                .build()));
+    site.region.setHighestHeader(signSecondRelease(renewed.findMember(SITE_ID).orElseThrow()));
     site.startSite();
     site.publishView(3, Phase.PHASE_COLLECTING);
     site.awaitEvent(SiteEvent.Declined.class);
@@ -228,6 +226,46 @@ class SpendDoubtTest {
 
     assertThat(readTotal()).isEqualTo(2 * cost);
     assertThat(Ledger.readContents(site.dataDirectory).doubts()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a site that was removed cannot distinguish its renewed keys from its former ones",
+      withExceptions = MultipleFailuresError.class)
+  void siteThatWasRemovedWaitsForTheRosterOfItsRenewalWithoutADoubt(@TempDir Path directory)
+      throws Exception {
+    NodeConfig config = site.federation.site;
+    RootKey root = RootKey.load(site.federation.nodes.getRootKeyFile());
+    Instant expiry = Instant.now().plus(Duration.ofDays(100));
+    NodeDirectory node = NodeDirectory.open(config.getFile());
+    // A roster must keep 8 sites in the region.
+    NodePlan ninthSite =
+        FederationFile.createLocal(config.getRoster().getSettings(), List.of(9), 3, 3)
+            .nodes()
+            .stream()
+            .filter(plan -> config.getRoster().findMember(plan.id()).isEmpty())
+            .findAny()
+            .orElseThrow();
+    Path request =
+        NodeDirectory.create(directory.resolve("site"), ninthSite, root.getPublicKey(), expiry);
+    var removal = new RosterDraft(root, site.federation.nodes.getRosterFile());
+    removal.addMember(EnrolmentRequest.read(request));
+    removal.removeMember(SITE_ID);
+    removal.signRoster(directory.resolve("roster-2"));
+    var enrolment = new RosterDraft(root, directory.resolve("roster-2"));
+    enrolment.addMember(EnrolmentRequest.read(node.renewKeys(expiry)));
+    Roster outdated = enrolment.signRoster(directory.resolve("roster-3"));
+    config.adoptRoster(outdated.toBytes(), DurableFiles::write);
+    assertThat(config.getRoster().wasSiteRemoved(SITE_ID)).isTrue();
+    EnrolmentRequest renewal = EnrolmentRequest.read(node.renewKeys(expiry));
+    site.region.setHighestHeader(signSecondRelease(renewal.member()));
+
+    site.startSite();
+    site.publishView(3, Phase.PHASE_COLLECTING);
+    site.awaitEvent(SiteEvent.Declined.class);
+
+    List<SpendDoubt> doubts = Ledger.readContents(site.dataDirectory).doubts();
+    assertSoftly(softly -> softly.assertThat(doubts).isEmpty());
   }
 
   @Test
@@ -251,6 +289,15 @@ class SpendDoubtTest {
 
     assertSoftly(softly -> softly.assertThat(result.adoptedEntries()).isEmpty());
     assertThat(result.doubt().maxTotal()).isEqualTo(TestFederation.PLANNED_ROUNDS * cost);
+  }
+
+  private Signed signSecondRelease(Member signer) throws Exception {
+    return SiteHeader.sign(
+        site.federation.site.findIdentity(signer).orElseThrow(),
+        site.readLedger().getFirst().getHeader().toBuilder()
+            .setRound(2)
+            .setTotalSpent(2 * cost)
+            .build());
   }
 
   private Roster signRenewal() throws IOException {
