@@ -28,5 +28,9 @@ A recovery counts the roster of a region's chain as published.
 **Cost.** A node with a draft rejoins only through a server of 0.4.2. An urgent roster that conflicts with a pending one has no effect until it is signed again.
 
 **Open.** The word is not signed, and a node that has not seen the published roster has nothing to compare with. `RosterChangesTest.replicaCannotDeliverAnUnpublishedRoster` stays expected to fail.
+A model tester reached this without a dishonest node, by starting the new machine while the published roster was pending: only national replicas compare with a pending roster.
+
+A national replica keeps a draft that rotated the root key. `RosterUpdates.recordLastRoster` verifies its log's roster against that draft, which has replaced the signing key.
+`DiscardedDraftTest.nationalReplicaDiscardsADraftThatRotatedTheRootKey` is expected to fail.
 
 **Tests.** `DiscardedDraftTest`.

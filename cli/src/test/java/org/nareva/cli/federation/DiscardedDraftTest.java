@@ -2,6 +2,7 @@ package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.CommandResult.runCommand;
 import static org.nareva.cli.federation.Consortium.runSuccessfully;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
@@ -13,15 +14,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.client.RosterRecovery;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.storage.DurableFiles;
+import org.opentest4j.MultipleFailuresError;
 
 /** Roster 2 is signed twice: as a draft without changes, and as the published revocation. */
 @SuppressWarnings("NullAway.Init")
@@ -96,6 +101,49 @@ class DiscardedDraftTest {
         awaitRoster(federation, id, revocation);
       }
       publishRoster(federation, signFrom(revocation));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the replica verifies its log's roster with the draft's root key",
+      withExceptions = MultipleFailuresError.class)
+  void nationalReplicaDiscardsADraftThatRotatedTheRootKey(@TempDir Path directory)
+      throws Exception {
+    Path newKey = directory.resolve("new.key");
+    runSuccessfully("roster", "keygen", newKey);
+    Path node = consortium.getNode("national-2");
+    Path rotation = signFrom(node.resolve("roster"), "--new-root-key", newKey);
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      startAggregators(federation);
+      publishRoster(federation, revocation);
+      federation.stopNode("national-2");
+      Files.delete(federation.getStartedConfig("national-2").getDataDirectory().resolve("roster"));
+      runSuccessfully("enrol", "install", node, rotation);
+      var hasRejectedLogRoster = new AtomicBoolean();
+      federation.aggregatorListener =
+          (_, event) -> {
+            if (event instanceof AggregatorEvent.StepFailed(var step, var cause)
+                && step.equals("AdoptRoster")
+                && cause.toString().contains("a root key that roster 2 replaced")) {
+              hasRejectedLogRoster.set(true);
+            }
+          };
+
+      federation.startNode("national-2");
+
+      NodeConfig config = federation.getStartedConfig("national-2");
+      ByteString expected = federation.getStartedConfig("national-0").getRoster().getHash();
+      waitUntil(() -> hasRejectedLogRoster.get() || config.getRoster().getHash().equals(expected));
+      ByteString actual = config.getRoster().getHash();
+
+      // The workaround in the README must succeed.
+      federation.stopNode("national-2");
+      Files.delete(node.resolve("roster"));
+      runSuccessfully("enrol", "install", node, revocation);
+      federation.startNode("national-2");
+      awaitRoster(federation, "national-2", revocation);
+      assertSoftly(softly -> softly.assertThat(actual).isEqualTo(expected));
     }
   }
 
