@@ -87,6 +87,9 @@ public final class StatusHandlers {
     if (replica.tier == Tier.NATIONAL) {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
       OpeningPolicy.findDelayCause(state).ifPresent(status::setDelayCause);
+      if (replica.isStorageUnavailable) {
+        status.setDelayCause("the national group's disks are full or failing");
+      }
       replica.getRoster().getRegionIds().stream()
           .filter(id -> status.getLeader() && replica.confirmation.hasConflict(id))
           .forEach(status::addConflictingRegions);

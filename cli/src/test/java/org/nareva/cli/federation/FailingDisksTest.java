@@ -49,11 +49,12 @@ class FailingDisksTest {
               specCommitted.countDown();
             }
           };
-      federation.startNodes("region-0-replica-0");
-      Path fault = breakProbe(federation, "national-0");
-      waitUntil(() -> !federation.getAggregator("national-0").checkReadiness());
-      federation.startNode("region-0-replica-0");
+      federation.startNodes();
+      federation.getLatestVersion();
       federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 8);
+      Path fault = breakProbe(federation, "national-0");
+      federation.awaitLeaderStatus(status -> status.getDelayCause().contains("disks"));
+      waitUntil(() -> !federation.getAggregator("national-0").checkReadiness());
 
       federation.resumeTraining();
       assertThat(specCommitted.await(3, TimeUnit.SECONDS)).as("a spec was issued").isFalse();
