@@ -12,4 +12,7 @@ which a restarted region sends before it has heard the national tier.
 That alone did not pass the tester's case, in which the view itself shares the slow connection with a download. So each acknowledgement of a heartbeat states the age too,
 and the child keeps the highest.
 
+**Open.** In 2 of a second model tester's 10 runs, one or two sites still paid, probably because the correction arrived after they had started to train. A second check would let a region that varies
+the age learn when a site that shares its cores finished training. `ReleaseTimingTest.paysNothingIfItLearnsDuringTrainingThatTheSpecWasLate` is expected to fail.
+
 **Tests.** `RoundAgeTest`, and `furtherViewCorrectsTheRoundsAge` and `acknowledgementCorrectsTheAgeOfADelayedView` in `RoundSubscriptionTest`.

@@ -156,6 +156,16 @@ class PatientRowsTest {
 
   @Test
   @ExpectedToFail(
+      value = "such a row has the same bytes as one whose id is shifted",
+      withExceptions = MultipleFailuresError.class)
+  void rowsWithAnUnnamedLastColumnAreRead() throws IOException {
+    List<String> ids = readIds("code,mrn,label,\nA,1,1,0\nB,2,0,1\n");
+
+    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1", "2"));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "an unbalanced quote could be the end of a quoted cell",
       withExceptions = MultipleFailuresError.class)
   void unquotedTabFileKeepsARowWithAQuote() throws IOException {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ final class FakeRegion implements Upstream {
   private RoundView view = RoundView.getDefaultInstance();
   private RoundView acknowledgedView = view;
   private long openedAtNanos;
+  private long sentViewCount;
   private ByteString model = ByteString.EMPTY;
   private Signed highestHeader;
   private SpendRecord spendRecord = SpendRecord.getDefaultInstance();
@@ -74,6 +76,13 @@ final class FakeRegion implements Upstream {
   /** Waits until the site's subscription has received the current view. */
   synchronized void awaitAcknowledgement() throws InterruptedException {
     waitUntil(() -> acknowledgedView.equals(view));
+  }
+
+  /** Returns once the site has received a view with the higher age. */
+  synchronized void increaseAge(Duration increase) throws InterruptedException {
+    openedAtNanos -= increase.toNanos();
+    long previousCount = sentViewCount;
+    waitUntil(() -> sentViewCount > previousCount);
   }
 
   synchronized Reason awaitDecline(long round) throws InterruptedException {
@@ -116,6 +125,7 @@ final class FakeRegion implements Upstream {
     subscriber.handleView(
         (highestHeader == null ? sent : sent.setHighestHeader(highestHeader)).build());
     acknowledgedView = view;
+    sentViewCount++;
     if (subscriber.hasNewReport()) {
       reports.add(subscriber.takeReport());
     }
