@@ -58,6 +58,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private final LeaderSteps steps;
   private final StepTrials trials;
   private final Semaphore signals = new Semaphore(0);
+  private final PeerDisks peerDisks = new PeerDisks();
   private final Semaphore diskSignals = new Semaphore(0);
   private final AtomicBoolean slowStepReported = new AtomicBoolean();
   private final AtomicReference<Object> lastState = new AtomicReference<>(this);
@@ -121,9 +122,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     if (request.hasRemaining() && request.get() != 0) {
       var _ = checkStep(LeaderStep.DISK);
       boolean isBlocked = probes.hasFailedProbe() || replica.work.hasOverdueOperation();
-      return new HealthReport(
-              false, Map.of(LeaderStep.DISK, isBlocked ? LeaderStep.FAILED : Duration.ZERO))
-          .encode();
+      return PeerDisks.encodeAnswer(!isBlocked);
     }
     Map<LeaderStep, Duration> durations = new EnumMap<>(LeaderStep.class);
     trials
@@ -197,7 +196,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           diskSignals.drainPermits();
         }
         boolean isOverdue = replica.work.hasOverdueOperation();
-        if (isOverdue || wasOverdue) {
+        if (isOverdue != wasOverdue) {
           replica.applied.stateChanged.raise();
         }
         wasOverdue = isOverdue;
@@ -206,10 +205,12 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           handleSlowStep(); // A healthy peer takes over before the check-in is withdrawn.
         }
         failureCount = isMonitoringDisks && probes.hasFailedProbe() ? failureCount + 1 : 0;
+        // Until its first check, a new leader goes by its last probe as a follower.
         boolean isUnavailable =
             isMonitoringDisks
-                && StoragePolicy.isUnavailable(
-                    failureCount, checkPeerDisks(), probes.getPeerIds().size());
+                ? StoragePolicy.isUnavailable(
+                    failureCount, checkPeerDisks(), probes.getPeerIds().size())
+                : probes.hasFailedProbe();
         if (isUnavailable != replica.isStorageUnavailable) {
           replica.isStorageUnavailable = isUnavailable;
           replica.applied.stateChanged.raise();
@@ -223,13 +224,15 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   /** Returns, for each peer that answers, whether its disk works. */
   private List<Boolean> checkPeerDisks() throws InterruptedException {
     byte[] request = createRequest(Set.of(), /* isDiskOnly= */ true);
-    List<Future<byte[]>> calls =
-        probes.getPeerIds().stream().map(id -> probes.askPeer(id, request, PEER_TIMEOUT)).toList();
+    Map<String, Future<byte[]>> calls = new HashMap<>();
+    probes.getPeerIds().stream()
+        .filter(id -> peerDisks.isCheckDue(id, System.nanoTime()))
+        .forEach(id -> calls.put(id, probes.askPeer(id, request, PEER_TIMEOUT)));
     List<Boolean> results = new ArrayList<>();
-    for (Future<byte[]> call : calls) {
+    for (var call : calls.entrySet()) {
       try {
-        var report = HealthReport.decode(call.get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS));
-        results.add(!report.getDuration(LeaderStep.DISK).equals(LeaderStep.FAILED));
+        byte[] answer = call.getValue().get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+        peerDisks.recordAnswer(call.getKey(), answer, System.nanoTime()).ifPresent(results::add);
       } catch (ExecutionException | TimeoutException | CancellationException _) {
         // The state of this peer's disk is unknown.
       }

@@ -88,7 +88,7 @@ public final class StatusHandlers {
       OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
       OpeningPolicy.findDelayCause(state).ifPresent(status::setDelayCause);
       if (replica.isStorageUnavailable) {
-        status.setDelayCause("the national group's disks are full or failing");
+        status.setDelayCause("national disks are full or failing");
       }
       replica.getRoster().getRegionIds().stream()
           .filter(id -> status.getLeader() && replica.confirmation.hasConflict(id))

@@ -64,6 +64,25 @@ class FailingDisksTest {
     }
   }
 
+  @Test
+  void followerKnowsOfItsFailedDiskBeforeItLeads() throws Exception {
+    try (var federation = new InProcessFederation(directory, List.of(8), 3, 1)) {
+      federation.startNodes();
+      String leaderId =
+          federation.awaitLeaderStatus(status -> status.getCheckedInSites() == 8).getNodeId();
+      String followerId = leaderId.equals("national-0") ? "national-1" : "national-0";
+
+      Path fault = breakProbe(federation, followerId);
+      waitUntil(
+          () -> federation.getAggregator(followerId).getStatus().getDelayCause().contains("disks"));
+      assertThat(federation.getAggregator(leaderId).getStatus().getDelayCause())
+          .doesNotContain("disks");
+
+      Files.delete(fault);
+      waitUntil(() -> federation.getAggregator(followerId).getStatus().getDelayCause().isEmpty());
+    }
+  }
+
   /** Returns the directory that replaces the probe's file. Deleting it ends the fault. */
   private static Path breakProbe(InProcessFederation federation, String id) throws Exception {
     Path path = federation.getStartedConfig(id).getDataDirectory().resolve("latency-probe");

@@ -1,0 +1,31 @@
+package org.nareva.aggregator.health;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The answers of peers to a check of their disks alone. Used by one thread. */
+final class PeerDisks {
+  /** A release before 0.4.2 answers by trying every step, which copies 1 MiB to each peer. */
+  private static final Duration OLD_RELEASE_INTERVAL = Duration.ofMinutes(5);
+
+  private final Map<String, Long> nextCheckNanosById = new HashMap<>();
+
+  static byte[] encodeAnswer(boolean isWorking) {
+    return new byte[] {(byte) (isWorking ? 1 : 0)};
+  }
+
+  boolean isCheckDue(String peerId, long nowNanos) {
+    return nowNanos - nextCheckNanosById.getOrDefault(peerId, nowNanos) >= 0;
+  }
+
+  /** Returns empty for an older release's report, in which a slow disk counts as failed. */
+  Optional<Boolean> recordAnswer(String peerId, byte[] answer, long nowNanos) {
+    if (answer.length == 1) {
+      return Optional.of(answer[0] != 0);
+    }
+    nextCheckNanosById.put(peerId, nowNanos + OLD_RELEASE_INTERVAL.toNanos());
+    return Optional.empty();
+  }
+}

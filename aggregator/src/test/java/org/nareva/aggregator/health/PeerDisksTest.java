@@ -1,0 +1,20 @@
+package org.nareva.aggregator.health;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PeerDisksTest {
+  @Test
+  void reportOfAnOlderReleaseIsNoFailureAndIsRarelyRequested() {
+    var disks = new PeerDisks();
+
+    assertThat(disks.recordAnswer("new", PeerDisks.encodeAnswer(false), 0)).contains(false);
+    assertThat(disks.recordAnswer("old", HealthReport.EMPTY.encode(), 0)).isEmpty();
+
+    assertThat(disks.isCheckDue("new", 1)).isTrue();
+    assertThat(disks.isCheckDue("old", MINUTES.toNanos(4))).isFalse();
+    assertThat(disks.isCheckDue("old", MINUTES.toNanos(5))).isTrue();
+  }
+}
