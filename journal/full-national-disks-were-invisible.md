@@ -9,3 +9,11 @@
 **Fix.** The probe needs space for one model and one log segment. That is a lower bound: a larger one would exclude disks that still finish rounds in their spare files, but a disk just above it can still fail in a round. The national leader opens no round and issues no spec while `StoragePolicy` finds no majority.
 
 **Test.** `FailureTest.diskProbeFailsOnlyWhileFreeSpaceIsInsufficient`, `FailingDisksTest.specWaitsForTheNationalDisk`.
+
+A second model tester found three faults in this fix:
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| A new national leader issued a spec before its first check had ended. | It starts from the result of its last probe as a follower. | `FailingDisksTest.followerKnowsOfItsFailedDiskBeforeItLeads` |
+| A slow follower of 0.4.1 counted as failed, which kept its region out. | Its answer counts as unknown. | `PeerDisksTest` |
+| A leader with a hung disk and no child woke its own monitor in a loop. | Only a change is signalled. | Only the tester's script, which needs a frozen file system |
