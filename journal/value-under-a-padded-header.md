@@ -14,6 +14,7 @@
 **Cost.** A correct row with a remark in an unnamed last column is invalid until that column has a name. The message says so.
 Under the patient unit, a second model tester's 8 sites thus spent their whole budget on no records. That unit now keeps such a row if the id is the first column, which no shift can change.
 With a later id, privacy outranks that loss, which `doctor` predicts. It is the same trade as for trailing separators.
+`rowsWithAnUnnamedLastColumnAreRead` and `shiftedRowWithAFirstIdIsSkipped` in `PatientRowsTest` are expected to fail, one for each side.
 
 **What has no fix.** If the shifted row's last cell is empty, the padded row has the bytes of a correct one with other values: `Doe, J,M,` under `id,sex,dx,`. It is skipped only if a number or the label becomes invalid.
 Refusing every padded header would catch it, but would reject ordinary spreadsheets and the remedy for trailing separators. `skipsAShiftedRowWithAnEmptyLastCellUnderAPaddedHeader` is expected to fail.

@@ -166,6 +166,16 @@ class PatientRowsTest {
 
   @Test
   @ExpectedToFail(
+      value = "such a row has the same bytes as one with an unnamed last column",
+      withExceptions = MultipleFailuresError.class)
+  void shiftedRowWithAFirstIdIsSkipped() throws IOException {
+    List<String> ids = readIds("mrn,code,label,\n1,A,1,\n2,250,0,1\n");
+
+    assertSoftly(softly -> softly.assertThat(ids).containsExactly("1"));
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "an unbalanced quote could be the end of a quoted cell",
       withExceptions = MultipleFailuresError.class)
   void unquotedTabFileKeepsARowWithAQuote() throws IOException {
