@@ -225,14 +225,18 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private List<Boolean> checkPeerDisks() throws InterruptedException {
     byte[] request = createRequest(Set.of(), /* isDiskOnly= */ true);
     Map<String, Future<byte[]>> calls = new HashMap<>();
-    probes.getPeerIds().stream()
-        .filter(id -> peerDisks.isCheckDue(id, System.nanoTime()))
-        .forEach(id -> calls.put(id, probes.askPeer(id, request, PEER_TIMEOUT)));
     List<Boolean> results = new ArrayList<>();
+    for (String id : probes.getPeerIds()) {
+      if (peerDisks.isCheckDue(id, System.nanoTime())) {
+        calls.put(id, probes.askPeer(id, request, PEER_TIMEOUT));
+      } else {
+        results.add(true);
+      }
+    }
     for (var call : calls.entrySet()) {
       try {
         byte[] answer = call.getValue().get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-        peerDisks.recordAnswer(call.getKey(), answer, System.nanoTime()).ifPresent(results::add);
+        results.add(peerDisks.recordAnswer(call.getKey(), answer, System.nanoTime()));
       } catch (ExecutionException | TimeoutException | CancellationException _) {
         // The state of this peer's disk is unknown.
       }

@@ -3,7 +3,6 @@ package org.nareva.aggregator.health;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /** The answers of peers to a check of their disks alone. Used by one thread. */
 final class PeerDisks {
@@ -20,12 +19,15 @@ final class PeerDisks {
     return nowNanos - nextCheckNanosById.getOrDefault(peerId, nowNanos) >= 0;
   }
 
-  /** Returns empty for an older release's report, in which a slow disk counts as failed. */
-  Optional<Boolean> recordAnswer(String peerId, byte[] answer, long nowNanos) {
+  /**
+   * Returns whether the disk works. That is assumed of an older release, which reports a slow one
+   * as failed.
+   */
+  boolean recordAnswer(String peerId, byte[] answer, long nowNanos) {
     if (answer.length == 1) {
-      return Optional.of(answer[0] != 0);
+      return answer[0] != 0;
     }
     nextCheckNanosById.put(peerId, nowNanos + OLD_RELEASE_INTERVAL.toNanos());
-    return Optional.empty();
+    return true;
   }
 }

@@ -10,8 +10,8 @@ class PeerDisksTest {
   void reportOfAnOlderReleaseIsNoFailureAndIsRarelyRequested() {
     var disks = new PeerDisks();
 
-    assertThat(disks.recordAnswer("new", PeerDisks.encodeAnswer(false), 0)).contains(false);
-    assertThat(disks.recordAnswer("old", HealthReport.EMPTY.encode(), 0)).isEmpty();
+    assertThat(disks.recordAnswer("new", PeerDisks.encodeAnswer(false), 0)).isFalse();
+    assertThat(disks.recordAnswer("old", HealthReport.EMPTY.encode(), 0)).isTrue();
 
     assertThat(disks.isCheckDue("new", 1)).isTrue();
     assertThat(disks.isCheckDue("old", MINUTES.toNanos(4))).isFalse();
