@@ -4,19 +4,23 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.nareva.client.RegionClient;
 import org.nareva.monitoring.EventLogs;
 import org.nareva.monitoring.Monitor;
 import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.RecordsConfig;
+import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 import org.nareva.site.SiteProcess;
+import org.nareva.site.StartUpDelivery;
 import org.nareva.site.TrainerTrial;
 import org.nareva.site.TrainingPlan;
 import picocli.CommandLine.Command;
@@ -48,6 +52,15 @@ final class SiteCommand extends NodeCommand {
   @Override
   void startNodes(Monitor monitor) throws IOException {
     List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
+    List<StartUpDelivery> deliveries = new ArrayList<>();
+    List<RegionClient> upstreams = new ArrayList<>();
+    for (NodeConfig config : configs) {
+      RegionClient upstream = registerResource(new RegionClient(config));
+      upstreams.add(upstream);
+      deliveries.add(
+          registerResource(new StartUpDelivery(config, upstream, createListener(config, monitor))));
+    }
+    deliveries.forEach(StartUpDelivery::awaitTrialStart);
     // No site starts, and so none spends, unless every trainer has passed its trial.
     List<TrainingPlan> plans =
         configs.parallelStream()
@@ -66,8 +79,9 @@ final class SiteCommand extends NodeCommand {
       NodeConfig config = configs.get(index);
       String id = config.getSelf().id();
       TrainingPlan plan = plans.get(index);
-      RegionClient upstream = registerResource(new RegionClient(config));
-      var listener = EventLogs.createSiteListener(id).andThen(monitor.createSiteListener(config));
+      deliveries.get(index).close();
+      RegionClient upstream = upstreams.get(index);
+      var listener = createListener(config, monitor);
       SiteNode node = registerResource(SiteNode.start(config, process, plan, upstream, listener));
       nodes.put(config, node);
       monitor.addSite(config, node);
@@ -77,6 +91,11 @@ final class SiteCommand extends NodeCommand {
               config.getSelf().group(),
               plan.duration().toMillis());
     }
+  }
+
+  private static Consumer<SiteEvent> createListener(NodeConfig config, Monitor monitor) {
+    return EventLogs.createSiteListener(config.getSelf().id())
+        .andThen(monitor.createSiteListener(config));
   }
 
   /**

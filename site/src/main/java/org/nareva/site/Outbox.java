@@ -20,14 +20,21 @@ import org.nareva.storage.DurableFiles;
  * its hash, so it needs no atomic rename: one that a crash left behind is never sent.
  */
 final class Outbox {
+  private static final String DIRECTORY_NAME = "outbox";
   private static final String SUFFIX = ".payload";
 
   private final Path directory;
 
   Outbox(Path dataDirectory) throws IOException {
-    directory = dataDirectory.resolve("outbox");
+    directory = dataDirectory.resolve(DIRECTORY_NAME);
     DurableFiles.createDirectories(directory);
     Files.deleteIfExists(directory.resolve("spare")); // Release 0.3.0 kept its last payload here.
+  }
+
+  static boolean containsPayload(Path dataDirectory) {
+    String[] names =
+        dataDirectory.resolve(DIRECTORY_NAME).toFile().list((_, name) -> name.endsWith(SUFFIX));
+    return names != null && names.length > 0;
   }
 
   Path getPath(long round) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.nareva.client.RoundSubscription;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.SiteHeader;
@@ -244,14 +245,24 @@ final class RoundWorker implements Runnable {
       delivering = false;
     }
     outcomeReported = true;
+    recordDelivery(entry, receipt, site.ledger(), site.outbox(), site.listener());
+  }
+
+  static void recordDelivery(
+      LedgerEntry entry,
+      Receipt receipt,
+      Ledger ledger,
+      Outbox outbox,
+      Consumer<SiteEvent> listener)
+      throws IOException {
     try {
       // First the event: after a crash between the two, it is repeated instead of lost.
-      emitEvent(new SiteEvent.Delivered(receipt));
+      listener.accept(new SiteEvent.Delivered(receipt));
     } finally {
       PlatformTask.run(
           () -> {
-            site.ledger().recordReceipt(entry, receipt);
-            site.outbox().deletePayloads(round);
+            ledger.recordReceipt(entry, receipt);
+            outbox.deletePayloads(entry.getHeader().getRound());
           });
     }
   }

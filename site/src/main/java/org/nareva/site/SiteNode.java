@@ -322,7 +322,7 @@ public final class SiteNode implements AutoCloseable {
   }
 
   /** Interrupts {@code thread} until it ends, in case a listener swallows an interrupt. */
-  private static void stopThread(Thread thread) {
+  static void stopThread(Thread thread) {
     while (thread.isAlive()) {
       thread.interrupt();
       Uninterruptibles.joinUninterruptibly(thread, INTERRUPT_INTERVAL);
