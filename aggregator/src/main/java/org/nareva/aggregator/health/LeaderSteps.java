@@ -8,6 +8,7 @@ import java.util.List;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.serving.FileCache;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Round;
@@ -48,7 +49,11 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
       case UPSTREAM -> role.reachesUpstream(TIMEOUT);
       case WITNESSES -> role.reachesWitnesses(isRecovering, TIMEOUT);
       case SIGNERS -> reachesSigners();
-      case DISK -> replica.group.getHealthProbes().writeToDisk(getRequiredSize());
+      case DISK ->
+          replica
+              .group
+              .getHealthProbes()
+              .writeToDisk(computeRequiredSize(replica.getRoster().getSettings().dimension()));
       case WORK -> finishesWork();
       case COPY -> replica.group.getHealthProbes().copyToMajority();
       case COMPUTE -> true;
@@ -57,9 +62,12 @@ final class LeaderSteps implements StepTrials.Performer, AutoCloseable {
     };
   }
 
-  /** Returns a lower bound on the bytes that a round needs: one model and one log segment. */
-  private long getRequiredSize() {
-    return (long) Float.BYTES * replica.getRoster().getSettings().dimension() + LOG_SEGMENT_SIZE;
+  /**
+   * Returns the free bytes that a log segment needs, and the cache from which a model is served.
+   */
+  static long computeRequiredSize(int dimension) {
+    long modelSize = (long) Float.BYTES * dimension;
+    return (long) (modelSize / FileCache.MAX_DISK_FRACTION) + LOG_SEGMENT_SIZE;
   }
 
   boolean finishesWork() {

@@ -33,7 +33,7 @@ public final class FileCache {
   static final long MIN_ENTRY_SIZE = 64 << 10;
 
   /** The cache takes at most this fraction of the space that is free without it. */
-  private static final double MAX_DISK_FRACTION = 0.25;
+  public static final double MAX_DISK_FRACTION = 0.25;
 
   private final Path directory;
   private final long capacity;
