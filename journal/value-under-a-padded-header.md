@@ -15,6 +15,8 @@
 Under the patient unit, a second model tester's 8 sites thus spent their whole budget on no records. That unit now keeps such a row if the id is the first column, which no shift can change.
 With a later id, privacy outranks that loss, which `doctor` predicts. It is the same trade as for trailing separators.
 `rowsWithAnUnnamedLastColumnAreRead` and `shiftedRowWithAFirstIdIsSkipped` in `PatientRowsTest` are expected to fail, one for each side.
+A free decline of every header with an unnamed last column would end both, and was rejected without a build. A spreadsheet pads the header to its widest row, so one patient's row would decide whether the site takes part.
+It would also stop every site that followed the documented remedy for trailing separators.
 
 **What has no fix.** If the shifted row's last cell is empty, the padded row has the bytes of a correct one with other values: `Doe, J,M,` under `id,sex,dx,`. It is skipped only if a number or the label becomes invalid.
 Refusing every padded header would catch it, but would reject ordinary spreadsheets and the remedy for trailing separators. `skipsAShiftedRowWithAnEmptyLastCellUnderAPaddedHeader` is expected to fail.
