@@ -18,5 +18,4 @@ A second model tester found three faults in this fix:
 | A slow follower of 0.4.1 counted as failed, which kept its region out. | It counts as working. Counting it as unknown let one full follower stop training, as a third tester showed. | `PeerDisksTest` |
 | A leader with a hung disk and no child woke its own monitor in a loop. | Only a change is signalled. | Only the tester's script, which needs a frozen file system |
 
-**Open.** A restarted replica has no earlier probe. As the leader beside a paused peer, it issued a spec on full disks in 2 of a model tester's 3 runs. Both rounds were saved.
-Its own failed probe takes effect only after the 5 s wait for that peer. No fix was tried, and it has no test.
+A [later find](new-leader-issued-a-spec-before-its-disk-check.md) extended the first of these fixes.

@@ -12,9 +12,6 @@
 
 A second model tester paused all three replicas. A follower then handled a buffered heartbeat before it won, and saw no outage. `OutageDetector` also remembers a gap that has just ended.
 
-**Open.** A leader that keeps running, but is cut off from the regions or has only hung disks, still announces the deadline. `NationalPolicyTest.leaderWithoutAnyRegionDoesNotAnnounceTheDeadline` is expected to fail.
-
-The extension is local to one leader, whose heartbeats carry the round's unadjusted age. A successor that starts 5 s or more after the outage therefore announces the deadline at once.
-`OutageDetectorTest.termThatStartsDuringTheExtensionFollowsTheOutage` is expected to fail. A fix in the heartbeats would need another test.
+[Two further cases](isolated-leader-announced-the-deadline.md) were fixed later.
 
 **Tests.** `NationalOutageTest` pauses a leader's process. `OutageDetectorTest` has the elections.

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorOptions;
 import org.nareva.aggregator.recovery.DataLossMarker;
 import org.nareva.aggregator.recovery.TermConfirmation;
+import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.Child;
@@ -69,6 +71,13 @@ public final class LocalReplica implements AutoCloseable {
    */
   public volatile boolean isStorageUnavailable;
 
+  /** The last term in which this replica, as the leader, finished a check of the group's disks. */
+  public volatile long diskCheckTerm;
+
+  /** The national leader sets it, and its followers inherit it from the heartbeats. */
+  public volatile RecoveryGrace recoveryGrace =
+      new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
+
   private final CommandBatcher batcher;
 
   private volatile @Nullable RoundSpec verifiedSpec;
@@ -96,6 +105,11 @@ public final class LocalReplica implements AutoCloseable {
     return getRoster().getReplicas(self.group()).stream()
         .filter(peer -> !peer.id().equals(self.id()))
         .collect(Collectors.toMap(Member::id, peer -> Channels.open(config, peer)));
+  }
+
+  /** Returns whether {@link #isStorageUnavailable} covers the peers' disks in this term. */
+  public boolean hasCheckedDisks() {
+    return diskCheckTerm == group.getTerm();
   }
 
   public Roster getRoster() {

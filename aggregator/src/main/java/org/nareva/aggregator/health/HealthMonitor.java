@@ -5,7 +5,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -13,12 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.nareva.aggregator.AggregatorEvent;
@@ -28,6 +25,7 @@ import org.nareva.aggregator.rounds.TierRole;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.v1.Round;
+import org.nareva.replication.Futures;
 import org.nareva.replication.HealthProbes;
 
 /**
@@ -91,7 +89,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
   private void handleStateChange() {
     // The signal is also raised without a commit.
     Object state = isElected() ? replica.getState() : this;
-    if (state != this && !isMonitoringDisks) {
+    if (state != this && !(isMonitoringDisks && replica.hasCheckedDisks())) {
       diskSignals.release(); // A new leader checks the disks at its first child's report.
     }
     if (lastState.getAndSet(state) == state) {
@@ -200,6 +198,7 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
           replica.applied.stateChanged.raise();
         }
         wasOverdue = isOverdue;
+        long term = replica.group.getTerm();
         isMonitoringDisks = isElected() && !children.getReports().isEmpty();
         if (isMonitoringDisks && !checkStep(LeaderStep.DISK)) {
           handleSlowStep(); // A healthy peer takes over before the check-in is withdrawn.
@@ -209,10 +208,12 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         boolean isUnavailable =
             isMonitoringDisks
                 ? StoragePolicy.isUnavailable(
-                    failureCount, checkPeerDisks(), probes.getPeerIds().size())
+                    failureCount, checkPeerDisks(failureCount == 0), probes.getPeerIds().size())
                 : probes.hasFailedProbe();
-        if (isUnavailable != replica.isStorageUnavailable) {
+        long checkedTerm = isMonitoringDisks ? term : replica.diskCheckTerm;
+        if (isUnavailable != replica.isStorageUnavailable || checkedTerm != replica.diskCheckTerm) {
           replica.isStorageUnavailable = isUnavailable;
+          replica.diskCheckTerm = checkedTerm;
           replica.applied.stateChanged.raise();
         }
       }
@@ -221,11 +222,13 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
     }
   }
 
-  /** Returns, for each peer that answers, whether its disk works. */
-  private List<Boolean> checkPeerDisks() throws InterruptedException {
+  /**
+   * Returns, for each peer that answers, whether its disk works. A working majority ends the wait.
+   */
+  private List<Boolean> checkPeerDisks(boolean isOwnDiskWorking) throws InterruptedException {
     byte[] request = createRequest(Set.of(), /* isDiskOnly= */ true);
     Map<String, Future<byte[]>> calls = new HashMap<>();
-    List<Boolean> results = new ArrayList<>();
+    List<Boolean> results = new CopyOnWriteArrayList<>();
     for (String id : probes.getPeerIds()) {
       if (peerDisks.isCheckDue(id, System.nanoTime())) {
         calls.put(id, probes.askPeer(id, request, PEER_TIMEOUT));
@@ -233,15 +236,18 @@ public final class HealthMonitor implements HealthProbes.Listener, AutoCloseable
         results.add(true);
       }
     }
-    for (var call : calls.entrySet()) {
-      try {
-        byte[] answer = call.getValue().get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-        results.add(peerDisks.recordAnswer(call.getKey(), answer, System.nanoTime()));
-      } catch (ExecutionException | TimeoutException | CancellationException _) {
-        // The state of this peer's disk is unknown.
-      }
-    }
-    return results;
+    int majority = (probes.getPeerIds().size() + 1) / 2 + 1;
+    var _ =
+        Futures.awaitSuccesses(
+            calls.entrySet(),
+            majority - results.size() - (isOwnDiskWorking ? 1 : 0),
+            call -> {
+              byte[] answer = call.getValue().get(PEER_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+              boolean isWorking = peerDisks.recordAnswer(call.getKey(), answer, System.nanoTime());
+              results.add(isWorking);
+              return isWorking;
+            });
+    return List.copyOf(results);
   }
 
   /** All steps are due 1 s after the last commit, and then at intervals that double. */

@@ -1,15 +1,15 @@
 package org.nareva.aggregator.health;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The answers of peers to a check of their disks alone. Used by one thread. */
+/** The answers of peers to a check of their disks alone. Thread-safe. */
 final class PeerDisks {
   /** A release before 0.4.2 answers by trying every step, which copies 1 MiB to each peer. */
   private static final Duration OLD_RELEASE_INTERVAL = Duration.ofMinutes(5);
 
-  private final Map<String, Long> nextCheckNanosById = new HashMap<>();
+  private final Map<String, Long> nextCheckNanosById = new ConcurrentHashMap<>();
 
   static byte[] encodeAnswer(boolean isWorking) {
     return new byte[] {(byte) (isWorking ? 1 : 0)};

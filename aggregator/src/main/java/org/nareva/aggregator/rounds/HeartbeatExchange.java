@@ -2,6 +2,7 @@ package org.nareva.aggregator.rounds;
 
 import com.google.protobuf.ByteString;
 import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.state.RecoveryGrace;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.HeartbeatAttachment;
@@ -11,6 +12,7 @@ record HeartbeatExchange(LocalReplica replica, TimerExchange timers) {
   byte[] createAttachment() {
     return HeartbeatAttachment.newBuilder()
         .setTimers(timers.exportTimers())
+        .setExtensionAgeMillis(TimerExchange.getMillisSince(replica.recoveryGrace.resumedAtNanos()))
         .setIsChainConfirmed(
             replica.tier == Tier.REGIONAL && replica.dataLossMarker.isChainConfirmed())
         .build()
@@ -21,6 +23,10 @@ record HeartbeatExchange(LocalReplica replica, TimerExchange timers) {
     HeartbeatAttachment attachment =
         Rounds.parseCommitted(HeartbeatAttachment.parser(), ByteString.copyFrom(message));
     timers.inheritTimers(attachment.getTimers());
+    if (attachment.hasExtensionAgeMillis()) {
+      replica.recoveryGrace =
+          new RecoveryGrace(TimerExchange.subtractFromNow(attachment.getExtensionAgeMillis()));
+    }
     // Only a regional leader receives StoreChain, and a repeated call adds no log entry.
     if (attachment.getIsChainConfirmed() && replica.group.isReady()) {
       replica.dataLossMarker.deleteMarkerAsync();

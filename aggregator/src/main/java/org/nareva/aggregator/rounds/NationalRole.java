@@ -91,8 +91,7 @@ public final class NationalRole implements TierRole {
   /** Only the leader loop uses these two. */
   private boolean wasRecovering;
 
-  private RecoveryGrace recoveryGrace =
-      new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
+  private DeliveryOutage deliveryOutage = new DeliveryOutage();
 
   public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
@@ -215,10 +214,17 @@ public final class NationalRole implements TierRole {
     AppliedState.TimedState confirmed = replica.applied.getCurrent();
     invalidVersions.requestRecoveryIfRejected(confirmed.state());
     Set<Action> actions = witnesses.decideActions(confirmed.state());
+    wasRecovering |=
+        deliveryOutage.recordState(
+            liveness.reports().isEmpty(),
+            replica.isStorageUnavailable || replica.work.hasOverdueOperation(),
+            confirmed,
+            replica.getSchedule(),
+            clock);
     if (WitnessPolicy.mayExtendChain(confirmed.state())) {
       if (wasRecovering) {
         wasRecovering = false;
-        recoveryGrace = new RecoveryGrace(clock.getNowNanos());
+        replica.recoveryGrace = new RecoveryGrace(clock.getNowNanos());
       }
       actions.addAll(decideRound(confirmed, activeSinceNanos, liveness, clock));
     }
@@ -232,7 +238,10 @@ public final class NationalRole implements TierRole {
         && !Rounds.isInProgress(timed.state().getRound())) {
       return Set.of();
     }
-    if (replica.isStorageUnavailable && StoragePolicy.isBeforeSpec(timed.state().getRound())) {
+    // The disks are checked from the first region's report on, without which there is no spec.
+    boolean awaitsDiskCheck = !liveness.reports().isEmpty() && !replica.hasCheckedDisks();
+    if ((awaitsDiskCheck || replica.isStorageUnavailable)
+        && StoragePolicy.isBeforeSpec(timed.state().getRound())) {
       // Not even a refusal is proposed, since a failed log write stops a replica.
       return Set.of();
     }
@@ -259,7 +268,7 @@ public final class NationalRole implements TierRole {
             keys.reachesWitnesses(),
             liveness,
             getOpenedAtNanos(timed),
-            recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
+            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
             clock));
   }
 
@@ -319,13 +328,18 @@ public final class NationalRole implements TierRole {
   }
 
   @Override
+  public void setLeading(boolean leading) {
+    deliveryOutage = new DeliveryOutage();
+  }
+
+  @Override
   public void recordOutage() {
     wasRecovering = true;
   }
 
   @Override
   public long getOpenedAtNanos(AppliedState.TimedState timed) {
-    return recoveryGrace.adjustOpening(
+    return replica.recoveryGrace.adjustOpening(
         timed.state().getRound(), replica.getSchedule(), timed.openedAtNanos());
   }
 

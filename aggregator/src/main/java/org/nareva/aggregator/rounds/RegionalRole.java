@@ -28,6 +28,7 @@ import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.state.Probation;
 import org.nareva.aggregator.state.RegionalPolicy;
 import org.nareva.aggregator.state.SpendRecords;
+import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.transfers.RunningSum;
 import org.nareva.aggregator.unmasking.ShareForwarder;
 import org.nareva.aggregator.unmasking.SummarySender;
@@ -207,7 +208,13 @@ public final class RegionalRole implements TierRole {
     Round round = timed.state().getRound();
     this.liveness = liveness;
     RegionalPolicy.Inputs inputs = getInputs();
-    ChildReport report = RegionalPolicy.createReport(round, inputs);
+    ChildReport fullReport = RegionalPolicy.createReport(round, inputs);
+    ChildReport report =
+        liveness.reports().isEmpty()
+                || replica.hasCheckedDisks()
+                || !StoragePolicy.isBeforeSpec(round)
+            ? fullReport
+            : RegionalPolicy.deferCheckIn(fullReport);
     boolean hasBlockedDisk = replica.work.hasOverdueOperation() || replica.isStorageUnavailable;
     boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk;
     subscription.updateReport(
@@ -218,6 +225,10 @@ public final class RegionalRole implements TierRole {
         Sets.union(
             RegionalPolicy.decide(round, inputs),
             LostReceipts.decideActions(timed.state(), liveness));
+    if (replica.isStorageUnavailable) {
+      // The model may still fit, and the sites would then pay for payloads that do not.
+      actions = Sets.filter(actions, action -> !(action instanceof Action.FetchModelAndOpen));
+    }
     return Sets.union(actions, Set.of(new Action.CopyVersionFiles()));
   }
 

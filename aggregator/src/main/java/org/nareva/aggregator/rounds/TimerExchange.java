@@ -77,11 +77,11 @@ final class TimerExchange {
         : 0;
   }
 
-  private static long getMillisSince(long nanos) {
+  static long getMillisSince(long nanos) {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
   }
 
-  private static long subtractFromNow(long millis) {
+  static long subtractFromNow(long millis) {
     return System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(millis);
   }
 }

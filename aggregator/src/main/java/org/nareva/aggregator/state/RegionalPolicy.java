@@ -137,6 +137,13 @@ public final class RegionalPolicy {
     return report.build();
   }
 
+  /** Returns the report of a region that does not know yet whether it can store a round. */
+  public static ChildReport deferCheckIn(ChildReport report) {
+    ChildReport.Builder deferred = withdrawCheckIn(report).toBuilder();
+    deferred.getCheckInBuilder().setIsComplete(false);
+    return deferred.build();
+  }
+
   /** Returns the report of a region that cannot store a model: none of its sites can join. */
   public static ChildReport withdrawCheckIn(ChildReport report) {
     return report.toBuilder()

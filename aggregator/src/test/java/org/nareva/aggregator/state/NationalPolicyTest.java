@@ -2,7 +2,6 @@ package org.nareva.aggregator.state;
 
 import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.CommittedRoster;
@@ -37,7 +35,6 @@ import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Version;
-import org.opentest4j.MultipleFailuresError;
 
 class NationalPolicyTest {
   private static final Duration PERIOD = Duration.ofMinutes(20);
@@ -265,21 +262,6 @@ class NationalPolicyTest {
     national.recordAnswer(1, createRegionRefusal());
 
     assertThat(getOnlyProposal(decideActions(ZERO))).isEqualTo(Commands.createSeal(1));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only a missing or paused leader counts as an outage",
-      withExceptions = MultipleFailuresError.class)
-  void leaderWithoutAnyRegionDoesNotAnnounceTheDeadline() {
-    national.openWithSpec(1, 2, 8);
-    reachesWitnesses = false;
-    assertThat(reports).isEmpty();
-    assertThat(getProposals(decideActions(DEADLINE.minusNanos(1)))).isEmpty();
-
-    List<Command> proposals = getProposals(decideActions(DEADLINE, DEADLINE));
-
-    assertSoftly(softly -> softly.assertThat(proposals).noneMatch(Command::hasAnnounceDeadline));
   }
 
   @Test

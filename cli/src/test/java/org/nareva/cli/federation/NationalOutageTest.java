@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.nareva.cli.JvmCommand;
 import org.nareva.cli.Main;
 import org.nareva.privacy.Budget;
+import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Role;
@@ -21,16 +22,13 @@ import org.nareva.protocol.config.Settings;
 
 class NationalOutageTest {
   private static final String NATIONAL_ID = "national-0";
+  private static final String REGIONAL_ID = "region-0-replica-0";
   private static final Duration DEADLINE = Duration.ofSeconds(20);
 
   @Test
   void paidRoundIsSavedAfterALeadersPauseThatOutlastsItsDeadline(@TempDir Path path)
       throws Exception {
-    var schedule = new Schedule(Duration.ZERO, DEADLINE, TIMEOUT, DEADLINE, TIMEOUT, 1, true);
-    Settings settings = Settings.create(16, new Budget(8, 1e-6, 1), 8, schedule);
-    var directory =
-        Provisioner.create(
-            FederationFile.createLocal(settings, List.of(8), 1, 1), path.resolve("federation"));
+    var directory = provisionFederation(path, 1);
     var arguments =
         List.of("aggregator", "--exit-with-parent", directory.getNodeFile(NATIONAL_ID).toString());
     Process national =
@@ -41,13 +39,7 @@ class NationalOutageTest {
     try (var federation = new InProcessFederation(directory)) {
       federation.isMethodBlocked = "Upload"::equals;
       federation.startNodes(NATIONAL_ID);
-      federation.getLatestVersion();
-      waitUntil(
-          () ->
-              federation.getAggregator("region-0-replica-0").getStatus().getConnectedChildren()
-                  == 8);
-      federation.resumeTraining();
-      waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
+      startPaidRound(federation);
 
       sendSignal(national, "STOP");
       Thread.sleep(DEADLINE.plusSeconds(6)); // The fault's duration.
@@ -62,6 +54,39 @@ class NationalOutageTest {
     } finally {
       national.destroyForcibly().waitFor();
     }
+  }
+
+  @Test
+  void paidRoundIsSavedIfTwoLeadersHaveNoRegionAtItsDeadline(@TempDir Path path) throws Exception {
+    try (var federation = new InProcessFederation(provisionFederation(path, 3))) {
+      federation.isMethodBlocked = "Upload"::equals;
+      federation.startNodes();
+      startPaidRound(federation);
+
+      federation.stopNode(REGIONAL_ID);
+      Thread.sleep(DEADLINE.plusSeconds(1)); // The fault's duration.
+      federation.stopNode(federation.awaitLeaderStatus(_ -> true).getNodeId());
+      federation.resumeTraining(); // Returns once a successor commits.
+      federation.isMethodBlocked = _ -> false;
+      federation.startNode(REGIONAL_ID);
+
+      assertThat(federation.awaitResult(1).getVersion()).isOne();
+    }
+  }
+
+  private static FederationDirectory provisionFederation(Path path, int nationalCount) {
+    var schedule = new Schedule(Duration.ZERO, DEADLINE, TIMEOUT, DEADLINE, TIMEOUT, 1, true);
+    Settings settings = Settings.create(16, new Budget(8, 1e-6, 1), 8, schedule);
+    return Provisioner.create(
+        FederationFile.createLocal(settings, List.of(8), 1, nationalCount),
+        path.resolve("federation"));
+  }
+
+  private static void startPaidRound(InProcessFederation federation) throws Exception {
+    federation.getLatestVersion();
+    waitUntil(() -> federation.getAggregator(REGIONAL_ID).getStatus().getConnectedChildren() == 8);
+    federation.resumeTraining();
+    waitUntil(() -> federation.releases.getOrDefault(1L, Map.of()).size() == 8);
   }
 
   private static void sendSignal(Process process, String name) throws Exception {
