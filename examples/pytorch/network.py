@@ -25,6 +25,7 @@ INDICATORS = [
     ("age", {"[60-70)", "[70-80)", "[80-90)"}),
     ("diabetesMed", {"Yes"}),
 ]
+COLUMNS = [*COUNT_COLUMNS, *dict(INDICATORS), "readmitted"]
 
 
 class Network(torch.nn.Module):

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 import torch
-from network import Row, encode_rows, load_network
+from network import COLUMNS, Row, encode_rows, load_network
 
 import nareva
 
@@ -25,7 +25,7 @@ def compute_updates(task: nareva.TrainingTask) -> Iterator[dict[str, torch.Tenso
             network(features), labels, reduction="sum"
         )
 
-    patients = nareva.read_patients(task.records, "patient_nbr")
+    patients = nareva.read_patients(task.records, "patient_nbr", columns=COLUMNS)
     for update in nareva.compute_patient_updates(network, patients, compute_loss):
         # The step for standardized features, which converges within the few rounds.
         centered = update["hidden.weight"] - torch.outer(update["hidden.bias"], FEATURE_MEANS)

@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import random
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -26,10 +27,12 @@ def format_row(cells: list[str], separator: str, *, quotes_cells: bool) -> str:
     return output.getvalue().removesuffix("\r\n")
 
 
-def read_text(directory: Path, text: str, encoding: str = "utf-8") -> list[list[dict[str, str]]]:
+def read_text(
+    directory: Path, text: str, encoding: str = "utf-8", columns: Sequence[str] = ()
+) -> list[list[dict[str, str]]]:
     path = directory / "records.csv"
     path.write_bytes(("\ufeff" + text).encode(encoding, "surrogatepass"))
-    return nareva.read_patients(path, "mrn")
+    return nareva.read_patients(path, "mrn", columns=columns)
 
 
 def test_normalizes_ids_as_the_built_in_trainer_does(tmp_path: Path) -> None:
@@ -87,6 +90,47 @@ def test_reads_rows_with_a_declared_trailing_delimiter(tmp_path: Path) -> None:
         [{"mrn": "2", "note": "b"}],
         [{"mrn": "5", "note": ""}],
     ]
+
+
+@pytest.mark.parametrize(
+    ("text", "columns", "cause"),
+    [
+        ("mrn,age,age\n7,30,99\n", [], "the column 'age' twice"),
+        ("mrn,age,AGE\n7,30,99\n", ["age"], "the column 'age' twice"),
+        ("mrn,age,MRN\n7,30,8\n", [], "the column 'mrn' twice"),
+        ("Sorted by,MRN\nmrn,age\n7,30\n", [], "may be a title"),
+        ("Export;Group by:;MRN\nmrn;age;label\n7;30;1\n", [], "may be a title"),
+        ("Key,MRN\nmrn,age\n7,30\n", ["age", "label"], "no header with all of .*'label'"),
+    ],
+)
+def test_rejects_an_ambiguous_header(
+    tmp_path: Path, text: str, columns: list[str], cause: str
+) -> None:
+    with pytest.raises(ValueError, match=cause):
+        read_text(tmp_path, text, columns=columns)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Sorted by,MRN\nmrn,age\n7,30\n",
+        "Key,MRN\n MRN ;Age\n7;30\n",
+        "note,mrn,age,note\na,7,30,b\n",
+    ],
+)
+def test_finds_declared_columns_as_the_built_in_trainer_does(tmp_path: Path, text: str) -> None:
+    assert read_text(tmp_path, text, columns=["age"]) == [[{"mrn": "7", "age": "30"}]]
+
+
+def test_keeps_undeclared_columns_whose_names_differ_in_case(tmp_path: Path) -> None:
+    assert read_text(tmp_path, "Ordered by,mrn,pH,PH\na,7,b,c\n") == [
+        [{"Ordered by": "a", "mrn": "7", "pH": "b", "PH": "c"}]
+    ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the title is also a valid header")
+def test_unknown_title_that_names_the_id_is_no_header(tmp_path: Path) -> None:
+    assert read_text(tmp_path, "Key,MRN\nmrn,age\n7,30\n") == [[{"mrn": "7", "age": "30"}]]
 
 
 def test_logs_a_skipped_row_without_its_cells(

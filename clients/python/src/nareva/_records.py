@@ -5,6 +5,7 @@ remaining lines would become other patients' rows.
 """
 
 import re
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,6 +19,7 @@ _MAX_HEADER_ROW = 100
 _MAX_ROW_LENGTH = 2**20
 _MAX_CELL_LENGTH = 2**17
 _LINE_BREAK = re.compile(r"\r\n?|\n")
+_TITLE_CAPTION = re.compile(r"(?:sort|group|filter)(?:ed)?by:?")
 _TOTALS_WORDS = r"(?:grand |sub-?)?totals?|sum|summe|gesamt|totale|totaal"
 _TOTALS_CAPTION = re.compile(rf"(?!sum$)(?:{_TOTALS_WORDS})(?: ?[:(.].*)?", re.IGNORECASE)
 _ID_AFTER_PREFIX = r"[:.][a-z_/-]*[0-9][a-z0-9_/-]*"
@@ -63,6 +65,11 @@ class _Row:
         while count and not self.cells[count - 1].strip():
             count -= 1
         return count
+
+    def list_missing_columns(self, columns: list[str]) -> list[str]:
+        """Return the columns that no cell names."""
+        names = set(map(normalize_column_name, self.cells))
+        return [column for column in columns if normalize_column_name(column) not in names]
 
 
 class _Scanner:
@@ -127,8 +134,8 @@ class _Scanner:
             cell_count += 1
         return cell_count
 
-    def find_headers(self, column_name: str) -> Iterator[_Row]:
-        """Yield the leading rows that have the normalized column_name. Every line is tried."""
+    def find_headers(self, columns: list[str]) -> Iterator[_Row]:
+        """Yield the leading rows that name all columns. Every line is tried."""
         offset = row_count = 0
         limit = len(self.text)
         while offset < limit and row_count < _MAX_HEADER_ROW:
@@ -137,7 +144,7 @@ class _Scanner:
             if (
                 row
                 and row.end - offset <= _MAX_ROW_LENGTH
-                and column_name in map(normalize_column_name, row.cells)
+                and not row.list_missing_columns(columns)
             ):
                 limit = min(limit, row.end)
                 yield row
@@ -223,31 +230,28 @@ class _Table:
 
 def read_patient_rows(
     path: Path,
-    id_column: str,
+    columns: list[str],
     separator: str | None,
     errors: list[str],
     *,
     trailing_separator: bool,
 ) -> Iterator[tuple[str, dict[str, str]]]:
-    """Yield each valid row with its normalized id, and append to errors for each other row."""
-    text = _read_text(path)
-    id_name = normalize_column_name(id_column)
-    scanners = [_Scanner(text, character) for character in separator or _SEPARATORS]
-    tables = [
-        _Table(scanner, row, id_name, trailing_separator=trailing_separator)
-        for scanner in scanners
-        for row in scanner.find_headers(id_name)
-    ]
-    if not tables:
-        raise ValueError(
-            f"{path}, split at {separator or _SEPARATORS!r}, has no column {id_column!r}"
-            f" in its first {_MAX_HEADER_ROW} rows"
-        )
-    table = min(tables, key=lambda candidate: candidate.header.end)
-    names = [normalize_column_name(name) for name in table.header.cells]
-    if names.count(id_name) > 1:
-        raise ValueError(f"the header of {path} has the column {id_column!r} twice")
+    """Yield each valid row with its normalized id, and append to errors for each other row.
+
+    columns starts with that of the id. If it has no other, a row has all of the header's columns.
+    """
+    scanner, header = _find_header(path, columns, separator or _SEPARATORS)
+    id_name = normalize_column_name(columns[0])
+    table = _Table(scanner, header, id_name, trailing_separator=trailing_separator)
+    names = [normalize_column_name(name) for name in header.cells]
     id_index = names.index(id_name)
+    if len(columns) == 1 and any(map(_TITLE_CAPTION.fullmatch, names[:id_index])):
+        # If it is the header, a search below it would depend on the patients' cells.
+        raise ValueError(
+            f"the first row of {path} that names {columns[0]!r} may be a title such as 'Sorted by';"
+            " delete that row, or pass columns"
+        )
+    indices = _index_columns(path, header, columns)
     header_id = normalize_id(table.header.cells[id_index])
     for line, result in table.read_rows():
         if isinstance(result, str):
@@ -265,7 +269,39 @@ def read_patient_rows(
         elif _CAPTION_ID.fullmatch(patient_id):
             errors.append(f"line {line}: the patient id is a caption of totals, or a note")
         elif patient_id != header_id:
-            yield patient_id, dict(zip(table.header.cells, result, strict=False))
+            yield (
+                patient_id,
+                {column: result[index] for column, index in indices if index < len(result)},
+            )
+
+
+def _find_header(path: Path, columns: list[str], separators: str) -> tuple[_Scanner, _Row]:
+    """Return the row that ends first among those that name all columns, and its scanner."""
+    text = _read_text(path)
+    scanners = [_Scanner(text, separator) for separator in separators]
+    if headers := [(scanner, row) for scanner in scanners for row in scanner.find_headers(columns)]:
+        return min(headers, key=lambda header: header[1].end)
+    expected = f"header with all of {columns}" if len(columns) > 1 else f"column {columns[0]!r}"
+    raise ValueError(
+        f"{path}, split at {separators!r}, has no {expected} in its first {_MAX_HEADER_ROW} rows"
+    )
+
+
+def _index_columns(path: Path, header: _Row, columns: list[str]) -> list[tuple[str, int]]:
+    """Return the key and the cell index of each column that read_patient_rows yields."""
+    names = [normalize_column_name(name) for name in header.cells]
+    duplicates = [column for column in columns if names.count(normalize_column_name(column)) > 1]
+    if len(columns) == 1:
+        counts = Counter(filter(str.strip, header.cells))
+        duplicates += [column for column, count in counts.items() if count > 1]
+    if duplicates:
+        raise ValueError(
+            f"the header of {path} has the column {duplicates[0]!r} twice;"
+            " rename one, or pass columns without it if it is unused"
+        )
+    if len(columns) == 1:
+        return [(column, index) for index, column in enumerate(header.cells)]
+    return [(column, names.index(normalize_column_name(column))) for column in columns]
 
 
 def _read_text(path: Path) -> str:
