@@ -4,6 +4,8 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +73,12 @@ final class OnnxExport {
     for (String column : Iterables.concat(schema.categorical(), schema.codeLists())) {
       graph.addInputs(createPort(column, ElementType.STRING, schema.codeLists().contains(column)));
       if (!vocabulary.getSpellings(column).isEmpty()) {
-        logit = addNode("Add", logit, addCodeTerm(column, vocabulary.getSpellings(column)));
+        String term = addCodeTerm(column, vocabulary.getSpellings(column));
+        List<String> missingValues = vocabulary.listSingleMissingValues(column);
+        if (!missingValues.isEmpty()) {
+          term = addNode("Where", addSingleItemTest(column, missingValues), addConstant(0), term);
+        }
+        logit = addNode("Add", logit, term);
       }
     }
     for (String column : schema.numeric()) {
@@ -88,16 +95,12 @@ final class OnnxExport {
   private String addCodeTerm(String column, SortedMap<String, Feature> spellings) {
     Map<Feature, Float> numbers = new LinkedHashMap<>();
     spellings.values().forEach(feature -> numbers.putIfAbsent(feature, numbers.size() + 1f));
-    Onnx.Node.Builder lookup =
-        createNode("LabelEncoder", column)
-            .setDomain(ML_DOMAIN)
-            .addAttributes(
-                createAttribute("keys_strings", Attribute.Kind.STRINGS)
-                    .addAllStrings(spellings.keySet()))
-            .addAttributes(
-                createAttribute("values_floats", Attribute.Kind.FLOATS)
-                    .addAllFloats(spellings.values().stream().map(numbers::get).toList()));
-    String codes = addRowSort(addNode(lookup));
+    String codes =
+        addRowSort(
+            addLookup(
+                column,
+                spellings.keySet(),
+                spellings.values().stream().map(numbers::get).toList()));
     double[] codeWeights =
         DoubleStream.concat(
                 DoubleStream.of(0),
@@ -110,6 +113,30 @@ final class OnnxExport {
             addNode("Equal", codes, addRightShift(codes)),
             addConstant(0),
             addNode("Gather", addConstant(codeWeights), addCast(codes, ElementType.INT64))));
+  }
+
+  /**
+   * Tests whether a row has exactly one string apart from its padding, and it is in {@code items}.
+   */
+  private String addSingleItemTest(String column, List<String> items) {
+    String isPadding = addLookup(column, List.of(""), List.of(1f));
+    String isItem = addLookup(column, items, Collections.nCopies(items.size(), 1f));
+    String stringCount =
+        addRowSum(addNode("Sub", addIntegers(1), addCast(isPadding, ElementType.INT64)));
+    return addNode(
+        "And",
+        addNode("Equal", stringCount, addIntegers(1)),
+        addNode("Equal", addRowSum(addCast(isItem, ElementType.INT64)), addIntegers(1)));
+  }
+
+  private String addLookup(String input, Collection<String> keys, List<Float> values) {
+    return addNode(
+        createNode("LabelEncoder", input)
+            .setDomain(ML_DOMAIN)
+            .addAttributes(
+                createAttribute("keys_strings", Attribute.Kind.STRINGS).addAllStrings(keys))
+            .addAttributes(
+                createAttribute("values_floats", Attribute.Kind.FLOATS).addAllFloats(values)));
   }
 
   private String addRowSort(String input) {

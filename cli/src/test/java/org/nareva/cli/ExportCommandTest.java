@@ -51,6 +51,39 @@ class ExportCommandTest {
     Path output = directory.resolve("model.onnx");
     double[] expected = predictAndExport(encoding, List.of("codes"), text, output);
 
+    assertOnnxScores(output, numbers, codes, expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void onnxModelEqualsPredictForAListOfOnlyNa(int encoding) throws Exception {
+    Path output = directory.resolve("model.onnx");
+    String text = "x,codes\n0,NA\n0,NA;I10\n0,NA;NA\n0,NA;null\n0, NA\n0,I10\n0,\n";
+    String[][] codes = {
+      {"NA", ""}, {"NA", "I10"}, {"NA", "NA"}, {"NA", "null"}, {"", "NA"}, {"I10", ""}, {"", ""}
+    };
+    double[] expected = predictAndExport(encoding, List.of("codes"), text, output);
+
+    assertOnnxScores(output, new double[codes.length][1], codes, expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void onnxExportRefusesCellsWithOneInputAndTwoScores(int encoding) throws Exception {
+    Path output = directory.resolve("model.onnx");
+    String text = "x,codes\n0,NA;\n0,[NA]\n";
+    double[] expected = predictAndExport(encoding, List.of("codes"), text, output);
+    Path csv = Files.writeString(directory.resolve("both.csv"), text + "0,NA\n");
+
+    var result = runCommand("model", "export", directory.resolve("model"), csv, "-o", output);
+
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(result.err()).contains("column \"codes\" has both NA");
+    assertOnnxScores(output, new double[2][1], new String[][] {{"NA"}, {"NA"}}, expected);
+  }
+
+  private static void assertOnnxScores(
+      Path output, double[][] numbers, String[][] codes, double[] expected) throws Exception {
     OrtEnvironment runtime = OrtEnvironment.getEnvironment();
     try (var session = runtime.createSession(output.toString());
         var numberTensor = OnnxTensor.createTensor(runtime, numbers);
