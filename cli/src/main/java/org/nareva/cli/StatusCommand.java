@@ -69,6 +69,9 @@ final class StatusCommand implements Callable<Integer> {
       String line = problem.severity().name() + ": " + problem.summary() + " " + problem.action();
       out.println(Output.toSingleLine(line).strip());
     }
+    if (Objects.requireNonNullElse(status.lostVersionCount(), 0) > 0) {
+      out.println("Versions that have lost their files: " + status.lostVersionCount());
+    }
     Timeline timeline = status.timeline();
     printTime(out, "Latest version saved", timeline.versionSavedAt());
     printTime(out, "Next round", timeline.nextRoundAt());
@@ -207,7 +210,10 @@ final class StatusCommand implements Callable<Integer> {
                 site.region(),
                 site.state(),
                 site.lastContactAt(),
-                site.lastIncludedRound(),
+                site.lastIncludedRound() == null
+                    ? null
+                    : (site.lastIncludedIsLowerBound() ? "at least " : "")
+                        + site.lastIncludedRound(),
                 site.epsilonSpent() == null
                     ? null
                     : (site.epsilonIsUpperBound() ? "at most " : "")

@@ -47,6 +47,11 @@ public record NodeStatuses(
     return findNewest(roster.getReplicas(groupId)).orElse(ReplicaStatus.getDefaultInstance());
   }
 
+  /** Returns false if the state of a {@code national} replica may lag, or be a backup's. */
+  public static boolean isCurrent(ReplicaStatus national) {
+    return national.getLeader() && national.getRecoveryProgress().isEmpty();
+  }
+
   public static String describeState(ReplicaStatus status) {
     if (!status.getJoinRefusal().isEmpty()) {
       return "refused";

@@ -10,12 +10,14 @@ import java.util.Set;
 import org.nareva.aggregator.group.LocalReplica;
 import org.nareva.aggregator.rounds.ChildMonitor;
 import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.state.FileLosses;
 import org.nareva.aggregator.state.PaidRounds;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Tier;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.History;
+import org.nareva.client.Blobs;
 import org.nareva.client.status.Cause;
 import org.nareva.client.status.SiteStatus;
 import org.nareva.protocol.SoftwareVersion;
@@ -43,9 +45,7 @@ final class DetailsReport {
     List<String> unreachableIds =
         replica.group.getHealthProbes().findUnreachablePeers(PEER_TIMEOUT);
     StatusDetails.Builder details =
-        replica.tier == Tier.NATIONAL
-            ? createNational(replica.config, replica.getState())
-            : createRegional(children);
+        replica.tier == Tier.NATIONAL ? createNational(replica) : createRegional(children);
     return details
         .setSoftwareVersion(SoftwareVersion.CURRENT)
         .addAllUnreachablePeers(unreachableIds)
@@ -97,7 +97,9 @@ final class DetailsReport {
     return details;
   }
 
-  private static StatusDetails.Builder createNational(NodeConfig config, GroupState state) {
+  private static StatusDetails.Builder createNational(LocalReplica replica) {
+    NodeConfig config = replica.config;
+    GroupState state = replica.getState();
     History history = state.getHistory();
     List<EndedRound> rounds = history.getRoundsList();
     long periodMillis = config.getRoster().getSettings().schedule().period().toMillis();
@@ -107,6 +109,9 @@ final class DetailsReport {
             .setOpenedAtMillis(history.getOpenedAtMillis())
             .setVersionSavedAtMillis(history.getVersionSavedAtMillis())
             .setServedVersionSavedAtMillis(RoundHistory.getServedVersionSavedAtMillis(state))
+            .setFileLoss(
+                FileLosses.describeLoss(
+                    state, file -> replica.applied.isPublished(Blobs.toId(file))))
             .addAllSuspects(state.getFaultSearch().getSuspectsList())
             .putAllSiteHistories(RoundHistory.createSiteHistories(state, config.getRoster()));
     rounds.reversed().stream()

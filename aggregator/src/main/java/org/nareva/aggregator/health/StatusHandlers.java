@@ -94,8 +94,9 @@ public final class StatusHandlers {
           .filter(id -> status.getLeader() && replica.confirmation.hasConflict(id))
           .forEach(status::addConflictingRegions);
       status.setUnservedPaidRounds(state.getUnservedPaidRounds());
-      status.setReady(status.getReady() && replica.confirmation.getConfirmedTerm() > 0);
-      if (status.getLeader() && replica.confirmation.needsRecovery()) {
+      boolean hasConfirmedTerm = replica.confirmation.getConfirmedTerm() > 0;
+      status.setReady(status.getReady() && hasConfirmedTerm);
+      if (status.getLeader() && (!hasConfirmedTerm || replica.confirmation.needsRecovery())) {
         status.setRecoveryProgress(replica.confirmation.getDetail());
       } else if (status.getLeader() && WitnessPolicy.findLatestServed(state).isEmpty()) {
         status.setRecoveryProgress(WitnessPolicy.describeWait(state));

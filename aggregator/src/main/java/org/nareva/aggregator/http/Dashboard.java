@@ -110,10 +110,13 @@ public final class Dashboard implements AutoCloseable {
       ByteString json =
           ByteString.copyFromUtf8(
               new DashboardJson(
-                      roster, state, FederationStatus.create(replies, now), scores.getScores(state))
+                      roster,
+                      state,
+                      isCurrent,
+                      FederationStatus.create(replies, now),
+                      scores.getScores(state))
                   .createTree()
                   .put("served_by", config.getSelf().id())
-                  .put("current", isCurrent)
                   .put("collected_at_millis", now.toEpochMilli())
                   .toString());
       ByteString.Output gzipJson = ByteString.newOutput();

@@ -1,11 +1,11 @@
 package org.nareva.aggregator.http;
 
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.state.RoundHistory;
 import org.nareva.aggregator.state.Rounds;
 import org.nareva.aggregator.v1.Child;
@@ -27,9 +27,15 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * The dashboard's data. Where a region's reply and the national state differ, the state wins,
  * except over a higher spend.
+ *
+ * @param isCurrent {@code state} had every commit when it was read, which was before {@code status}
  */
 record DashboardJson(
-    Roster roster, GroupState state, FederationStatus status, ValidationScores.Scores scores) {
+    Roster roster,
+    GroupState state,
+    boolean isCurrent,
+    FederationStatus status,
+    ValidationScores.Scores scores) {
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -47,8 +53,7 @@ record DashboardJson(
                 "recent_rounds", status.getNationalGroup().recentRounds(),
                 "sites", status.sites()));
     json.put("federation", roster.getFederation())
-        .put("latest_version", findLatestVersion())
-        .put("version_saved_at_millis", RoundHistory.getServedVersionSavedAtMillis(state))
+        .put("current", isCurrent)
         .put("paused", status.paused())
         .put("finished", status.finishCause() != null)
         .put(
@@ -56,6 +61,7 @@ record DashboardJson(
             roster.getSettings().records() != null
                 && roster.getSettings().records().evaluation() != null)
         .put("validation_problem", scores.problem());
+    addLatestVersion(json);
     addRound(json.putObject("round"));
     addBudget(json.putObject("budget"));
     ArrayNode regions = json.putArray("regions");
@@ -64,11 +70,14 @@ record DashboardJson(
     return json;
   }
 
-  /** Returns null without a confirmed leader, since this replica's state may be a backup's. */
-  private @Nullable Long findLatestVersion() {
-    return status.latestVersion() == null
-        ? null
-        : Math.max(0, state.getRecovery().getWitnessed().getCount() - 1);
+  /**
+   * Uses the leader's, since {@code state} may precede the end of a recovery. A replica that is not
+   * current may be unable to serve it.
+   */
+  private void addLatestVersion(ObjectNode json) {
+    Instant savedAt = isCurrent ? status.timeline().versionSavedAt() : null;
+    json.put("latest_version", isCurrent ? status.latestVersion() : null)
+        .put("version_saved_at_millis", savedAt == null ? 0 : savedAt.toEpochMilli());
   }
 
   private void addRound(ObjectNode json) {

@@ -36,9 +36,8 @@ public final class NationalVersions implements VersionSource {
 
   private ByteString readApproval() throws InterruptedException {
     long latest = Versions.parse(readRecord(OptionalLong.empty())).getNumber();
-    return replica.getState().getVersionsList().subList(0, (int) latest + 1).reversed().stream()
-        .filter(record -> Versions.parse(record).getApprovedVersion() > 0)
-        .findFirst()
+    return RecordChains.findApproval(
+            replica.getState().getVersionsList().subList(0, (int) latest + 1))
         .orElseThrow(() -> new RefusedException(Reason.NOT_FOUND, "no version is approved"));
   }
 

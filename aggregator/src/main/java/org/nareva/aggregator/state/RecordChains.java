@@ -2,6 +2,7 @@ package org.nareva.aggregator.state;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.Versions;
@@ -19,6 +20,13 @@ public final class RecordChains {
   private static final int MAX_EXCERPT_SIZE = 256 << 10;
 
   private RecordChains() {}
+
+  /** Returns the newest record of {@code chain} that approves a version. */
+  public static Optional<ByteString> findApproval(List<ByteString> chain) {
+    return chain.reversed().stream()
+        .filter(record -> Rounds.parseVersion(record).getApprovedVersion() > 0)
+        .findFirst();
+  }
 
   /**
    * Returns whether {@code records} continue {@code prefix}, which starts at version 0.

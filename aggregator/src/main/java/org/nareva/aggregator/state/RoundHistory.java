@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.aggregator.v1.GroupState;
@@ -147,12 +148,17 @@ public final class RoundHistory {
   private static Map<Long, Version> indexRecoveredVersions(
       GroupState state, LongStream refusedRounds) {
     long firstRound = refusedRounds.min().orElse(Long.MAX_VALUE);
+    return listRecoveredVersions(state)
+        .takeWhile(version -> version.getRound() >= firstRound)
+        .collect(Collectors.toMap(Version::getRound, version -> version, (newer, _) -> newer));
+  }
+
+  /** Returns the rounds' versions up to the last recovered record, newest first. */
+  private static Stream<Version> listRecoveredVersions(GroupState state) {
     int count = Math.clamp(state.getRecovery().getRecoveredCount(), 0, state.getVersionsCount());
     return state.getVersionsList().subList(0, count).reversed().stream()
         .map(Rounds::parseVersion)
-        .filter(version -> version.getRound() > 0)
-        .takeWhile(version -> version.getRound() >= firstRound)
-        .collect(Collectors.toMap(Version::getRound, version -> version, (newer, _) -> newer));
+        .filter(version -> version.getRound() > 0);
   }
 
   /** Returns the history of each site that {@code roster} lists or that has signed a spend. */
@@ -163,10 +169,38 @@ public final class RoundHistory {
     List<MissedRounds> losses =
         state.getMissedRoundsList().stream().filter(missed -> !missed.getIsInterrupted()).toList();
     long allowance = roster.getSettings().budget().getAllowance();
-    return Maps.toMap(siteIds, id -> createSiteHistory(state, id, losses, allowance));
+    Map<Long, Long> versionsByRound =
+        state.getHistory().getRoundsList().stream()
+            .collect(
+                Collectors.toMap(
+                    EndedRound::getRound, EndedRound::getVersion, (_, newer) -> newer));
+    Set<Long> discardedRounds =
+        Set.copyOf(
+            Maps.filterEntries(
+                    versionsByRound, each -> isDiscarded(state, each.getValue(), each.getKey()))
+                .keySet());
+    // A record does not list its sites, so the history lacks those of a round that a restore lost.
+    long unlistedRound =
+        listRecoveredVersions(state)
+            .filter(
+                version ->
+                    versionsByRound.getOrDefault(version.getRound(), 0L) != version.getNumber())
+            .mapToLong(Version::getRound)
+            .findFirst()
+            .orElse(0);
+    return Maps.toMap(
+        siteIds,
+        id -> {
+          SiteHistory.Builder history = createSiteHistory(state, id, losses, allowance);
+          history.setIncludedIsLowerBound(history.getIncludedRound() < unlistedRound);
+          if (discardedRounds.contains(history.getIncludedRound())) {
+            history.clearIncludedRound().clearIncludedAtMillis().setIncludedIsLowerBound(true);
+          }
+          return history.build();
+        });
   }
 
-  private static SiteHistory createSiteHistory(
+  private static SiteHistory.Builder createSiteHistory(
       GroupState state, String siteId, List<MissedRounds> losses, long allowance) {
     Header header =
         SiteHeader.parse(state.getHighestHeadersOrDefault(siteId, Signed.getDefaultInstance()));
@@ -184,7 +218,7 @@ public final class RoundHistory {
       history.setMaxTotalSpent(
           saturatedAdd(totalSpent, saturatedMultiply(lostRoundCount, maxCost)));
     }
-    return history.setTotalSpent(totalSpent).setDelta(header.getDelta()).build();
+    return history.setTotalSpent(totalSpent).setDelta(header.getDelta());
   }
 
   private static void addEndedRound(History.Builder history, GroupState state, long endedAtMillis) {

@@ -69,7 +69,7 @@ const siteTable = new Table("sites", 10, (site) => [
   createBadge(site.state),
   site.last_contact_at ? createTime(site.last_contact_at) : "none recorded",
   site.last_included_round
-    ? [`round ${site.last_included_round}`, ...(site.last_included_at ? [", ", createTime(site.last_included_at)] : [])]
+    ? [`${site.last_included_is_lower_bound ? "at least " : ""}round ${site.last_included_round}`, ...(site.last_included_at ? [", ", createTime(site.last_included_at)] : [])]
     : site.epsilon_spent === 0 ? "never" : "unknown",
   site.epsilon_spent === null ? "unknown" : `${formatEpsilon(site)} spent, ${formatCount(site.remaining_releases, "round")} left`,
   site.software_version ?? "unknown",

@@ -15,6 +15,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteHistory;
+import org.nareva.protocol.v1.Version;
 
 class RoundHistoryTest {
   private final TestGroup group = new TestGroup(Tier.NATIONAL);
@@ -98,6 +99,32 @@ class RoundHistoryTest {
         .extractingByKeys("region-0-site-0", "region-0-site-2", "region-0-site-4")
         .map(SiteHistory::getMaxTotalSpent)
         .containsExactly(3 * allowance, 7 + 2 * allowance, 0L);
+  }
+
+  @Test
+  void lastInclusionIsALowerBoundOnlyAfterALostOrDiscardedRound(@TempDir Path directory) {
+    Roster roster = new TestRoster(directory, Schedule.DEFAULT).roster;
+    var state = group.state.toBuilder();
+    for (int round = 1; round <= 3; round++) {
+      state.addVersions(
+          Version.newBuilder().setNumber(round).setRound(round).build().toByteString());
+      state.getHistoryBuilder().addRoundsBuilder().setRound(round).setVersion(round);
+      state.getHistoryBuilder().putSitesBuilderIfAbsent("site-" + round).setIncludedRound(round);
+    }
+    state.getRecoveryBuilder().setRecoveredCount(3);
+    assertThat(RoundHistory.createSiteHistories(state.build(), roster).values())
+        .as("a restart recovered only signatures")
+        .noneMatch(SiteHistory::getIncludedIsLowerBound);
+
+    state.getHistoryBuilder().getRoundsBuilder(1).clearVersion();
+    assertThat(RoundHistory.createSiteHistories(state.build(), roster))
+        .extractingByKeys("site-1", "site-3")
+        .map(SiteHistory::getIncludedIsLowerBound)
+        .containsExactly(true, false);
+
+    state.setVersions(3, ByteString.EMPTY);
+    assertThat(RoundHistory.createSiteHistories(state.build(), roster))
+        .containsEntry("site-3", SiteHistory.newBuilder().setIncludedIsLowerBound(true).build());
   }
 
   @Test

@@ -345,6 +345,11 @@ class DashboardTest {
       assertSoftly(
           softly -> {
             softly.assertThat(recovering.get("latest_version").isNull()).isTrue();
+            softly.assertThat(recovering.get("version_saved_at_millis").asLong()).isZero();
+            softly.assertThat(recovering.at("/timeline/version_saved_at").isNull()).isTrue();
+            softly
+                .assertThat(recovered.findValuesAsString("last_included_is_lower_bound"))
+                .containsOnly("true");
             softly
                 .assertThat(recovered.at("/budget/epsilon_spent").asDouble())
                 .isGreaterThanOrEqualTo(ledgerEpsilon);
@@ -405,7 +410,7 @@ class DashboardTest {
         state -> state.get("current").asBoolean() && state.get("auc").size() == 2);
   }
 
-  private static JsonNode fetchState(InProcessFederation federation, String id) throws Exception {
+  static JsonNode fetchState(InProcessFederation federation, String id) throws Exception {
     URI uri = federation.getHttpUri(id).resolve("/dashboard/state.json");
     return JsonMapper.shared().readTree(fetch(uri, "Bearer " + TOKEN).body());
   }

@@ -35,6 +35,7 @@ import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
+import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 import tools.jackson.databind.JsonNode;
 
@@ -178,10 +179,44 @@ class LeaderHealthTest {
                       .contains("No leader reaches 1 replica: " + followerId));
       assertThat(status.problems().toString()).contains("Raft links");
       assertThat(status.getNationalGroup().replicas()).noneMatch(Replica::safeToRestart);
+      assertThat(DashboardTest.fetchState(federation, followerId).get("latest_version"))
+          .as("the dashboard of a replica that cannot catch up")
+          .hasToString("null");
 
       raftNetwork.clearFaults();
       waitUntil(probe, isSafe);
     }
+  }
+
+  @Test
+  void leaderReportsNoLatestVersionWhileItsFirstTermIsUnconfirmed() throws Exception {
+    createFederation(List.of(8), 1, InProcessFederation.DIMENSION);
+    List<String> ids = List.of("national-0", "national-1", "national-2");
+    federation.startNode("region-0-replica-0");
+    for (String id : ids) {
+      federation.startNode(id);
+    }
+    federation.awaitLeaderStatus(status -> status.getRecoveryProgress().isEmpty());
+    federation.stopNode("region-0-replica-0");
+    for (String id : ids) {
+      federation.stopNode(id);
+      // The next leader's probe of its peers then lasts until its timeout.
+      apiNetwork.findInboundLinks(id).forEach(link -> link.fault = FaultyNetwork.Fault.DROP);
+    }
+
+    for (String id : ids) {
+      federation.startNode(id);
+    }
+
+    List<ReplicaStatus> leaders =
+        waitUntil(
+            () ->
+                ids.stream()
+                    .map(id -> federation.getAggregator(id).getStatus())
+                    .filter(ReplicaStatus::getLeader)
+                    .toList(),
+            statuses -> !statuses.isEmpty());
+    assertThat(leaders.getFirst().getRecoveryProgress()).contains("checking its versions");
   }
 
   @Test

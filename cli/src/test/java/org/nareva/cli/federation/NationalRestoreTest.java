@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -250,7 +251,47 @@ class NationalRestoreTest {
   }
 
   @Test
-  void lostFilesAreRecordedInChain() throws Exception {
+  void lostFilesAreRecordedInChain() throws Throwable {
+    List<Version> served = loseVersions(() -> publishModel(2));
+
+    List<Version> chain = readChain();
+    assertThat(chain).hasSize(4).containsSequence(served);
+    assertThat(chain.getLast().getOrigin()).isEqualTo(Version.Origin.RESTORED);
+    assertThat(chain.getLast().getLostVersionsList()).containsExactly(2L);
+    assertThat(Hashes.compute(fetchResource(NATIONAL_ID, "latest/weights").body()))
+        .isEqualTo(served.get(1).getWeights().getHash());
+    assertThat(fetchResource(NATIONAL_ID, "2/weights").statusCode()).isEqualTo(404);
+    assertThat(CommandResult.runCommand("model", "republish", federation.directory.path(), 2).err())
+        .contains("lost");
+    assertThat(federation.awaitRoundEnd(0).getPauseCause()).contains("operator's version");
+    assertThat(runStatus())
+        .contains(
+            "WARNING: A recovery lost the files of 1 version: 2.", "have lost their files: 1");
+    federation.resumeTraining();
+    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(4);
+    CommandResult audit = runAudit("new");
+    assertThat(audit.status()).as("%s", audit).isZero();
+    assertThat(audit.out()).contains("lost");
+    assertThat(runStatus()).contains("INFO: A recovery lost the files of 1 version: 2.");
+  }
+
+  @Test
+  void lostApprovedVersionIsCriticalUntilAnotherIsApproved() throws Throwable {
+    loseVersions(
+        () -> {
+          publishModel(2);
+          runSuccessfully("model", "approve", federation.directory.path(), 2);
+        });
+    assertThat(readChain().getLast().getLostVersionsList()).contains(2L);
+
+    assertThat(fetchResource(NATIONAL_ID, "approved/weights").statusCode()).isEqualTo(404);
+    assertThat(runStatus()).contains("CRITICAL: The approved version 2 has lost its weights");
+    runSuccessfully("model", "approve", federation.directory.path(), 1);
+    assertThat(runStatus()).doesNotContain("approved version").contains("A recovery lost");
+  }
+
+  /** Loses the files of what {@code publisher} adds to version 1, and returns the served chain. */
+  private List<Version> loseVersions(Executable publisher) throws Throwable {
     federation = new InProcessFederation(directory, List.of(8), 1, 1);
     federation.startNodes();
     publishModel(1);
@@ -258,7 +299,7 @@ class NationalRestoreTest {
     federation.stopNode("region-0-replica-0");
     backUpData("region-0-replica-0");
     startNodes("region-0-replica-0");
-    publishModel(2);
+    publisher.execute();
     List<Version> served = readChain();
 
     // The restored region gets the record again, but not its files.
@@ -271,22 +312,7 @@ class NationalRestoreTest {
     federation.isMethodBlocked = _ -> false;
     restoreData(NATIONAL_ID);
     startNationalGroup();
-
-    List<Version> chain = readChain();
-    assertThat(chain).hasSize(4).containsSequence(served);
-    assertThat(chain.getLast().getOrigin()).isEqualTo(Version.Origin.RESTORED);
-    assertThat(chain.getLast().getLostVersionsList()).containsExactly(2L);
-    assertThat(Hashes.compute(fetchResource(NATIONAL_ID, "latest/weights").body()))
-        .isEqualTo(served.get(1).getWeights().getHash());
-    assertThat(fetchResource(NATIONAL_ID, "2/weights").statusCode()).isEqualTo(404);
-    assertThat(CommandResult.runCommand("model", "republish", federation.directory.path(), 2).err())
-        .contains("lost");
-    assertThat(federation.awaitRoundEnd(0).getPauseCause()).contains("operator's version");
-    federation.resumeTraining();
-    assertThat(federation.awaitResult(1).getVersion()).isEqualTo(4);
-    CommandResult audit = runAudit("new");
-    assertThat(audit.status()).as("%s", audit).isZero();
-    assertThat(audit.out()).contains("lost");
+    return served;
   }
 
   @Test

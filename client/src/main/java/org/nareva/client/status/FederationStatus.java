@@ -42,6 +42,7 @@ public record FederationStatus(
     String federation,
     long rosterVersion,
     @Nullable Long latestVersion,
+    @Nullable Integer lostVersionCount,
     @Nullable Boolean paused,
     String pauseCause,
     @Nullable String finishCause,
@@ -126,6 +127,7 @@ public record FederationStatus(
     ReplicaStatus national = replies.getNewest(Roster.NATIONAL_GROUP);
     // Any other replica may lag, and one at the start-up fence reports an empty state.
     Optional<ReplicaStatus> leader = Optional.of(national).filter(ReplicaStatus::getLeader);
+    Optional<ReplicaStatus> current = leader.filter(NodeStatuses::isCurrent);
     Map<String, ReplicaStatus> regions =
         Maps.toMap(roster.getRegionIds(), id -> replies.getNewest(id));
     Budget budget = roster.getSettings().budget();
@@ -144,10 +146,8 @@ public record FederationStatus(
     return new FederationStatus(
         roster.getFederation(),
         roster.getVersion(),
-        leader
-            .filter(status -> status.getRecoveryProgress().isEmpty())
-            .map(ReplicaStatus::getLatestVersion)
-            .orElse(null),
+        current.map(ReplicaStatus::getLatestVersion).orElse(null),
+        current.map(status -> status.getDetails().getFileLoss().getVersionCount()).orElse(null),
         leader
             .filter(status -> status.getPaused() || status.getRecoveryProgress().isEmpty())
             .map(ReplicaStatus::getPaused)

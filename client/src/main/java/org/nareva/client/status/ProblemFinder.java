@@ -21,12 +21,15 @@ import org.nareva.protocol.config.CertificateExpiry;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.v1.FileLoss;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.RoundResult;
 
 /** Names what is wrong in a federation. Within a severity, a cause precedes its effects. */
 final class ProblemFinder {
   private static final int MAX_NAME_COUNT = 5;
+  private static final String FILE_LOSS_ACTION =
+      "If a backup or an old disk has the files, see 'Lost files' in docs/reference/recovery.md.";
 
   /** Every version is briefly unserved. */
   private static final Duration SERVING_DELAY = Duration.ofSeconds(10);
@@ -51,6 +54,7 @@ final class ProblemFinder {
     checkServers(downRegionIds.stream().filter(id -> !isLeaderUnknown(id)).toList());
     checkSites(downRegionIds);
     checkTraining(downRegionIds, now);
+    checkFiles();
     addProblem(
         WARNING,
         replies.expiringCertificates().stream().map(CertificateExpiry::memberId).distinct(),
@@ -282,6 +286,28 @@ final class ProblemFinder {
         "Round %d left out".formatted(last.getRound()),
         "region",
         "The list of refusals has the reasons.");
+  }
+
+  private void checkFiles() {
+    if (!NodeStatuses.isCurrent(national)) {
+      return;
+    }
+    FileLoss loss = national.getDetails().getFileLoss();
+    if (loss.getApprovedVersion() > 0) {
+      problems.add(
+          new Problem(
+              CRITICAL,
+              "The approved version %d has lost its weights, so its readers fail."
+                  .formatted(loss.getApprovedVersion()),
+              FILE_LOSS_ACTION + " Otherwise run 'nareva model approve' with another version."));
+    }
+    // Only further versions end this problem.
+    addProblem(
+        national.getFinishCause().isEmpty() ? WARNING : INFO,
+        loss.getRecentVersionsList().stream().map(String::valueOf),
+        "A recovery lost the files of",
+        "version",
+        FILE_LOSS_ACTION);
   }
 
   /** A region whose roster is too small is not an outage. */

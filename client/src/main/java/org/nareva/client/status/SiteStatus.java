@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.NodeStatuses;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.v1.Reason;
@@ -19,6 +20,7 @@ import org.nareva.protocol.v1.SiteHistory;
  * One hospital, as its region and the national tier know it.
  *
  * @param lastContactAt its last message to the region's current leader, or else its last inclusion
+ * @param lastIncludedIsLowerBound a version of a round after {@code lastIncludedRound} may list it
  * @param epsilonSpent the higher of the site's report and its headers, at the lowest of their
  *     deltas and the roster's; null if no national replica answered, or if only a possibly outdated
  *     one knows the site
@@ -34,6 +36,7 @@ public record SiteStatus(
     @Nullable Instant lastContactAt,
     @Nullable Long lastIncludedRound,
     @Nullable Instant lastIncludedAt,
+    boolean lastIncludedIsLowerBound,
     @Nullable Double epsilonSpent,
     boolean epsilonIsUpperBound,
     @Nullable Long remainingReleases,
@@ -99,7 +102,7 @@ public record SiteStatus(
         Math.max(
             budget.computeSiteEpsilon(maxTotalSpent, reported.getDelta()),
             budget.computeSiteEpsilon(maxTotalSpent, history.getDelta()));
-    boolean isNationalCurrent = national.getLeader() && national.getRecoveryProgress().isEmpty();
+    boolean isNationalCurrent = NodeStatuses.isCurrent(national);
     State state;
     if (site.isRevoked()) {
       state = State.REVOKED;
@@ -128,6 +131,7 @@ public record SiteStatus(
                 : history.getIncludedAtMillis()),
         history.getIncludedRound() == 0 ? null : history.getIncludedRound(),
         Timeline.toInstant(history.getIncludedAtMillis()),
+        history.getIncludedIsLowerBound() || !isNationalCurrent,
         national.hasDetails() && (isNationalCurrent || contact.hasBudget()) ? epsilon : null,
         maxTotalSpent > totalSpent,
         national.hasDetails() ? remainingCount : null,

@@ -6,6 +6,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.nareva.client.NodeStatuses;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.ReplicaStatus;
 import org.nareva.protocol.v1.StatusDetails;
@@ -40,7 +41,9 @@ public record Timeline(
       roundCount = Math.min(roundCount, settings.schedule().maxRounds() - round);
     }
     return new Timeline(
-        toInstant(details.getServedVersionSavedAtMillis()),
+        NodeStatuses.isCurrent(national)
+            ? toInstant(details.getServedVersionSavedAtMillis())
+            : null,
         toInstant(details.getOpenedAtMillis()),
         forecastOpening(national, 1),
         remainingCounts.length == 0 || remainingCounts[0] == 0

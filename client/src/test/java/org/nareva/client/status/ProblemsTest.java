@@ -131,6 +131,7 @@ class ProblemsTest {
                 null,
                 null,
                 null,
+                false,
                 0.0,
                 false,
                 100L,
@@ -255,6 +256,22 @@ class ProblemsTest {
 
     national.clearRecoveryProgress().setLeader(false);
     assertThat(createStatus().sites().getFirst().epsilonSpent()).isNull();
+  }
+
+  @Test
+  void oldFileLossIsAProblemOnlyForTheApprovedVersionAndAfterTheRecovery() {
+    var loss = national.getDetailsBuilder().getFileLossBuilder().setVersionCount(3);
+    assertThat(createStatus().problems()).isEmpty();
+    assertThat(createStatus().lostVersionCount()).isEqualTo(3);
+
+    loss.setApprovedVersion(2);
+    assertThat(createStatus().problems())
+        .map(Problem::severity)
+        .containsExactly(Problem.Severity.CRITICAL);
+
+    national.setRecoveryProgress("checking the files of every version");
+    assertThat(createStatus().problems().toString()).doesNotContain("approved");
+    assertThat(createStatus().lostVersionCount()).isNull();
   }
 
   @Test

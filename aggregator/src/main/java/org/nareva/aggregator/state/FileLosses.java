@@ -1,0 +1,37 @@
+package org.nareva.aggregator.state;
+
+import java.util.function.Predicate;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.FileLoss;
+
+/** Describes the versions whose files the national group lacks, for its status. */
+public final class FileLosses {
+  /** A loss is recent for this many versions: two days at the default period. */
+  static final int RECENT_VERSION_COUNT = 144;
+
+  private FileLosses() {}
+
+  /** {@code isPublished} can accept a lost version's weights, which another version may share. */
+  public static FileLoss describeLoss(GroupState state, Predicate<BlobRef> isPublished) {
+    int lostCount = state.getRecovery().getMissingVersionsCount();
+    if (lostCount == 0) {
+      return FileLoss.getDefaultInstance();
+    }
+    FileLoss.Builder loss = FileLoss.newBuilder().setVersionCount(lostCount);
+    state.getVersionsList().reversed().stream()
+        .limit(RECENT_VERSION_COUNT)
+        .flatMap(record -> Rounds.parseVersion(record).getLostVersionsList().stream())
+        .filter(number -> !RecoveryTransitions.hasFiles(state, number))
+        .distinct()
+        .sorted()
+        .forEachOrdered(loss::addRecentVersions);
+    int servedCount = (int) WitnessPolicy.getServedCount(Tier.NATIONAL, state);
+    RecordChains.findApproval(state.getVersionsList().subList(0, servedCount))
+        .map(record -> state.getVersions((int) Rounds.parseVersion(record).getApprovedVersion()))
+        .map(Rounds::parseVersion)
+        .filter(approved -> !isPublished.test(approved.getWeights()))
+        .ifPresent(approved -> loss.setApprovedVersion(approved.getNumber()));
+    return loss.build();
+  }
+}
