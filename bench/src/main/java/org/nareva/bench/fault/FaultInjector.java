@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +46,8 @@ public final class FaultInjector implements AutoCloseable {
   private final Map<String, GroupState> groups = new ConcurrentHashMap<>();
   private final AtomicLong openedRound = new AtomicLong();
   private final AtomicInteger pendingTimerCount = new AtomicInteger();
+  private final Set<Runnable> pendingReleases = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasEnded;
 
   public FaultInjector(
       Workload workload,
@@ -80,7 +83,7 @@ public final class FaultInjector implements AutoCloseable {
       case LEADERSHIP_GAINED, LEADERSHIP_LOST -> resolver.recordLeadership(event);
       case COMMITTED -> faults.forEach(fault -> fault.recordCommit(event, System.nanoTime()));
       case SPEC_COMMITTED, JOINED, DOWNLOADED, DELIVERED -> {}
-      default -> scheduler.enqueue(event.group(), () -> handleTrigger(event, release));
+      default -> enqueueTrigger(event, release);
     }
   }
 
@@ -97,9 +100,11 @@ public final class FaultInjector implements AutoCloseable {
     return faults.stream().anyMatch(FaultRecord::isAwaitingFailover);
   }
 
-  /** Fires no further fault, and ends those that are active. */
+  /** Fires no further fault, releases every blocked node, and ends the active faults. */
   public void endFaults() throws IOException, InterruptedException {
     scheduler.close();
+    hasEnded = true;
+    pendingReleases.forEach(this::runPendingRelease);
     for (FaultRecord fault : faults) {
       executor.endFault(fault);
     }
@@ -143,6 +148,23 @@ public final class FaultInjector implements AutoCloseable {
       scheduler.enqueue(Roster.NATIONAL_GROUP, start);
     } else {
       scheduler.schedule(key.delay(), () -> scheduler.enqueue(key.groupId(), start));
+    }
+  }
+
+  /** A group that was down until the last round's end reports its old round only afterwards. */
+  private void enqueueTrigger(NodeEvent event, Runnable release) {
+    pendingReleases.add(release);
+    if (hasEnded) {
+      runPendingRelease(release);
+    } else {
+      scheduler.enqueue(
+          event.group(), () -> handleTrigger(event, () -> runPendingRelease(release)));
+    }
+  }
+
+  private void runPendingRelease(Runnable release) {
+    if (pendingReleases.remove(release)) {
+      release.run();
     }
   }
 
