@@ -8,6 +8,7 @@ import static org.nareva.replication.TestCluster.waitUntil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,8 +54,13 @@ class SnapshotTest {
   private static boolean isFirstSegmentPurged(Node node) {
     try {
       return TestLogs.findFiles(node.getDirectory(), "log_0-.*").isEmpty();
-    } catch (IOException | UncheckedIOException _) {
-      return false; // A file was deleted during the listing.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (UncheckedIOException e) {
+      if (e.getCause() instanceof NoSuchFileException) {
+        return false; // A file was deleted during the listing.
+      }
+      throw e;
     }
   }
 
