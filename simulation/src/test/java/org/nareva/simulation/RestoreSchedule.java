@@ -79,6 +79,9 @@ final class RestoreSchedule {
 
   final Map<String, Long> counters = new TreeMap<>();
 
+  /** Whether a key holder reports a round. None does before round 1, or after all restarted. */
+  boolean hasKeyHolderRound = true;
+
   private final SplittableRandom random;
   private final Roster roster;
   private final @Nullable Bug bug;
@@ -279,9 +282,12 @@ final class RestoreSchedule {
     if (bug == Bug.SKIP_WAIT_FOR_OTHER_REGIONS) {
       return RecoveryPlanner.hasQuorum(national, roster, answers, Set.of());
     }
-    // The key holders' round tells an empty group that this is not the federation's first start.
-    List<Long> holderRounds =
-        national.getVersionsCount() == 0 && !servedChain.isEmpty() ? List.of(1L) : List.of();
+    // Only a key holder's round distinguishes this state from the federation's first start.
+    boolean isFalseFirstStart =
+        !servedChain.isEmpty()
+            && national.getVersionsCount() == 0
+            && answers.stream().allMatch(answer -> answer.page().getRecordsCount() == 0);
+    List<Long> holderRounds = hasKeyHolderRound && isFalseFirstStart ? List.of(1L) : List.of();
     return new RecoveryQuorum(national, roster, answers, hasLostData, holderRounds)
         .isComplete(Set.of(), Set.of());
   }

@@ -1,8 +1,10 @@
 package org.nareva.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +18,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.config.Roster;
 import org.nareva.simulation.RestoreSchedule.Bug;
+import org.opentest4j.MultipleFailuresError;
 
 class RestoreSimulationTest {
   private static final int MAX_SEEDS_PER_BUG = 2000;
@@ -65,6 +69,23 @@ class RestoreSimulationTest {
   @Test
   void regionsWithoutRecordsAreNotTakenForFirstStart() {
     assertThat(createSchedule(919, null).runSchedule()).isEmpty();
+  }
+
+  /** An empty group hears only empty regions, and no key holder has a round to report. */
+  @Test
+  @ExpectedToFail(
+      value = "a majority of empty regions is taken for the federation's first start",
+      withExceptions = MultipleFailuresError.class)
+  void emptyGroupWaitsForTheLastWitnessWithoutAKeyHoldersRound() {
+    List<String> violations = new ArrayList<>();
+    for (long seed : new long[] {2403, 4324, 5677}) {
+      assertThat(createSchedule(seed, null).runSchedule()).as("seed %d", seed).isEmpty();
+      RestoreSchedule schedule = createSchedule(seed, null);
+      schedule.hasKeyHolderRound = false;
+      schedule.runSchedule().ifPresent(violations::add);
+    }
+
+    assertSoftly(softly -> softly.assertThat(violations).isEmpty());
   }
 
   @ParameterizedTest
