@@ -10,4 +10,4 @@ Found by a model tester.
 
 A site that was ever removed keeps the doubt, since no roster lists its earlier keys. Nor does any list a key that a roster of format 1 replaced. If such a key signed the last release, the site waits until that private key is deleted, as its log says.
 
-**Test.** `SpendDoubtTest.headerUnderARenewedKeyWaitsForItsRosterWithoutADoubt`. `SpendDoubtTest.siteThatWasRemovedWaitsForTheRosterOfItsRenewalWithoutADoubt` is expected to fail.
+**Test.** `SpendDoubtTest.headerUnderARenewedKeyWaitsForItsRosterWithoutADoubt`. `SpendDoubtTest.siteThatWasRemovedWaitsForTheRosterOfItsRenewalWithoutADoubt` and `headerUnderAKeyThatFormat1ReplacedRaisesADoubt` are expected to fail.

@@ -43,3 +43,4 @@ The exclusions are not free: the sites that remain pay in full for a total with 
 | In 3%, within 1,000 rounds | 15.7, 22 | 16.8, 24 |
 
 No run barred an honest site. So a rarely failing site costs up to one more paid round, and a transient failure 44 fewer rounds of half the sites. The search stays open until round 72, so a second failure still narrows it.
+`transientFaultExcludesNobodyInTheRoundAfterTheLastSiteIsCleared` is expected to fail, and shows the exclusions that remain.

@@ -10,7 +10,7 @@ Both are shown as "at most". Without a report, epsilon is unknown until a nation
 
 **Cost.** The bound includes free rounds, so it can exceed the cap until the site connects.
 
-**What remains.** The bound does not know a higher allowance in a lost round. Rounds left follow the verified total.
+**What remains.** The bound does not know a higher allowance in a lost round: `RoundHistoryTest.maxTotalCoversALostRoundWithAHigherAllowance` is expected to fail. Rounds left follow the verified total.
 
 **Tests.** `SpendRecoveryTest.nationalRestoreDuringRegionalOutageCostsConfirmedLedgersNothing`, `RoundHistoryTest.maxTotalCountsOnlyLostRoundsAfterTheSitesHeader`,
 `ProblemsTest.lostRoundsCountUntilTheSiteReportsASpendWithoutDoubt` and `epsilonWithoutAReportIsUnknownWhileTheNationalStateMayBeOutdated`.

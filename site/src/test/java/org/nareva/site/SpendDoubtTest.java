@@ -23,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.protocol.SiteHeader;
 import org.nareva.protocol.config.EnrolmentRequest;
 import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Format1Renewal;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.NodeDirectory;
@@ -266,6 +267,35 @@ class SpendDoubtTest {
 
     List<SpendDoubt> doubts = Ledger.readContents(site.dataDirectory).doubts();
     assertSoftly(softly -> softly.assertThat(doubts).isEmpty());
+  }
+
+  /** An operator can resolve a doubt, but no newer roster will list that key. */
+  @Test
+  @ExpectedToFail(
+      value = "a key that a roster of format 1 replaced is taken for a pending renewal",
+      withExceptions = MultipleFailuresError.class)
+  void headerUnderAKeyThatFormat1ReplacedRaisesADoubt() throws Exception {
+    NodeConfig config = site.federation.site;
+    site.region.setHighestHeader(signSecondRelease(config.getSelf()));
+    Path request =
+        NodeDirectory.open(config.getFile()).renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    Roster renewed =
+        Format1Renewal.signRoster(
+            RootKey.load(site.federation.nodes.getRootKeyFile()),
+            config.getRoster(),
+            EnrolmentRequest.read(request).member());
+    assertThat(config.adoptRoster(renewed.toBytes(), DurableFiles::write)).isTrue();
+    deleteFiles("{ledger.db*,spend.hwm}");
+
+    site.startSite();
+    site.publishView(3, Phase.PHASE_COLLECTING);
+    Reason reason = site.awaitEvent(SiteEvent.Declined.class).refusal().getReason();
+
+    Files.delete(config.getFile().resolveSibling("signing.key"));
+    site.publishView(4, Phase.PHASE_COLLECTING);
+    assertThat(site.awaitEvent(SiteEvent.Declined.class).refusal().getReason())
+        .isEqualTo(Reason.SPEND_IN_DOUBT);
+    assertSoftly(softly -> softly.assertThat(reason).isEqualTo(Reason.SPEND_IN_DOUBT));
   }
 
   @Test

@@ -170,6 +170,26 @@ class FaultSearchTest {
     assertThat(open.getSuspendedSitesMap()).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "one transient failure has the same outcomes as a site that fails rarely",
+      withExceptions = MultipleFailuresError.class)
+  void transientFaultExcludesNobodyInTheRoundAfterTheLastSiteIsCleared() {
+    var run = new Run(largeRoster, 0, 1, 0);
+    run.addRandomFaultySites(1);
+    run.runRound();
+    run.faultyIds.clear();
+    do {
+      run.runRound();
+      assertThat(run.roundCount).isLessThan(30);
+    } while (run.state.getFaultSearch().getUnclearedSitesCount() > 0);
+
+    int excludedCount = run.createOpening().getSuspendedSitesCount();
+
+    assertThat(run.refusedCount).isOne();
+    assertSoftly(softly -> softly.assertThat(excludedCount).isZero());
+  }
+
   private static Roster createRoster(
       Path directory, List<Integer> sizes, int minSites, int plannedRounds) {
     Settings settings =

@@ -1,13 +1,16 @@
 package org.nareva.aggregator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.EndedRound;
+import org.nareva.privacy.Budget;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.ControlRequest;
@@ -15,6 +18,7 @@ import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteHistory;
+import org.opentest4j.MultipleFailuresError;
 
 class RoundHistoryTest {
   private final TestGroup group = new TestGroup(Tier.NATIONAL);
@@ -98,6 +102,28 @@ class RoundHistoryTest {
         .extractingByKeys("region-0-site-0", "region-0-site-2", "region-0-site-4")
         .map(SiteHistory::getMaxTotalSpent)
         .containsExactly(3 * allowance, 7 + 2 * allowance, 0L);
+  }
+
+  /** The restore lost round 2, and the roster that had halved the planned rounds before it. */
+  @Test
+  @ExpectedToFail(
+      value = "each lost round counts as the allowance of the restored roster",
+      withExceptions = MultipleFailuresError.class)
+  void maxTotalCoversALostRoundWithAHigherAllowance(@TempDir Path directory) {
+    Roster roster = new TestRoster(directory, Schedule.DEFAULT).roster;
+    Budget budget = roster.getSettings().budget();
+    long lostCost =
+        new Budget(budget.epsilon(), budget.delta(), budget.plannedRounds() / 2).getAllowance();
+    var state = group.state.toBuilder();
+    state.addMissedRoundsBuilder().setFirstRound(2).setLastRound(2);
+
+    SiteHistory history =
+        RoundHistory.createSiteHistories(state.build(), roster)
+            .getOrDefault("region-0-site-0", SiteHistory.getDefaultInstance());
+
+    assertThat(history.getMaxTotalSpent()).isPositive();
+    assertSoftly(
+        softly -> softly.assertThat(history.getMaxTotalSpent()).isGreaterThanOrEqualTo(lostCost));
   }
 
   @Test
