@@ -10,4 +10,4 @@ At first the next round's key also ended the wait. A model tester showed that an
 
 **Cost.** A roster that a holder must use at once needs `--now`, as on a replica.
 
-**Tests.** `RoundTrackerTest` and `RosterWatcherTest.keyHolderReportsAPaidRoundBeforeItHasAnyShare`.
+**Tests.** `RoundTrackerTest`, `KeyHolderProcessTest` and `RosterWatcherTest.keyHolderReportsAPaidRoundBeforeItHasAnyShare`.

@@ -6,4 +6,4 @@
 
 **Fix.** It resolves them too. It skips a directory that the site cannot list: at first, such an unused directory stopped the site.
 
-**Test.** `CommandTrainerTest.refusesToShowTheTargetOfARenewedKeysLink`.
+**Test.** `CommandTrainerTest.refusesToShowTheTargetOfARenewedKeysLink` and `sandboxAcceptsUnusedKeyDirectoriesThatTheSiteCannotRead`.

@@ -40,7 +40,7 @@ an update whose spend no tier has recorded, and sending it before the duration e
 ## A crash at start-up
 
 Campaign seed 77 corrupts the next file that a restarted site stores. That was the warm-up's scratch payload, whose failed self-check ended the process. The warm-up had
-caught only the failures that were foreseen; it now catches all. The seed then passed 24 times of 24, and 5 of those runs logged the skipped warm-up. No unit test covers it.
+caught only the failures that were foreseen; it now catches all. The seed then passed 24 times of 24, and 5 of those runs logged the skipped warm-up. `ReleaseWarmUpTest.scratchFileThatLosesItsContentDoesNotStopTheSite` covers a damaged scratch file, but no unchecked exception.
 
 ## Later
 

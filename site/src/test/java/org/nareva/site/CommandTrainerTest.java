@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -246,6 +247,40 @@ class CommandTrainerTest {
         Files.createDirectory(site.getFile().resolveSibling("keys-2")).resolve("signing.key"),
         Files.createFile(code.resolve("key")));
     assertThatThrownBy(() -> runTrial(site)).hasMessageContaining("holds the keys");
+  }
+
+  /** Without capabilities, the permissions also apply to root. */
+  @Test
+  void sandboxAcceptsUnusedKeyDirectoriesThatTheSiteCannotRead() throws Exception {
+    Path nodeFile = createSite("bubblewrap", COPY_TRAINED).getFile();
+    Files.createDirectories(NodeConfig.load(nodeFile).getDataDirectory());
+    Path unlistedKey = createKey(nodeFile.resolveSibling("keys-2"), "---------");
+    Path listedKey = createKey(nodeFile.resolveSibling("keys-3"), "r--------");
+
+    assertThat(
+            BubblewrapJvm.runMain(
+                List.of("--cap-drop", "ALL"),
+                CommandTrainerTest.class,
+                nodeFile,
+                unlistedKey,
+                listedKey))
+        .contains(unlistedKey + " readable: false", listedKey + " readable: false");
+  }
+
+  /** Creates the sandbox of the node file in the first argument, and prints the access to each. */
+  public static void main(String[] files) throws IOException {
+    NodeConfig site = NodeConfig.load(Path.of(files[0]));
+    var _ = new TrainerSandbox(site, site.getTrainer().orElseThrow());
+    for (String file : files) {
+      System.out.println(file + " readable: " + Files.isReadable(Path.of(file)));
+    }
+  }
+
+  private static Path createKey(Path keyDirectory, String directoryPermissions) throws IOException {
+    Path key = Files.createFile(Files.createDirectory(keyDirectory).resolve("signing.key"));
+    Files.setPosixFilePermissions(
+        keyDirectory, PosixFilePermissions.fromString(directoryPermissions));
+    return key;
   }
 
   /** The kernel lets root write these without any capability. */

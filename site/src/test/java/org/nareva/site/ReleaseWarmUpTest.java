@@ -1,6 +1,7 @@
 package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatException;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.io.IOException;
@@ -25,6 +26,22 @@ class ReleaseWarmUpTest {
       Files.write(outbox.getPath(0), new byte[1 << 20]);
 
       ReleaseWarmUp.buildReleases(site.federation.site, outbox, /* siteCount= */ 1);
+
+      assertThat(directory.resolve("outbox")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void scratchFileThatLosesItsContentDoesNotStopTheSite() throws IOException {
+    try (var site = createFixture(100)) {
+      var outbox = new Outbox(directory);
+      Files.createSymbolicLink(outbox.getPath(0), Path.of("/dev/null"));
+      assertThatException()
+          .isThrownBy(
+              () -> ReleaseWarmUp.buildReleases(site.federation.site, outbox, /* siteCount= */ 1));
+      Files.createSymbolicLink(outbox.getPath(0), Path.of("/dev/null"));
+
+      ReleaseWarmUp.runAtStartUp(site.federation.site, outbox, /* siteCount= */ 1);
 
       assertThat(directory.resolve("outbox")).isEmptyDirectory();
     }

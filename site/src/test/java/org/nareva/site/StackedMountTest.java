@@ -1,7 +1,6 @@
 package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,23 +18,11 @@ class StackedMountTest {
   @Timeout(120)
   void lockIsIgnoredOnlyIfTheLastMountIsLocal(@TempDir Path shared, @TempDir Path local)
       throws Exception {
-    assumeTrue(TrainerSandbox.findBubblewrap().isPresent(), "bwrap is not on PATH");
-    List<Object> command =
-        new ArrayList<>(List.of("bwrap", "--unshare-user", "--unshare-ipc", "--bind", "/", "/"));
-    command.addAll(List.of("--tmpfs", shared, "--mqueue", shared));
-    command.addAll(List.of("--mqueue", local, "--tmpfs", local));
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(StackedMountTest.class.getName(), shared, local));
+    List<Object> mounts = new ArrayList<>(List.of("--tmpfs", shared, "--mqueue", shared));
+    mounts.addAll(List.of("--mqueue", local, "--tmpfs", local));
 
-    Process process =
-        new ProcessBuilder(command.stream().map(Object::toString).toList())
-            .redirectErrorStream(true)
-            .start();
-
-    assertThat(process.inputReader().readAllLines())
+    assertThat(BubblewrapJvm.runMain(mounts, StackedMountTest.class, shared, local))
         .contains(shared + " changed: true", local + " changed: false");
-    assertThat(process.waitFor()).isZero();
   }
 
   /** Prints for each directory whether a transient lock changes its stamp. */
