@@ -33,6 +33,9 @@ public final class RosterWatcher implements AutoCloseable {
   /** While a roster waits for a round's end, since the next round can follow at once. */
   private static final Duration WAITING_INTERVAL = Duration.ofMillis(100);
 
+  /** A replica reports no round during its start or an election, although the round continues. */
+  private static final Duration PENDING_ROSTER_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(30);
 
   /** A state of the installed roster file, and the round in progress when it was first seen. */
@@ -50,6 +53,7 @@ public final class RosterWatcher implements AutoCloseable {
   private @Nullable Installation installation;
   private @Nullable FileStamp adoptedStamp;
   private long announcedVersion;
+  private long roundSeenAtNanos = System.nanoTime();
 
   private RosterWatcher(NodeConfig config, Supplier<OptionalLong> roundInProgress) {
     this.config = config;
@@ -89,7 +93,7 @@ public final class RosterWatcher implements AutoCloseable {
     FileStamp stamp = FileStamp.read(file);
     if (!stamp.equals(adoptedStamp)) {
       Roster roster = config.readRoster(file);
-      while (isWaitingForRound(stamp)
+      while (isWaitingForRound(stamp, roster)
           && roster.getVersion() > config.getRoster().getVersion()
           && !config.isRosterUrgent(roster)) {
         Thread.sleep(WAITING_INTERVAL);
@@ -116,14 +120,19 @@ public final class RosterWatcher implements AutoCloseable {
     }
   }
 
-  private boolean isWaitingForRound(FileStamp stamp) {
+  private boolean isWaitingForRound(FileStamp stamp, Roster roster) {
     OptionalLong round = roundInProgress.get();
     if (installation == null || !installation.stamp().equals(stamp)) {
       installation = new Installation(stamp, round);
     }
-    return round.isPresent()
-        && round.equals(installation.round())
-        && !isBlockedByExpiry(Instant.now());
+    if (round.isPresent()) {
+      roundSeenAtNanos = System.nanoTime();
+    }
+    boolean mayBeInRound =
+        config.mayAwaitActivation(roster)
+            ? System.nanoTime() - roundSeenAtNanos < PENDING_ROSTER_TIMEOUT.toNanos()
+            : round.isPresent() && round.equals(installation.round());
+    return mayBeInRound && !isBlockedByExpiry(Instant.now());
   }
 
   /** Also true if this node has expired, since it would never learn that its round has ended. */

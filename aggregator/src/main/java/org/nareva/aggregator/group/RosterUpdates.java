@@ -61,10 +61,12 @@ public final class RosterUpdates implements AutoCloseable {
   private final AtomicBoolean exchangeRequested = new AtomicBoolean();
   private final AtomicReference<@Nullable Roster> deferredRoster = new AtomicReference<>();
   private final List<Thread> threads = new ArrayList<>();
-  private CommittedRoster lastRecordedRoster = CommittedRoster.getDefaultInstance();
+  private final boolean hasStartedEmpty;
+  private volatile CommittedRoster lastRecordedRoster = CommittedRoster.getDefaultInstance();
 
   public RosterUpdates(LocalReplica replica, TierRole role) {
     this.replica = replica;
+    hasStartedEmpty = replica.group.getTerm() == 0;
     peers = new GroupClient(replica.config, replica.config.getSelf().group(), List.of());
     replica.config.addRosterListener(this::requestExchange);
     replica.config.setRosterDeferral(this::isRosterDeferred);
@@ -113,8 +115,23 @@ public final class RosterUpdates implements AutoCloseable {
         && roster.getVersion() > Rosters.getActive(replica.getState()).getVersion();
   }
 
+  /**
+   * Only national replicas know a pending roster. So one sends an uncommitted {@code roster} to
+   * other nodes only after comparing it with its log, which a new machine first has to copy.
+   */
+  public boolean maySendOutsideGroup(Roster roster) {
+    boolean hasLog = !hasStartedEmpty || replica.group.isReady();
+    GroupState state = replica.getState();
+    return replica.tier != Tier.NATIONAL
+        || Rosters.isCommitted(state, roster)
+        || (hasLog
+            && Rosters.getLast(state).equals(lastRecordedRoster)
+            && !replica.config.conflictsWithPublishedRoster(roster));
+  }
+
   private boolean maySendToKeyHolders(Roster roster) {
-    return !isAheadOfActive(roster) || replica.group.isLeader() || mayBeUrgent(roster);
+    return maySendOutsideGroup(roster)
+        && (!isAheadOfActive(roster) || replica.group.isLeader() || mayBeUrgent(roster));
   }
 
   private boolean mayBeUrgent(Roster roster) {
@@ -224,6 +241,7 @@ public final class RosterUpdates implements AutoCloseable {
         replica.commit(decline);
       }
     }
+    replica.config.storePendingRoster(DurableFiles::write);
     change.await(Rosters.hasPendingRoster(state) ? INTERVAL : IDLE_INTERVAL);
   }
 

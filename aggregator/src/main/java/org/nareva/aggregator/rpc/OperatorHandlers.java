@@ -99,6 +99,7 @@ public final class OperatorHandlers {
     }
     Roster roster = replica.getRoster();
     return roster.getVersion() > request.getKnownVersion()
+            && (authorizer.isPeer(caller) || rosters.maySendOutsideGroup(roster))
         ? rosters.createFile(roster)
         : replica.config.createRosterFile(roster).toBuilder().clearContent().build();
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.AggregatorEvent;
@@ -58,13 +59,7 @@ class DiscardedDraftTest {
         awaitRoster(federation, id, revocation);
       }
       federation.stopNode("national-2");
-      Path machine = consortium.getNode("national-2");
-      DurableFiles.deleteRecursively(machine);
-      Object address = federation.roster.findMember("national-2").orElseThrow().apiAddress();
-      Path request =
-          consortium.createRequest("national-2", "--role=national", "--address=" + address);
-      runSuccessfully("enrol", "install", "--now", machine, signFrom(draft, "--replace", request));
-      federation.startNode("national-2");
+      Path request = startNewMachineWithDraft(federation);
 
       for (String id : List.of("national-0", "national-1", "north-replica-0")) {
         exchangeRosters(federation.getStartedConfig(id), "national-2");
@@ -78,6 +73,60 @@ class DiscardedDraftTest {
       Path corrected = signFrom(revocation, "--replace", request);
       publishRoster(federation, corrected);
     }
+  }
+
+  /** While the revocation is pending, these nodes have no roster that conflicts with the draft. */
+  @Test
+  void newNationalMachineSendsItsRosterOnlyToItsPeers() throws Exception {
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      federation.startNode("keyholder-0");
+      var _ = startNewMachineWithDraft(federation);
+
+      assertOnlyPeersGetRoster(federation);
+    }
+  }
+
+  @Test
+  void restartedReplicaSendsARosterThatConflictsWithThePendingOneOnlyToItsPeers() throws Exception {
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      startAggregators(federation);
+      for (String id : NATIONAL_IDS) {
+        federation.stopNode(id);
+      }
+      Path node = consortium.getNode("national-2");
+      NodeConfig config = NodeConfig.load(node);
+      runSuccessfully("enrol", "install", "--now", node, signFrom(draft));
+      storePendingRoster(config, revocation);
+      federation.startNode("keyholder-0");
+      federation.startNode("national-2");
+
+      assertOnlyPeersGetRoster(federation);
+    }
+  }
+
+  @Test
+  void restartedReplicaKnowsThePendingRosterBeforeItReadsItsLog() throws IOException {
+    Path node = consortium.getNode("national-0");
+    storePendingRoster(NodeConfig.load(node), revocation);
+    ByteString fork = readBytes(signFrom(draft));
+
+    assertThatThrownBy(() -> NodeConfig.load(node).adoptRoster(fork, DurableFiles::write))
+        .hasMessageContaining("signed from another roster 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"north-site-8, false, 1", "north-site-8, true, 2", "national-1, false, 2"})
+  void replicaStartsWithAPendingRosterOnlyIfItIsUrgentOrChangesItsGroup(
+      String revokedId, boolean isUrgent, long expectedVersion) throws IOException {
+    Path node = consortium.getNode("national-0");
+    Path pending = consortium.signRoster("--revoke", revokedId);
+    storePendingRoster(NodeConfig.load(node), pending);
+
+    runSuccessfully("enrol", "install", "--now=" + isUrgent, node, pending);
+
+    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(expectedVersion);
+    runSuccessfully("enrol", "install", node, signFrom(pending));
+    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(3);
   }
 
   @ParameterizedTest
@@ -239,6 +288,35 @@ class DiscardedDraftTest {
     assertThat(NodeConfig.load(node).getRoster().toBytes()).isEqualTo(readBytes(revocation));
     runSuccessfully("enrol", "install", node, signFrom(revocation));
     assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(3);
+  }
+
+  /** Replaces national-2 at its address, and returns the new machine's request. */
+  private Path startNewMachineWithDraft(InProcessFederation federation) throws IOException {
+    Path machine = consortium.getNode("national-2");
+    DurableFiles.deleteRecursively(machine);
+    Object address = federation.roster.findMember("national-2").orElseThrow().apiAddress();
+    Path request =
+        consortium.createRequest("national-2", "--role=national", "--address=" + address);
+    runSuccessfully("enrol", "install", "--now", machine, signFrom(draft, "--replace", request));
+    federation.startNode("national-2");
+    return request;
+  }
+
+  private void assertOnlyPeersGetRoster(InProcessFederation federation) throws Exception {
+    exchangeRosters(federation.getStartedConfig("national-2"), "keyholder-0");
+    assertThat(federation.getStartedConfig("keyholder-0").getRoster().getVersion()).isOne();
+    for (String id : List.of("north-replica-0", "operator", "national-0")) {
+      NodeConfig config = NodeConfig.load(consortium.getNode(id));
+      exchangeRosters(config, "national-2");
+      assertThat(config.getRoster().getVersion())
+          .as(id)
+          .isEqualTo(NATIONAL_IDS.contains(id) ? 3 : 1);
+    }
+  }
+
+  private static void storePendingRoster(NodeConfig config, Path file) throws IOException {
+    config.recordPublishedRoster(config.readRoster(file));
+    config.storePendingRoster(DurableFiles::write);
   }
 
   private Path signFrom(Path previous, Object... changes) {

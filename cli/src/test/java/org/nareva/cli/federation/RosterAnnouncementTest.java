@@ -1,7 +1,6 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -19,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterRecovery;
 import org.nareva.privacy.Budget;
@@ -43,7 +42,6 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Callers;
 import org.nareva.transport.Channels;
-import org.opentest4j.MultipleFailuresError;
 
 class RosterAnnouncementTest {
   @ParameterizedTest
@@ -103,9 +101,6 @@ class RosterAnnouncementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica starts with its installed roster, and as the leader refuses the round",
-      withExceptions = MultipleFailuresError.class)
   void nationalLeaderThatStartsWithThePendingRosterCostsNoRound(@TempDir Path path)
       throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
@@ -115,7 +110,31 @@ class RosterAnnouncementTest {
       federation.isMethodBlocked = _ -> false;
 
       RoundResult result = federation.awaitResult(1);
-      assertSoftly(softly -> softly.assertThat(result.getRefusal().getDetail()).isEmpty());
+      assertThat(result.getRefusal().getDetail()).isEmpty();
+      waitUntil(() -> federation.getStartedConfig("national-0").getRoster().getVersion() == 2);
+    }
+  }
+
+  @Test
+  void installRefusesARosterThatConflictsWithThePendingOne(@TempDir Path path) throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      Path installedFile = federation.directory.getRosterFile();
+      Path siblingFile = installedFile.resolveSibling("sibling");
+      var sibling =
+          new RosterDraft(RootKey.load(federation.directory.getRootKeyFile()), installedFile);
+      sibling.revokeMember("keyholder-6");
+      sibling.signRoster(siblingFile);
+      installRosterInPaidRound(federation, /* isPublished= */ true);
+      Files.write(installedFile, federation.roster.toBytes().toByteArray());
+      NodeConfig config = federation.getStartedConfig("national-0");
+      waitUntil(() -> Files.exists(config.getDataDirectory().resolve("roster.pending")));
+
+      CommandResult result =
+          CommandResult.runCommand("enrol", "install", "--now", config.getFile(), siblingFile);
+
+      assertThat(result.status()).isOne();
+      assertThat(result.err()).contains("conflicts with the published roster 2");
+      assertThat(installedFile).hasBinaryContent(federation.roster.toBytes().toByteArray());
     }
   }
 

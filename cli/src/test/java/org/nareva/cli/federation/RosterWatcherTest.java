@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.nareva.client.RosterWatcher;
@@ -71,6 +72,26 @@ class RosterWatcherTest {
           "enrol", "install", "--now", node, consortium.signRoster("--revoke", "national-1"));
 
       waitUntil(() -> config.getRoster().getVersion() == 2);
+    }
+  }
+
+  @Test
+  void pendingRosterWaitsWhileAnElectionHidesTheRound(@TempDir Path path) throws Exception {
+    var consortium = new Consortium(path);
+    Path node = consortium.getNode("national-0");
+    NodeConfig config = NodeConfig.load(node);
+    Path rosterFile = consortium.signRoster("--revoke", "north-site-8");
+    config.recordPublishedRoster(config.readRoster(rosterFile));
+    runSuccessfully("enrol", "install", node, rosterFile);
+    var pollCount = new AtomicInteger();
+
+    try (var _ =
+        RosterWatcher.start(
+            config,
+            () -> pollCount.incrementAndGet() == 1 ? OptionalLong.of(1) : OptionalLong.empty())) {
+      waitUntil(() -> pollCount.get() > 3 || config.getRoster().getVersion() > 1);
+
+      assertThat(config.getRoster().getVersion()).isOne();
     }
   }
 

@@ -43,6 +43,7 @@ public final class NodeConfig {
   private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
   private final AtomicReference<@Nullable Roster> lastPublishedRoster = new AtomicReference<>();
+  private @Nullable Roster storedPendingRoster;
   private volatile BooleanSupplier rosterDeferral = () -> false;
   private volatile Consumer<Roster> deferredRosterListener = _ -> {};
   private volatile Predicate<Roster> keyHolderRosterFilter = _ -> true;
@@ -66,7 +67,9 @@ public final class NodeConfig {
   private NodeConfig(Path file, TomlTable table) {
     this.file = file.toAbsolutePath().normalize();
     directory = new NodeDirectory(this.file, table);
-    Roster roster = directory.loadRoster();
+    storedPendingRoster = directory.findPendingRoster().orElse(null);
+    lastPublishedRoster.set(storedPendingRoster);
+    Roster roster = directory.loadStartupRoster(storedPendingRoster);
     Member self = table.get("id").convert(roster::requireMember);
     membership = new Membership(roster, self, directory.loadIdentity(self));
     peers.recordCertificate(self, membership.identity().getCertificate());
@@ -195,8 +198,31 @@ public final class NodeConfig {
 
   /** Returns whether this node's roster conflicts with the last one known to be published. */
   public synchronized boolean hasDiscardedDraft() {
+    return conflictsWithPublishedRoster(getRoster());
+  }
+
+  public boolean conflictsWithPublishedRoster(Roster roster) {
     Roster published = lastPublishedRoster.get();
-    return published != null && published.conflictsWith(getRoster());
+    return published != null && published.conflictsWith(roster);
+  }
+
+  /** Returns whether this replica's log will activate {@code next}, and no election needs it. */
+  public boolean mayAwaitActivation(Roster next) {
+    Roster published = lastPublishedRoster.get();
+    return published != null && RosterRules.mayAwaitActivation(getRoster(), next, published);
+  }
+
+  /** Stores a published roster that is not in use yet, for a restart and {@code enrol install}. */
+  public synchronized void storePendingRoster(NodeDirectory.FileWriter writer) throws IOException {
+    Roster published = lastPublishedRoster.get();
+    if (published != null
+        && published.getVersion() > getRoster().getVersion()
+        && !hasDiscardedDraft()
+        && (storedPendingRoster == null
+            || !storedPendingRoster.getHash().equals(published.getHash()))) {
+      directory.storePendingRoster(getRoster(), published, writer);
+      storedPendingRoster = published;
+    }
   }
 
   /** {@code active} may have a lower version, so it must come from this replica's own log. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -27,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class NodeDirectory {
   private static final String URGENT_ROSTER_FILE_NAME = "roster.urgent";
+  private static final String PENDING_ROSTER_FILE_NAME = "roster.pending";
   private static final String ROSTER_FILE_NAME = "roster";
   private static final String KEY_DIRECTORY_PREFIX = "keys-";
 
@@ -105,6 +107,7 @@ public final class NodeDirectory {
       if (!current.getHash().equals(roster.getHash())) {
         RosterRules.requireInstallable(current, roster);
       }
+      requireNoPendingConflict(roster);
     }
     Member self =
         roster
@@ -122,6 +125,16 @@ public final class NodeDirectory {
     }
     writer.write(rosterFile, roster.toBytes().toByteArray());
     return roster;
+  }
+
+  /** The running replica would refuse such a {@code roster}, and a restarted one discard it. */
+  private void requireNoPendingConflict(Roster roster) {
+    Optional<Roster> pending = findPendingRoster().filter(roster::conflictsWith);
+    if (pending.isPresent()) {
+      throw new IllegalStateException(
+          "roster %d conflicts with the published roster %d, which awaits the end of a round; sign its changes again from that one"
+              .formatted(roster.getVersion(), pending.get().getVersion()));
+    }
   }
 
   private static boolean hasEntries(Path directory) throws IOException {
@@ -167,6 +180,48 @@ public final class NodeDirectory {
       // Absent, older, damaged or from an earlier run. The node fetches a higher one again.
       return configured;
     }
+  }
+
+  /** Like {@link #loadRoster}, but keeps the round's roster if the configured one is pending. */
+  Roster loadStartupRoster(@Nullable Roster pending) {
+    Roster highest = loadRoster();
+    try {
+      return pending == null || isRosterUrgent(highest)
+          ? highest
+          : findStoredRoster(ROSTER_FILE_NAME)
+              .filter(stored -> RosterRules.mayAwaitActivation(stored, highest, pending))
+              .orElse(highest);
+    } catch (IOException _) {
+      // The roster may be urgent.
+      return highest;
+    }
+  }
+
+  /**
+   * Returns the roster that a national replica saw published, until it has adopted that version.
+   */
+  Optional<Roster> findPendingRoster() {
+    return findStoredRoster(PENDING_ROSTER_FILE_NAME)
+        .filter(
+            pending ->
+                findStoredRoster(ROSTER_FILE_NAME)
+                    .filter(stored -> stored.getVersion() < pending.getVersion())
+                    .isPresent());
+  }
+
+  private Optional<Roster> findStoredRoster(String fileName) {
+    try {
+      return Optional.of(RosterFiles.load(dataDirectory.resolve(fileName), rootPublicKey));
+    } catch (ConfigException _) {
+      // Absent, damaged or from an earlier run.
+      return Optional.empty();
+    }
+  }
+
+  /** Stores {@code current} too, since {@code enrol install} may overwrite its only copy. */
+  void storePendingRoster(Roster current, Roster pending, FileWriter writer) throws IOException {
+    storeRoster(current, writer);
+    writer.write(dataDirectory.resolve(PENDING_ROSTER_FILE_NAME), pending.toBytes().toByteArray());
   }
 
   void storeRoster(Roster roster, FileWriter writer) throws IOException {

@@ -85,6 +85,19 @@ public final class RosterRules {
         previous.getVersion());
   }
 
+  /**
+   * Returns whether {@code next} is {@code published} or its ancestor, and follows {@code current}
+   * with the same national replicas. The group then elects a leader under either roster.
+   */
+  static boolean mayAwaitActivation(Roster current, Roster next, Roster published) {
+    return current.getVersion() < next.getVersion()
+        && next.getVersion() <= published.getVersion()
+        && !next.conflictsWith(current)
+        && !next.conflictsWith(published)
+        && next.getReplicas(Roster.NATIONAL_GROUP)
+            .equals(current.getReplicas(Roster.NATIONAL_GROUP));
+  }
+
   /** Requires that no id changes its role, and that only sites change their group. */
   private static void requireSameRoles(Roster previous, Roster next) {
     for (Member member : next.getMembers()) {
