@@ -229,8 +229,11 @@ public final class ModelReader implements AutoCloseable {
           rosterFile == null
               ? Objects.requireNonNull(known)
               : adoptRoster(ByteString.copyFrom(rosterFile));
-      return new PublishedVersion(
-          VersionSignatures.verify(signed, roster), Hashes.compute(signed.getRecord()));
+      Version version = VersionSignatures.verify(signed, roster);
+      if (requested.isEmpty() && signed.getRosterVersion() == roster.getVersion()) {
+        adoptRecordedRoster(endpoint, roster, version.getRoster().getHash(), signed);
+      }
+      return new PublishedVersion(version, Hashes.compute(signed.getRecord()));
     } catch (RefusedException | ConfigException e) {
       if (known != null
           && signed.getRosterVersion() > 0
@@ -256,6 +259,18 @@ public final class ModelReader implements AutoCloseable {
                             .formatted(signed.getRosterVersion(), e.getMessage())));
       }
       throw new VerificationException(Kind.SIGNATURE, number, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A draft also verifies the records of a roster that revokes a minority of its national keys. */
+  private void adoptRecordedRoster(
+      URI endpoint, Roster known, ByteString recordedHash, SignedVersion signed)
+      throws InterruptedException {
+    if (!recordedHash.isEmpty() && !recordedHash.equals(Hashes.compute(known.toBytes()))) {
+      var _ =
+          findConflictingRoster(endpoint, known)
+              .filter(served -> recordedHash.equals(Hashes.compute(served.toBytes())))
+              .flatMap(served -> replaceDraft(served, signed));
     }
   }
 

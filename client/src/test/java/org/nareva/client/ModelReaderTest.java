@@ -31,9 +31,13 @@ import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.VersionSignatures;
+import org.nareva.protocol.config.FederationDirectory;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
+import org.nareva.protocol.config.RootKey;
+import org.nareva.protocol.config.Roster;
+import org.nareva.protocol.config.RosterDraft;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.BlobRef;
@@ -93,6 +97,44 @@ class ModelReaderTest {
     publishVersion("second", 3);
     assertThat(reader.getLatestVersion().version().getNumber()).isEqualTo(3);
     assertThat(reader.getVersion(1).version().getNumber()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void minorityRevocationReplacesADraftOnlyIfTheLatestRecordNamesIt(boolean isNamed)
+      throws Exception {
+    FederationDirectory federation =
+        Provisioner.create(
+            FederationFile.createLocal(national.getRoster().getSettings(), List.of(8), 3, 3),
+            directory);
+    RootKey root = RootKey.load(federation.getRootKeyFile());
+    var changes = new RosterDraft(root, federation.getRosterFile());
+    Roster draft = changes.signRoster(directory.resolve("draft"));
+    changes.revokeMember("national-2");
+    Roster revocation = changes.signRoster(directory.resolve("revocation"));
+    Roster recorded = isNamed ? revocation : federation.loadNode("national-0").getRoster();
+    ByteString record =
+        Version.newBuilder()
+            .setFederation(draft.getFederation())
+            .setRoster(BlobRef.newBuilder().setHash(Hashes.compute(recorded.toBytes())))
+            .build()
+            .toByteString();
+    var signed = SignedVersion.newBuilder().setRecord(record).setRosterVersion(2);
+    for (String id : List.of("national-0", "national-1")) {
+      signed.addSignatures(VersionSignatures.sign(federation.loadNode(id).getIdentity(), record));
+    }
+    resources.put("/first/v1/models/latest/signed_record", signed.build().toByteArray());
+    resources.put("/first/v1/roster", revocation.toBytes().toByteArray());
+
+    try (var draftReader =
+        new ModelReader(
+            new ReadEndpoints(endpoints, TIMEOUT, "secret", null), root.getPublicKey())) {
+      draftReader.adoptRoster(draft.toBytes());
+      assertThat(draftReader.getLatestVersion().version().getNumber()).isZero();
+
+      assertThat(draftReader.findNewestRoster().map(Roster::getHash))
+          .contains((isNamed ? revocation : draft).getHash());
+    }
   }
 
   @Test
