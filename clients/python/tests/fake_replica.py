@@ -87,6 +87,7 @@ class FakeReplica(ThreadingHTTPServer):
         key_names: Sequence[str] = ("a1", "b1"),
         risk_calibration: str = "",
         approved_by_number: Mapping[int, int] | None = None,
+        latest_roster: bytes = b"",
     ) -> None:
         """The records from fork_number on differ from those of the default history."""
         records: list[bytes] = []
@@ -95,6 +96,7 @@ class FakeReplica(ThreadingHTTPServer):
             header = encode_message("Header", site_id="site", total_spent=number)
             regions = [{"region_id": "north", "headers": [{"body": header}]}]
             manifest = encode_message("Manifest", regions=regions)
+            has_roster = number == latest_number and bool(latest_roster)
             record = encode_message(
                 "Version",
                 format_version=2,
@@ -107,6 +109,7 @@ class FakeReplica(ThreadingHTTPServer):
                 previous_hash=hashlib.sha256(records[0]).digest() if records else b"",
                 weights=create_blob_ref(weights),
                 manifest=create_blob_ref(manifest),
+                roster=create_blob_ref(latest_roster) if has_roster else None,
             )
             records.insert(0, record)
             message = b"nareva.version.v2\0" + record

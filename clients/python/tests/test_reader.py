@@ -319,6 +319,25 @@ def test_a_seen_version_is_not_reported_as_missing(
         reader.get_version(latest.number + 1)
 
 
+@pytest.mark.parametrize("is_named", [False, True])
+def test_minority_revocation_replaces_a_draft_only_if_the_latest_record_names_it(
+    replica: FakeReplica, other_replica: FakeReplica, state_file: Path, is_named: bool
+) -> None:
+    other_replica.publish_roster(2, ["a1", "b1", "c1"])
+    other_replica.publish_versions(2, key_names=["a1", "c1"])
+    draft_reader = nareva.ModelReader(other_replica.url, state_file)
+    draft_reader.get_latest_version()
+    replica.publish_roster(2, ["a1", "b1", "c2"], former_key_names=["c1"])
+    replica.publish_versions(3, latest_roster=replica.files["roster"] if is_named else b"older")
+    assert nareva.ModelReader(replica.url, state_file).get_latest_version().number == 3
+
+    if is_named:
+        with pytest.raises(nareva.ReadError, match="1 national replicas of roster 2"):
+            draft_reader.get_version(2)
+    else:
+        assert draft_reader.get_version(2).number == 2
+
+
 def test_published_roster_replaces_a_stored_draft(
     replica: FakeReplica, other_replica: FakeReplica, state_file: Path
 ) -> None:

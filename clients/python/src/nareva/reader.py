@@ -211,6 +211,9 @@ class ModelReader:
             ):
                 raise
             record = parse_message("Version", signed.record)
+        else:
+            if name == "latest" and signed.roster_version == roster.version:
+                self._adopt_recorded_roster(endpoint, roster, record.roster)
         description = describe_record(record, compute_hash(signed.record))
         if record.manifest.hash:
             description |= self._fetch_manifest_description(endpoint, record)
@@ -259,6 +262,17 @@ class ModelReader:
             raise InvalidAnswerError("the roster is signed with a root key that was replaced")
         self._seen.record_roster(served.version, content)
         return served
+
+    def _adopt_recorded_roster(self, endpoint: str, stored: Roster, recorded: Any) -> None:
+        """Replace a stored draft that verified the record, but may list a revoked minority."""
+        if recorded.hash.hex() in ("", compute_hash(stored.content)):
+            return
+        # The record may also name an older roster than endpoint's.
+        with contextlib.suppress(OSError, http.client.HTTPException, InvalidAnswerError):
+            content = self._fetch_file(endpoint, "roster", recorded.hash.hex(), recorded.size)
+            served = verify_roster(content, self._root_public_key)
+            if served.can_replace(stored):
+                self._seen.replace_roster(stored.content, content)
 
     def _try_replace_draft(self, endpoint: str, stored: Roster, signed: Any) -> bool:
         """Store endpoint's roster in place of stored, if it continues it and verifies signed."""
