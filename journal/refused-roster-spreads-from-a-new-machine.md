@@ -25,12 +25,21 @@ So a file that is copied by hand, without the checks of `enrol install`, still c
 The same tester restored a backup from before a conflicting roster that 0.4.1 had committed. So a replica discards its roster only once it has caught up, and only if it has the active roster's keys.
 A recovery counts the roster of a region's chain as published.
 
-**Cost.** A node with a draft rejoins only through a server of 0.4.2. An urgent roster that conflicts with a pending one has no effect until it is signed again.
+**Cost.** A node with a draft rejoins only through a server of 0.4.2. An urgent roster that conflicts with a pending one [must be signed again](urgent-roster-conflicts-with-the-pending-one.md).
 
 **Open.** The word is not signed, and a node that has not seen the published roster has nothing to compare with. `RosterChangesTest.replicaCannotDeliverAnUnpublishedRoster` stays expected to fail.
-A model tester reached this without a dishonest node, by starting the new machine while the published roster was pending: only national replicas compare with a pending roster.
+A model tester reached this without a dishonest node, by starting the new machine while the published roster was pending: see [that fix](refused-roster-spreads-while-one-is-pending.md).
 
 A national replica keeps a draft that rotated the root key. `RosterUpdates.recordLastRoster` verifies its log's roster against that draft, which has replaced the signing key.
 `DiscardedDraftTest.nationalReplicaDiscardsADraftThatRotatedTheRootKey` is expected to fail.
+
+A model developer examined that again, and built no fix, since each would weaken the rotation. In both of these histories, a replica starts with a rotation as roster 2, and finds another roster 2 under the old key in its log:
+
+1. The rotation is a discarded draft, and the log's roster is the published one.
+2. The rotation is genuine. A thief of the old key signed the log's roster, and a dishonest leader sent it to a replica whose disk was emptied or rolled back.
+
+The replica has the same inputs in both. Discarding the rotation in the second breaks the promise that whoever has seen it refuses the old key, and gives the thief a second national replica.
+Keeping it in the first costs one replica until its administrator installs the published roster. `--now` does not separate them, since a routine rotation is installed without it.
+The replica now gives such a roster only to its peers once it has read its log, and `enrol install` refuses it if the replica saw the published one pending.
 
 **Tests.** `DiscardedDraftTest`.

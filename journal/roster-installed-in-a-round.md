@@ -14,5 +14,4 @@
 
 **Tests.** `RosterInRoundTest`, `RosterChangesTest.replicaInARoundRecoversTheUrgentRosterOfOneNationalReplica`, and `RosterAnnouncementTest.replicaThatStartsWithThePendingRosterCostsNoRound`.
 
-**Open.** If the restarted replica becomes the leader in that round, it refuses it: `nationalLeaderThatStartsWithThePendingRosterCostsNoRound`. It would have to start with the older roster,
-which `enrol install` has overwritten, and with which it may trust a revoked peer or reach none.
+A restarted replica that becomes the leader in that round has [its own entry](leader-restarts-with-the-pending-roster.md).

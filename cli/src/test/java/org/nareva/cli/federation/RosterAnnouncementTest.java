@@ -1,6 +1,7 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.cli.federation.InProcessFederation.TIMEOUT;
 import static org.nareva.cli.federation.InProcessFederation.waitUntil;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
@@ -42,6 +44,7 @@ import org.nareva.protocol.v1.RoundView;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Callers;
 import org.nareva.transport.Channels;
+import org.opentest4j.MultipleFailuresError;
 
 class RosterAnnouncementTest {
   @ParameterizedTest
@@ -105,13 +108,27 @@ class RosterAnnouncementTest {
       throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
       installRosterInPaidRound(federation, /* isPublished= */ true);
-      federation.stopNode("national-0");
-      federation.startNode("national-0");
-      federation.isMethodBlocked = _ -> false;
+      awaitStoredPendingRoster(federation);
 
-      RoundResult result = federation.awaitResult(1);
+      RoundResult result = finishRoundAfterRestart(federation);
+
       assertThat(result.getRefusal().getDetail()).isEmpty();
       waitUntil(() -> federation.getStartedConfig("national-0").getRoster().getVersion() == 2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica starts with an unpublished roster, and as the leader refuses the round",
+      withExceptions = MultipleFailuresError.class)
+  void nationalLeaderThatStartsWithAnUnpublishedRosterCostsNoRound(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      installRosterInPaidRound(federation, /* isPublished= */ false);
+
+      RoundResult result = finishRoundAfterRestart(federation);
+
+      assertSoftly(softly -> softly.assertThat(result.getRefusal().getDetail()).isEmpty());
     }
   }
 
@@ -127,7 +144,7 @@ class RosterAnnouncementTest {
       installRosterInPaidRound(federation, /* isPublished= */ true);
       Files.write(installedFile, federation.roster.toBytes().toByteArray());
       NodeConfig config = federation.getStartedConfig("national-0");
-      waitUntil(() -> Files.exists(config.getDataDirectory().resolve("roster.pending")));
+      awaitStoredPendingRoster(federation);
 
       CommandResult result =
           CommandResult.runCommand("enrol", "install", "--now", config.getFile(), siblingFile);
@@ -211,6 +228,19 @@ class RosterAnnouncementTest {
         assertThat(holders.fetchRounds()).hasSizeGreaterThanOrEqualTo(5);
       }
     }
+  }
+
+  private static void awaitStoredPendingRoster(InProcessFederation federation) throws Exception {
+    Path directory = federation.getStartedConfig("national-0").getDataDirectory();
+    waitUntil(() -> Files.exists(directory.resolve("roster.pending")));
+  }
+
+  private static RoundResult finishRoundAfterRestart(InProcessFederation federation)
+      throws Exception {
+    federation.stopNode("national-0");
+    federation.startNode("national-0");
+    federation.isMethodBlocked = _ -> false;
+    return federation.awaitResult(1);
   }
 
   private static boolean isLeader(InProcessFederation federation, String id) {
