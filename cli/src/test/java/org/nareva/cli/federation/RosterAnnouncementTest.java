@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterRecovery;
 import org.nareva.privacy.Budget;
@@ -103,19 +104,54 @@ class RosterAnnouncementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a replica starts with its installed roster, and as the leader refuses the round",
-      withExceptions = MultipleFailuresError.class)
   void nationalLeaderThatStartsWithThePendingRosterCostsNoRound(@TempDir Path path)
       throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
       installRosterInPaidRound(federation, /* isPublished= */ true);
-      federation.stopNode("national-0");
-      federation.startNode("national-0");
-      federation.isMethodBlocked = _ -> false;
+      awaitStoredPendingRoster(federation);
 
-      RoundResult result = federation.awaitResult(1);
+      RoundResult result = finishRoundAfterRestart(federation);
+
+      assertThat(result.getRefusal().getDetail()).isEmpty();
+      waitUntil(() -> federation.getStartedConfig("national-0").getRoster().getVersion() == 2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a replica starts with an unpublished roster, and as the leader refuses the round",
+      withExceptions = MultipleFailuresError.class)
+  void nationalLeaderThatStartsWithAnUnpublishedRosterCostsNoRound(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      installRosterInPaidRound(federation, /* isPublished= */ false);
+
+      RoundResult result = finishRoundAfterRestart(federation);
+
       assertSoftly(softly -> softly.assertThat(result.getRefusal().getDetail()).isEmpty());
+    }
+  }
+
+  @Test
+  void installRefusesARosterThatConflictsWithThePendingOne(@TempDir Path path) throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      Path installedFile = federation.directory.getRosterFile();
+      Path siblingFile = installedFile.resolveSibling("sibling");
+      var sibling =
+          new RosterDraft(RootKey.load(federation.directory.getRootKeyFile()), installedFile);
+      sibling.revokeMember("keyholder-6");
+      sibling.signRoster(siblingFile);
+      installRosterInPaidRound(federation, /* isPublished= */ true);
+      Files.write(installedFile, federation.roster.toBytes().toByteArray());
+      NodeConfig config = federation.getStartedConfig("national-0");
+      awaitStoredPendingRoster(federation);
+
+      CommandResult result =
+          CommandResult.runCommand("enrol", "install", "--now", config.getFile(), siblingFile);
+
+      assertThat(result.status()).isOne();
+      assertThat(result.err()).contains("conflicts with the published roster 2");
+      assertThat(installedFile).hasBinaryContent(federation.roster.toBytes().toByteArray());
     }
   }
 
@@ -192,6 +228,19 @@ class RosterAnnouncementTest {
         assertThat(holders.fetchRounds()).hasSizeGreaterThanOrEqualTo(5);
       }
     }
+  }
+
+  private static void awaitStoredPendingRoster(InProcessFederation federation) throws Exception {
+    Path directory = federation.getStartedConfig("national-0").getDataDirectory();
+    waitUntil(() -> Files.exists(directory.resolve("roster.pending")));
+  }
+
+  private static RoundResult finishRoundAfterRestart(InProcessFederation federation)
+      throws Exception {
+    federation.stopNode("national-0");
+    federation.startNode("national-0");
+    federation.isMethodBlocked = _ -> false;
+    return federation.awaitResult(1);
   }
 
   private static boolean isLeader(InProcessFederation federation, String id) {
