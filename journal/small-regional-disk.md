@@ -2,8 +2,9 @@
 
 **Found by** a model, in the code. A model tester reproduced it with one replica on a tmpfs of 12 MB and 1,000,000 values: 8 sites paid, 2 delivered, and the round was refused.
 
-**Cause.** The check requires space for one model and one log segment.
+**Cause.** The check required space for one model and one log segment.
 
-**Open.** With a requirement of 16 bytes a value, no site paid. That was tried only against the test below. The same check runs during a round, when the stored payloads would count against it.
+**Fix.** It [requires 16 bytes a value](disks-too-full-for-the-cache-were-healthy.md). A region of more than 8 sites can still pass without space for all its payloads.
+The same check runs during a round, when the stored payloads would count against a larger requirement.
 
-**Test.** `SmallRegionalDiskTest.noSitePaysIfItsRegionCannotStoreEightPayloads` is expected to fail.
+**Test.** `SmallRegionalDiskTest.noSitePaysIfItsRegionCannotStoreEightPayloads`.

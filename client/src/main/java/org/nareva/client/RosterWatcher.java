@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.FileStamp;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.NodeConfig;
+import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Roster;
 import org.nareva.storage.DurableFiles;
 import org.nareva.transport.Tls;
@@ -50,6 +51,7 @@ public final class RosterWatcher implements AutoCloseable {
   private final Supplier<OptionalLong> roundInProgress;
   private final Thread fileThread;
   private final Thread recoveryThread;
+  private final long startNanos = System.nanoTime();
   private @Nullable Installation installation;
   private @Nullable FileStamp adoptedStamp;
   private long announcedVersion;
@@ -93,6 +95,9 @@ public final class RosterWatcher implements AutoCloseable {
     FileStamp stamp = FileStamp.read(file);
     if (!stamp.equals(adoptedStamp)) {
       Roster roster = config.readRoster(file);
+      if (roundInProgress.get().isPresent()) {
+        config.storeDeferredRoster(roster, DurableFiles::write);
+      }
       while (isWaitingForRound(stamp, roster)
           && roster.getVersion() > config.getRoster().getVersion()
           && !config.isRosterUrgent(roster)) {
@@ -122,7 +127,10 @@ public final class RosterWatcher implements AutoCloseable {
 
   private boolean isWaitingForRound(FileStamp stamp, Roster roster) {
     OptionalLong round = roundInProgress.get();
-    if (installation == null || !installation.stamp().equals(stamp)) {
+    boolean isRejoiningRound =
+        config.wasRosterDeferredAtStart(roster)
+            && System.nanoTime() - startNanos < PENDING_ROSTER_TIMEOUT.toNanos();
+    if (isRejoiningRound || installation == null || !installation.stamp().equals(stamp)) {
       installation = new Installation(stamp, round);
     }
     if (round.isPresent()) {
@@ -132,7 +140,7 @@ public final class RosterWatcher implements AutoCloseable {
         config.mayAwaitActivation(roster)
             ? System.nanoTime() - roundSeenAtNanos < PENDING_ROSTER_TIMEOUT.toNanos()
             : round.isPresent() && round.equals(installation.round());
-    return mayBeInRound && !isBlockedByExpiry(Instant.now());
+    return (isRejoiningRound || mayBeInRound) && !isBlockedByExpiry(Instant.now());
   }
 
   /** Also true if this node has expired, since it would never learn that its round has ended. */
@@ -176,13 +184,14 @@ public final class RosterWatcher implements AutoCloseable {
     recoveryThread.interrupt();
     Uninterruptibles.joinUninterruptibly(fileThread);
     Uninterruptibles.joinUninterruptibly(recoveryThread);
-    adoptPeerRevocation();
+    prepareRestart();
   }
 
   /**
    * A stopping replica must not leave its restart token with a peer that its next start refuses.
+   * Any other roster may have been installed since the last poll.
    */
-  private void adoptPeerRevocation() {
+  private void prepareRestart() {
     Member self = config.getSelf();
     if (!self.role().isAggregator()) {
       return;
@@ -193,6 +202,8 @@ public final class RosterWatcher implements AutoCloseable {
       if (installed.getReplicas(self.group()).stream()
           .anyMatch(peer -> peer.isRevoked() && !peers.contains(peer))) {
         config.adoptRoster(installed.toBytes(), DurableFiles::write);
+      } else if (self.role() == Role.REGION && roundInProgress.get().isPresent()) {
+        config.storeDeferredRoster(installed, DurableFiles::write);
       }
     } catch (IOException | IllegalArgumentException e) {
       LOGGER.warn("{} cannot use its installed roster: {}", self.id(), e.toString());

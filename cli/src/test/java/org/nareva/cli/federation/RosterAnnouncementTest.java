@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.nareva.aggregator.unmasking.KeyHolders;
 import org.nareva.cli.CommandResult;
 import org.nareva.client.GroupClient;
 import org.nareva.client.RosterRecovery;
+import org.nareva.client.RosterWatcher;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.config.FederationDirectory;
@@ -129,6 +131,32 @@ class RosterAnnouncementTest {
       RoundResult result = finishRoundAfterRestart(federation);
 
       assertSoftly(softly -> softly.assertThat(result.getRefusal().getDetail()).isEmpty());
+    }
+  }
+
+  @Test
+  void regionalLeaderThatRestartsWithThePendingRosterCostsNoRound(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      String id = "region-0-replica-0";
+      installRosterInPaidRound(federation, /* isPublished= */ true);
+
+      RosterWatcher.start(federation.getStartedConfig(id), () -> OptionalLong.of(1)).close();
+      federation.stopNode(id);
+      federation.startNode(id);
+      var pollCount = new AtomicInteger();
+      NodeConfig config = federation.getStartedConfig(id);
+      try (var _ =
+          RosterWatcher.start(
+              config,
+              () -> pollCount.incrementAndGet() < 4 ? OptionalLong.empty() : OptionalLong.of(1))) {
+        waitUntil(() -> pollCount.get() > 4 || config.getRoster().getVersion() > 1);
+        assertThat(config.getRoster().getVersion()).isOne();
+        federation.isMethodBlocked = _ -> false;
+
+        assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(8);
+        waitUntil(() -> config.getRoster().getVersion() == 2);
+      }
     }
   }
 

@@ -1,7 +1,6 @@
 package org.nareva.cli.federation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Files;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.cli.JvmCommand;
 import org.nareva.cli.Main;
 import org.nareva.privacy.Budget;
@@ -21,20 +19,16 @@ import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.config.Settings;
-import org.opentest4j.MultipleFailuresError;
 
 class SmallRegionalDiskTest {
   private static final String REPLICA_ID = "region-0-replica-0";
 
-  /** The check of free space requires 5 MB, and 8 payloads need over 16 MB. */
+  /** The model needs 4 MB, and 8 payloads need over 16 MB. */
   private static final int DIMENSION = 1_000_000;
 
   private static final int DISK_SIZE = 12_000_000;
 
   @Test
-  @ExpectedToFail(
-      value = "the check of free space allows for one model, and for no payload",
-      withExceptions = MultipleFailuresError.class)
   void noSitePaysIfItsRegionCannotStoreEightPayloads(@TempDir Path path) throws Exception {
     assumeTrue(
         new ProcessBuilder("sh", "-c", "command -v bwrap").start().waitFor() == 0,
@@ -54,7 +48,7 @@ class SmallRegionalDiskTest {
           status -> status.getRecentRoundsCount() > 0 || !federation.releases.isEmpty());
 
       assertThat(replica.isAlive()).isTrue();
-      assertSoftly(softly -> softly.assertThat(federation.releases.keySet()).isEmpty());
+      assertThat(federation.releases.keySet()).isEmpty();
     } finally {
       replica.getOutputStream().close();
       replica.waitFor();

@@ -43,6 +43,7 @@ public final class NodeConfig {
   private final List<Runnable> rosterListeners = new CopyOnWriteArrayList<>();
   private volatile Membership membership;
   private final AtomicReference<@Nullable Roster> lastPublishedRoster = new AtomicReference<>();
+  private final Optional<Roster> rosterDeferredAtStart;
   private @Nullable Roster storedPendingRoster;
   private volatile BooleanSupplier rosterDeferral = () -> false;
   private volatile Consumer<Roster> deferredRosterListener = _ -> {};
@@ -69,7 +70,8 @@ public final class NodeConfig {
     directory = new NodeDirectory(this.file, table);
     storedPendingRoster = directory.findPendingRoster().orElse(null);
     lastPublishedRoster.set(storedPendingRoster);
-    Roster roster = directory.loadStartupRoster(storedPendingRoster);
+    rosterDeferredAtStart = directory.findDeferredRoster();
+    Roster roster = directory.loadStartupRoster(rosterDeferredAtStart.orElse(storedPendingRoster));
     Member self = table.get("id").convert(roster::requireMember);
     membership = new Membership(roster, self, directory.loadIdentity(self));
     peers.recordCertificate(self, membership.identity().getCertificate());
@@ -223,6 +225,26 @@ public final class NodeConfig {
       directory.storePendingRoster(getRoster(), published, writer);
       storedPendingRoster = published;
     }
+  }
+
+  /**
+   * Makes a regional replica's next start keep the round's roster instead of the installed {@code
+   * next}, unless it may need that one to reach its peers or the national group.
+   */
+  public synchronized void storeDeferredRoster(Roster next, NodeDirectory.FileWriter writer)
+      throws IOException {
+    Roster current = getRoster();
+    String groupId = getSelf().group();
+    if (getSelf().role() == Role.REGION
+        && RosterRules.mayAwaitActivation(current, next, next)
+        && next.getReplicas(groupId).equals(current.getReplicas(groupId))) {
+      directory.storeDeferredRoster(current, next, writer);
+    }
+  }
+
+  /** Returns whether an earlier process of this node deferred {@code roster}. */
+  public boolean wasRosterDeferredAtStart(Roster roster) {
+    return rosterDeferredAtStart.map(Roster::getHash).equals(Optional.of(roster.getHash()));
   }
 
   /** {@code active} may have a lower version, so it must come from this replica's own log. */

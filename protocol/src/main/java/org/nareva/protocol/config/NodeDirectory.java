@@ -29,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class NodeDirectory {
   private static final String URGENT_ROSTER_FILE_NAME = "roster.urgent";
   private static final String PENDING_ROSTER_FILE_NAME = "roster.pending";
+  private static final String DEFERRED_ROSTER_FILE_NAME = "roster.deferred";
   private static final String ROSTER_FILE_NAME = "roster";
   private static final String KEY_DIRECTORY_PREFIX = "keys-";
 
@@ -201,7 +202,16 @@ public final class NodeDirectory {
    * Returns the roster that a national replica saw published, until it has adopted that version.
    */
   Optional<Roster> findPendingRoster() {
-    return findStoredRoster(PENDING_ROSTER_FILE_NAME)
+    return findUnadoptedRoster(PENDING_ROSTER_FILE_NAME);
+  }
+
+  /** Returns the installed roster that a regional replica deferred, until it has that version. */
+  Optional<Roster> findDeferredRoster() {
+    return findUnadoptedRoster(DEFERRED_ROSTER_FILE_NAME);
+  }
+
+  private Optional<Roster> findUnadoptedRoster(String fileName) {
+    return findStoredRoster(fileName)
         .filter(
             pending ->
                 findStoredRoster(ROSTER_FILE_NAME)
@@ -222,6 +232,12 @@ public final class NodeDirectory {
   void storePendingRoster(Roster current, Roster pending, FileWriter writer) throws IOException {
     storeRoster(current, writer);
     writer.write(dataDirectory.resolve(PENDING_ROSTER_FILE_NAME), pending.toBytes().toByteArray());
+  }
+
+  void storeDeferredRoster(Roster current, Roster deferred, FileWriter writer) throws IOException {
+    storeRoster(current, writer);
+    writer.write(
+        dataDirectory.resolve(DEFERRED_ROSTER_FILE_NAME), deferred.toBytes().toByteArray());
   }
 
   void storeRoster(Roster roster, FileWriter writer) throws IOException {
