@@ -2,7 +2,7 @@
 
 **Found by** a model tester, who left space for 2.5 models on every national disk.
 
-**Symptom.** No region could download the model, and every read of weights got 503. `status` said "Healthy". Disks that fill in plain use stop in this range.
+**Symptom.** No region could download the model, and every read of weights got 503. `status` said "Healthy".
 
 **Cause.** The cache takes a quarter of the free space, and the probe required space for only one model.
 

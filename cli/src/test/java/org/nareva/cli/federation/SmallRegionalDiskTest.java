@@ -34,7 +34,7 @@ class SmallRegionalDiskTest {
         new ProcessBuilder("sh", "-c", "command -v bwrap").start().waitFor() == 0,
         "bwrap is not on PATH");
     Duration timeout = InProcessFederation.TIMEOUT;
-    var schedule = new Schedule(Duration.ZERO, timeout, timeout, null, timeout, 1, true);
+    var schedule = new Schedule(Duration.ZERO, Duration.ofSeconds(20), timeout, null, timeout, 1, true);
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, 1), 8, schedule);
     var directory =
         Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), path);
@@ -42,6 +42,7 @@ class SmallRegionalDiskTest {
     try (var federation = new InProcessFederation(directory)) {
       federation.startNodes(REPLICA_ID);
       federation.getLatestVersion();
+      federation.awaitLeaderStatus(status -> status.getConnectedChildren() == 1);
 
       federation.resumeTraining();
       federation.awaitLeaderStatus(
