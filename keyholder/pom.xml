@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.nareva</groupId>
     <artifactId>nareva</artifactId>
-    <version>0.4.2</version>
+    <version>0.4.3</version>
   </parent>
   <artifactId>nareva-keyholder</artifactId>
 
