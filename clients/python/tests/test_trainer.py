@@ -93,6 +93,20 @@ def test_stores_and_trains_tied_tensors_once(output: Path) -> None:
         nareva.run_trainer(lambda task: {**task.weights, "head": task.weights["head"] + 1})
 
 
+@pytest.mark.parametrize(("head_change", "expected"), [(0.25, 0.25), (0.125, 0.375)])
+def test_counts_a_patients_change_of_tied_tensors_once(
+    output: Path, monkeypatch: pytest.MonkeyPatch, head_change: float, expected: float
+) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
+    embedding = np.zeros(1)
+    nareva.save_weights({"head": embedding[:], "embedding": embedding}, output.with_name("model"))
+
+    nareva.run_patient_trainer(lambda _: [{"embedding": [0.25], "head": [head_change]}])
+
+    assert load_file(output)["embedding"].tolist() == [expected]
+
+
 def test_drops_a_tied_name_that_the_model_lacks(output: Path) -> None:
     nareva.run_trainer(lambda task: {**task.weights, "head": task.weights["weight"]})
     assert load_file(output).keys() == MODEL.keys()

@@ -37,7 +37,8 @@ def run_patient_trainer(
 
     train yields exactly one change of the weights for each patient, such as the negative gradient
     of the loss over that patient's rows. It must not depend on any other patient. An omitted
-    tensor is unchanged, and an update with NaN or infinity counts as zero.
+    tensor is unchanged, and an update with NaN or infinity counts as zero. Tied names that have the
+    same change count once. Different changes are partial gradients, and are added.
     """
     if get_variable("NAREVA_UNIT") != "patient":
         raise RuntimeError('run_patient_trainer needs privacy.unit = "patient"; use run_trainer')
@@ -136,15 +137,18 @@ def compute_patient_updates(
 def _merge_tied_tensors(
     update: Mapping[str, ArrayLike], sums: Mapping[str, NDArray[Any]], ties: Mapping[str, str]
 ) -> dict[str, NDArray[Any]]:
-    """Return update in float64 under the names of sums, with tied names' terms added."""
-    terms: dict[str, NDArray[Any]] = {}
+    """Return update in float64 under the names of sums, with tied names merged."""
+    terms: dict[str, list[NDArray[Any]]] = {}
     for name, tensor in update.items():
         stored_name = ties.get(name, name)
         term = convert_tensor(tensor).astype(np.float64)
         if stored_name not in sums or term.shape != sums[stored_name].shape:
             raise ValueError(f"the model has no tensor {name!r} of shape {term.shape}")
-        terms[stored_name] = term + terms.get(stored_name, 0)
-    return terms
+        terms.setdefault(stored_name, []).append(term)
+    return {
+        name: first if all(np.array_equal(first, each) for each in others) else sum(others, first)
+        for name, (first, *others) in terms.items()
+    }
 
 
 def _compute_clip_factor(arrays: Iterable[NDArray[Any]], max_norm: float) -> float:
