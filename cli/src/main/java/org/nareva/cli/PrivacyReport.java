@@ -210,7 +210,6 @@ final class PrivacyReport {
 
   private String renderResources() {
     long releaseCount = BudgetStatus.create(policy, settings, 0, Instant.EPOCH).remainingReleases();
-    long allowance = settings.budget().getAllowance();
     int rosterSize = roster.getSites().size();
     Calibration widest =
         LifetimeSpend.FloorRange.create(roster, policy.minSites())
@@ -221,8 +220,8 @@ final class PrivacyReport {
                     settings.unit().listQueries().stream()
                         .map(
                             query ->
-                                Calibration.compute(
-                                    query, settings.dimension(), rosterSize, floor, allowance)))
+                                settings.computeCalibration(
+                                    query, settings.dimension(), rosterSize, floor)))
             .max(
                 Comparator.comparingInt(Calibration::uploadBits)
                     .thenComparingInt(Calibration::modulus))

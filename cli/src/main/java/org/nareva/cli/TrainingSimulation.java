@@ -64,12 +64,11 @@ final class TrainingSimulation {
     copy.ifPresent(bytes -> base.getTrainingCopyBuilder().setSize(bytes.length));
     round++;
     Calibration calibration =
-        Calibration.compute(
-            RoundSpec.selectQuery(settings.unit(), base.build()),
+        settings.computeCalibration(
+            RoundSpec.selectQuery(settings, base.build()),
             settings.dimension(),
             (int) rosterWeights.getCount(),
-            Calibration.computeFloor(settings.minSites(), settings.floorFraction(), sites.size()),
-            settings.budget().getAllowance());
+            Calibration.computeFloor(settings.minSites(), settings.floorFraction(), sites.size()));
     FloatTensors model =
         copy.isEmpty()
             ? checkpoint.weights()

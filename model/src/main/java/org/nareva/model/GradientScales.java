@@ -25,7 +25,7 @@ final class GradientScales {
   private final double valueLimit;
   private final double typicalNorm;
 
-  /** {@code valueLimit} is where a site's sum is clamped, in clip norms. */
+  /** {@code valueLimit} is the range of an average site's sum, in clip norms. */
   GradientScales(FeatureStatistics statistics, double valueLimit) {
     this.statistics = statistics;
     this.valueLimit = valueLimit;
@@ -37,7 +37,11 @@ final class GradientScales {
   }
 
   GradientScales(FeatureStatistics statistics, Calibration calibration) {
-    this(statistics, calibration.getValueLimit() * calibration.getUnit());
+    this(
+        statistics,
+        calibration.getValueLimit()
+            * calibration.getUnit()
+            / calibration.sumRange().getGradientFactor());
   }
 
   /** A rare feature has variance 0. */

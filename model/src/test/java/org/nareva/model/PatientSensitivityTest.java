@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SumRange;
 
 /** Adds one patient's lines to a file, and measures the change in the site's integer vector. */
 class PatientSensitivityTest {
@@ -129,11 +130,12 @@ class PatientSensitivityTest {
     double maxChange = 0;
     try (EncodedRecords first = encodeLines(lines);
         EncodedRecords second = encodeLines(neighbor)) {
-      for (int trial = 0; trial < 16; trial++) {
+      for (int trial = 0; trial < 24; trial++) {
         // With a large allowance or roster, the clamp and the projection are active.
         Calibration calibration =
             Calibration.compute(
                 trial % 4 == 0 ? Query.PATIENT_STATISTICS : Query.PATIENT_GRADIENT,
+                trial < 16 ? SumRange.NARROW : SumRange.BUILT_IN_TRAINER,
                 DIMENSION,
                 random.nextBoolean() ? 8 : 1400,
                 8,

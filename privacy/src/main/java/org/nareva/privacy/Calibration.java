@@ -18,6 +18,7 @@ import org.nareva.masking.Ring;
  * @param quantizationStep K, the number of grid units in one unit of a release
  * @param modulus the prime q
  * @param uploadBits the bit width of a value in a site's payload; that of q means no switching
+ * @param sumRange has no effect under the hospital unit
  */
 public record Calibration(
     int dimension,
@@ -27,7 +28,8 @@ public record Calibration(
     int quantizationStep,
     int modulus,
     int uploadBits,
-    Query query) {
+    Query query,
+    SumRange sumRange) {
   public static final int MIN_FLOOR = 8;
   public static final int MIN_SIGMA = 8;
 
@@ -53,9 +55,10 @@ public record Calibration(
           "quantizationStep must be odd and in [1, %d] for sigma %d, got %d"
               .formatted(maxStep, sigma, quantizationStep));
     }
-    long sumRange = computeSumRange(query, dimension, rosterSize, sigma, quantizationStep);
-    if (Modulus.of(modulus).getValue() <= sumRange) {
-      throw new IllegalArgumentException("modulus must exceed " + sumRange + ", got " + modulus);
+    long totalRange =
+        computeSumRange(query, sumRange, dimension, rosterSize, sigma, quantizationStep);
+    if (Modulus.of(modulus).getValue() <= totalRange) {
+      throw new IllegalArgumentException("modulus must exceed " + totalRange + ", got " + modulus);
     }
     int minUploadBits = findMinUploadBits(sigma, quantizationStep, modulus);
     int maxUploadBits = Modulus.of(modulus).getBitWidth();
@@ -79,12 +82,27 @@ public record Calibration(
       int quantizationStep,
       int modulus,
       int uploadBits) {
-    this(dimension, rosterSize, floor, sigma, quantizationStep, modulus, uploadBits, Query.UPDATE);
+    this(
+        dimension,
+        rosterSize,
+        floor,
+        sigma,
+        quantizationStep,
+        modulus,
+        uploadBits,
+        Query.UPDATE,
+        SumRange.NARROW);
   }
 
   /** Computes the parameters of the hospital unit. */
   public static Calibration compute(int dimension, int rosterSize, int floor, long allowance) {
     return compute(Query.UPDATE, dimension, rosterSize, floor, allowance);
+  }
+
+  /** Computes the parameters of a roster without wide_sums. */
+  public static Calibration compute(
+      Query query, int dimension, int rosterSize, int floor, long allowance) {
+    return compute(query, SumRange.NARROW, dimension, rosterSize, floor, allowance);
   }
 
   /**
@@ -93,7 +111,7 @@ public record Calibration(
    * IllegalArgumentException if sigma would exceed 2^26, or the modulus 2^31.
    */
   public static Calibration compute(
-      Query query, int dimension, int rosterSize, int floor, long allowance) {
+      Query query, SumRange sumRange, int dimension, int rosterSize, int floor, long allowance) {
     checkSizes(dimension, rosterSize, floor);
     if (allowance < 1) {
       throw new IllegalArgumentException("allowance must be at least 1, got " + allowance);
@@ -111,7 +129,8 @@ public record Calibration(
     }
     int sigma = Math.max(MIN_SIGMA, (int) minSigma);
     long minSumRange =
-        computeSumRange(query, dimension, rosterSize, sigma, Quantizer.computeMaxStep(sigma));
+        computeSumRange(
+            query, sumRange, dimension, rosterSize, sigma, Quantizer.computeMaxStep(sigma));
     int modulus =
         Modulus.findSmallestAbove(minSumRange)
             .orElseThrow(
@@ -131,7 +150,8 @@ public record Calibration(
         step,
         modulus,
         findMinUploadBits(sigma, step, modulus),
-        query);
+        query,
+        sumRange);
   }
 
   /** Returns these parameters for payloads at the modulus's full width. */
@@ -144,7 +164,8 @@ public record Calibration(
         quantizationStep,
         modulus,
         Modulus.of(modulus).getBitWidth(),
-        query);
+        query,
+        sumRange);
   }
 
   /** Returns {@code max(8, minSites, ceil(floorFraction * checkedIn))}. */
@@ -160,9 +181,7 @@ public record Calibration(
 
   /** Returns G, the clip norm in grid units. */
   public int getGrid() {
-    return query.hasPatientUnit()
-        ? PatientParameters.computeGrid(dimension)
-        : computeGrid(dimension);
+    return query.hasPatientUnit() ? PatientParameters.computeGrid(this) : computeGrid(dimension);
   }
 
   /** Returns the size of one unit of a release, as a fraction of the clip norm. */
@@ -312,10 +331,10 @@ public record Calibration(
 
   /** Returns what the modulus must exceed; for updates, {@code floor(2 (M B / K + noiseBound))}. */
   private static long computeSumRange(
-      Query query, int dimension, int rosterSize, int sigma, int step) {
+      Query query, SumRange sumRange, int dimension, int rosterSize, int sigma, int step) {
     double noiseBound = computeNoiseBound(rosterSize, sigma, step);
     return query.hasPatientUnit()
-        ? PatientParameters.computeSumRange(query, rosterSize, noiseBound)
+        ? PatientParameters.computeSumRange(query, sumRange, rosterSize, noiseBound)
         : (long) (2 * (rosterSize * computeBound(dimension) / step + noiseBound));
   }
 
@@ -332,7 +351,9 @@ public record Calibration(
     int high = Quantizer.computeMaxStep(sigma) / 2;
     while (low < high) {
       int middle = (low + high) / 2;
-      if (computeSumRange(Query.UPDATE, dimension, rosterSize, sigma, 2 * middle + 1) < modulus) {
+      if (computeSumRange(
+              Query.UPDATE, SumRange.NARROW, dimension, rosterSize, sigma, 2 * middle + 1)
+          < modulus) {
         high = middle;
       } else {
         low = middle + 1;

@@ -14,24 +14,42 @@ final class PatientParameters {
   /** The next modulus is the largest of 16 bits. */
   private static final long MIN_GRADIENT_RANGE = 61_440;
 
+  /** The next modulus is the largest of 20 bits. */
+  private static final long MIN_WIDE_GRADIENT_RANGE = 1_032_192;
+
+  /** For an average site. */
   private static final long MIN_GRADIENT_LIMIT = 18;
+
   private static final long STATISTICS_RANGE = (1L << 31) - (1 << 20);
 
-  /** A site's statistics may have about this many clip norms, which 250,000 records reach. */
+  /** At the largest grid, the smallest sigma gives a norm limit of about a quarter of this. */
   private static final long MIN_STATISTICS_NORM = 1 << 16;
 
   private static final double GRADIENT_NORM_FRACTION = 0.1;
 
   private PatientParameters() {}
 
-  /** Returns G, the clip norm in grid units. */
-  static int computeGrid(int dimension) {
+  /**
+   * Returns G, the clip norm in grid units. A grid below the largest raises the norm limit and the
+   * noise, both in clip norms. B, and so the cost, remain those of the largest.
+   */
+  static int computeGrid(Calibration calibration) {
+    int maxGrid = computeMaxGrid(calibration.dimension());
+    int minNorm = calibration.sumRange().getMinStatisticsNorm();
+    if (calibration.query() != Query.PATIENT_STATISTICS || minNorm == 0) {
+      return maxGrid;
+    }
+    long normLimit = calibration.quantizationStep() * (long) computeNormLimit(calibration);
+    return Math.clamp(normLimit / minNorm, 1, maxGrid);
+  }
+
+  private static int computeMaxGrid(int dimension) {
     return GRID_RATIO * computeRootLength(dimension);
   }
 
   /** Returns B, the most by which one patient changes a rounded sum, in grid units. */
   static int computeSensitivity(int dimension) {
-    int grid = computeGrid(dimension);
+    int grid = computeMaxGrid(dimension);
     return grid + Math.ceilDiv(grid, ERROR_RATIO) + computeRootLength(dimension);
   }
 
@@ -40,15 +58,17 @@ final class PatientParameters {
    */
   static long computeMinSigma(Query query, int dimension, int rosterSize) {
     return query == Query.PATIENT_STATISTICS
-        ? 9L * computeGrid(dimension) * rosterSize / MIN_STATISTICS_NORM
+        ? 9L * computeMaxGrid(dimension) * rosterSize / MIN_STATISTICS_NORM
         : 0;
   }
 
   /** Returns the value that the modulus must exceed. */
-  static long computeSumRange(Query query, int rosterSize, double noiseBound) {
+  static long computeSumRange(Query query, SumRange sumRange, int rosterSize, double noiseBound) {
+    int factor = sumRange.getGradientFactor();
+    long gradientRange = factor == 1 ? MIN_GRADIENT_RANGE : MIN_WIDE_GRADIENT_RANGE;
     return Math.max(
-        query == Query.PATIENT_STATISTICS ? STATISTICS_RANGE : MIN_GRADIENT_RANGE,
-        2 * (rosterSize * MIN_GRADIENT_LIMIT + (long) Math.ceil(noiseBound)));
+        query == Query.PATIENT_STATISTICS ? STATISTICS_RANGE : gradientRange,
+        2 * (rosterSize * MIN_GRADIENT_LIMIT * factor + (long) Math.ceil(noiseBound)));
   }
 
   /** Returns the L2 norm to which a sum is projected, in units of a release. */

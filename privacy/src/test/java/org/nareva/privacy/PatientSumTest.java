@@ -32,18 +32,46 @@ class PatientSumTest {
     }
   }
 
+  @Test
+  void statisticsOf400000PatientsAreNotProjectedAndCostNoMore() {
+    for (int siteCount : new int[] {8, 200, 1400, 20_000}) {
+      for (long allowance : new long[] {ALLOWANCE / 100, ALLOWANCE, ALLOWANCE * 100_000}) {
+        Query query = Query.PATIENT_STATISTICS;
+        Calibration narrow = Calibration.compute(query, DIMENSION, siteCount, siteCount, allowance);
+        Calibration wide =
+            Calibration.compute(
+                query, SumRange.BUILT_IN_TRAINER, DIMENSION, siteCount, siteCount, allowance);
+        long[] rounded = new long[1];
+
+        new SiteSum(new int[] {0}, new double[] {400_000})
+            .roundValues(wide, (index, value) -> rounded[index] = value);
+
+        assertThat(rounded).containsExactly(400_000L * wide.getGrid());
+        assertThat(wide.getGrid()).isBetween(64, narrow.getGrid());
+        assertThat(wide.getBound()).isEqualTo(narrow.getBound());
+        assertThat(wide.getCost()).isEqualTo(narrow.getCost());
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "PATIENT_GRADIENT, 8, 1",
-    "PATIENT_GRADIENT, 1400, 1",
-    "PATIENT_GRADIENT, 3000, 2000",
-    "PATIENT_STATISTICS, 8, 1",
-    "PATIENT_STATISTICS, 1400, 2000"
+    "PATIENT_GRADIENT, NARROW, 8, 1",
+    "PATIENT_GRADIENT, NARROW, 1400, 1",
+    "PATIENT_GRADIENT, NARROW, 3000, 2000",
+    "PATIENT_STATISTICS, NARROW, 8, 1",
+    "PATIENT_STATISTICS, NARROW, 1400, 2000",
+    "PATIENT_GRADIENT, BUILT_IN_TRAINER, 8, 1",
+    "PATIENT_GRADIENT, BUILT_IN_TRAINER, 1400, 1",
+    "PATIENT_GRADIENT, BUILT_IN_TRAINER, 3000, 2000",
+    "PATIENT_STATISTICS, BUILT_IN_TRAINER, 1400, 1",
+    "PATIENT_STATISTICS, BUILT_IN_TRAINER, 20000, 2000",
+    "PATIENT_STATISTICS, OWN_TRAINER, 1400, 1"
   })
   void largestSumsFitTheModulusAndPassTheNormCheckThatUniformValuesFail(
-      Query query, int siteCount, int valueCount) {
+      Query query, SumRange sumRange, int siteCount, int valueCount) {
     Calibration calibration =
-        Calibration.compute(query, DIMENSION, siteCount, siteCount, ALLOWANCE);
+        Calibration.compute(query, sumRange, DIMENSION, siteCount, siteCount, ALLOWANCE);
     float[] update = new float[DIMENSION];
     Arrays.fill(update, 0, valueCount, -Float.MAX_VALUE);
     SiteSum sum = SiteSum.fromTrustedUpdate(update, 1, 1);

@@ -18,6 +18,7 @@ import org.nareva.model.RecordSchema;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
 import org.nareva.privacy.Release;
+import org.nareva.privacy.SumRange;
 import org.nareva.protocol.config.Member;
 import org.nareva.protocol.config.PrivacyUnit;
 import org.nareva.protocol.config.Roster;
@@ -81,9 +82,13 @@ public final class RoundSpec {
   }
 
   /** Returns the query of the round that follows {@code base}. */
-  public static Query selectQuery(PrivacyUnit unit, Version base) {
-    if (unit == PrivacyUnit.HOSPITAL) {
+  public static Query selectQuery(Settings settings, Version base) {
+    if (settings.unit() == PrivacyUnit.HOSPITAL) {
       return Query.UPDATE;
+    }
+    // Only the built-in trainer scales its sum to the gradient query's value limit.
+    if (settings.selectSumRange() == SumRange.OWN_TRAINER) {
+      return Query.PATIENT_STATISTICS;
     }
     // A version that no round produced may have no statistics. The server step omits the copy when
     // they are due.
@@ -103,7 +108,7 @@ public final class RoundSpec {
   /** Returns a serialized spec for training from {@code base}, under the roster's privacy unit. */
   public static ByteString create(
       Roster roster, long round, Version base, int checkedIn, List<Signed> roundKeys) {
-    Query query = selectQuery(roster.getSettings().unit(), base);
+    Query query = selectQuery(roster.getSettings(), base);
     ByteString modelHash = Versions.getTrainingModel(base).getHash();
     int mechanism = selectMechanism(roster.getSettings());
     return deriveTerms(roster, mechanism, query, round, modelHash, checkedIn, roundKeys)
@@ -280,8 +285,7 @@ public final class RoundSpec {
     try {
       int floor =
           Calibration.computeFloor(settings.minSites(), settings.floorFraction(), checkedIn);
-      return Calibration.compute(
-          query, dimension, rosterSize, floor, settings.budget().getAllowance());
+      return settings.computeCalibration(query, dimension, rosterSize, floor);
     } catch (IllegalArgumentException e) {
       throw new RefusedException(
           Reason.INVALID_SPEC,

@@ -65,7 +65,8 @@ class ReplayDeterminismTest {
               null,
               Schedule.DEFAULT,
               null,
-              unit);
+              unit,
+              /* wideSums= */ false);
       Path path = directory.resolve(optimizer.name());
       var federation = new TestFederation(path, settings, List.of(8));
       Roster roster = federation.getRoster();

@@ -167,7 +167,8 @@ class ServerStepTest {
                   evaluation),
               Schedule.DEFAULT,
               null,
-              PrivacyUnit.PATIENT);
+              PrivacyUnit.PATIENT,
+              /* wideSums= */ false);
       var federation = new TestFederation(directory, settings, List.of(24));
       Roster roster = federation.getRoster();
       Version base =

@@ -91,7 +91,8 @@ final class TestFederation {
                 null,
                 schedule,
                 null,
-                unit);
+                unit,
+                /* wideSums= */ unit == PrivacyUnit.PATIENT);
     return FederationFile.createLocal(settings, List.of(8), 3, 3);
   }
 

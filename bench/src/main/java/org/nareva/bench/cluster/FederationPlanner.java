@@ -74,7 +74,8 @@ public record FederationPlanner(Workload workload, Map<String, Iterator<Endpoint
         /* records= */ null,
         schedule,
         /* initialModelSha256= */ null,
-        workload.unit());
+        workload.unit(),
+        /* wideSums= */ workload.unit() == PrivacyUnit.PATIENT);
   }
 
   /** The read API is on loopback until it gets its credentials. */

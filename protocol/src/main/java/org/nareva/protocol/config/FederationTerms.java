@@ -12,7 +12,8 @@ import org.nareva.privacy.Budget;
 
 /** What a roster takes from a federation file besides its members. */
 record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {
-  private record Privacy(Budget budget, int minSites, double floorFraction, PrivacyUnit unit) {}
+  private record Privacy(
+      Budget budget, int minSites, double floorFraction, PrivacyUnit unit, boolean wideSums) {}
 
   private record Model(
       int dimension,
@@ -31,7 +32,7 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
    * @param previous the settings of the current roster; null for a new federation
    */
   static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
-    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount));
+    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount, previous));
     Optimizer builtInOptimizer =
         privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NESTEROV : Optimizer.CALIBRATED;
     Optimizer defaultOptimizer =
@@ -83,7 +84,8 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         records,
         root.readTable("schedule", FederationTerms::readSchedule),
         model.initial() == null ? null : model.initial().sha256(),
-        privacy.unit());
+        privacy.unit(),
+        privacy.wideSums());
   }
 
   private static Model readModel(
@@ -125,7 +127,11 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
         initial);
   }
 
-  private static Privacy readPrivacy(TomlTable table, int siteCount) {
+  /** A running federation keeps its wide_sums by default, because it may have nodes of 0.4.2. */
+  private static Privacy readPrivacy(TomlTable table, int siteCount, @Nullable Settings previous) {
+    PrivacyUnit unit = PrivacyUnit.readFrom(table);
+    boolean defaultWideSums =
+        unit == PrivacyUnit.PATIENT && (previous == null || previous.wideSums());
     Budget defaults = Settings.DEFAULT_BUDGET;
     return new Privacy(
         new Budget(
@@ -134,7 +140,8 @@ record FederationTerms(String name, Settings settings, @Nullable InitialModel in
             table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds())),
         table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
         table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION),
-        PrivacyUnit.readFrom(table));
+        unit,
+        table.get("wide_sums", TomlValue::asBoolean, defaultWideSums));
   }
 
   private static Schedule readSchedule(TomlTable table) {

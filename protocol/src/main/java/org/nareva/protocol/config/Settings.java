@@ -1,5 +1,8 @@
 package org.nareva.protocol.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,12 +15,15 @@ import org.nareva.model.TrainingSettings;
 import org.nareva.privacy.Budget;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
+import org.nareva.privacy.SumRange;
 
 /**
  * The parameters of a federation, signed as part of its roster.
  *
  * @param records the columns of sites' CSV files; null if no site trains on one
  * @param initialModelSha256 in hex, of version 0's weights; null for the built-in model of zeros
+ * @param wideSums whether the patient unit's ranges hold large sites. 0.4.2 refuses a roster with
+ *     this key, so none of its nodes can join such a round, and false is not written.
  */
 public record Settings(
     int dimension,
@@ -31,7 +37,9 @@ public record Settings(
     @Nullable RecordSchema records,
     Schedule schedule,
     @Nullable String initialModelSha256,
-    PrivacyUnit unit) {
+    PrivacyUnit unit,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean wideSums) {
 
   public static final int MAX_DIMENSION = 400_000_000;
   public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
@@ -61,6 +69,9 @@ public record Settings(
         optimizer != Optimizer.CALIBRATED || initialModelSha256 == null,
         "model.optimizer must be \"averaging\" when model.initial is set");
     unit = Objects.requireNonNullElse(unit, PrivacyUnit.HOSPITAL);
+    ConfigException.require(
+        !wideSums || unit == PrivacyUnit.PATIENT,
+        "privacy.wide_sums needs privacy.unit \"patient\"");
     ConfigException.require(
         optimizer != (unit == PrivacyUnit.PATIENT ? Optimizer.CALIBRATED : Optimizer.NESTEROV),
         "model.optimizer \"%s\" is not for privacy.unit \"%s\"",
@@ -99,7 +110,8 @@ public record Settings(
         records,
         schedule,
         initialModelSha256,
-        PrivacyUnit.HOSPITAL);
+        PrivacyUnit.HOSPITAL,
+        /* wideSums= */ false);
   }
 
   private static void requirePatientRecords(int dimension, @Nullable RecordSchema records) {
@@ -143,7 +155,8 @@ public record Settings(
         records,
         schedule,
         initialModelSha256,
-        unit);
+        unit,
+        wideSums);
   }
 
   /** Returns version 0 of a federation that has no initial model. */
@@ -164,6 +177,19 @@ public record Settings(
     return maxRounds == 0 ? budget.plannedRounds() : Math.min(maxRounds, budget.plannedRounds());
   }
 
+  /** Throws IllegalArgumentException if no parameters are within the allowance and the limits. */
+  public Calibration computeCalibration(Query query, int valueCount, int rosterSize, int floor) {
+    return Calibration.compute(
+        query, selectSumRange(), valueCount, rosterSize, floor, budget.getAllowance());
+  }
+
+  public SumRange selectSumRange() {
+    if (!wideSums) {
+      return SumRange.NARROW;
+    }
+    return optimizer == Optimizer.NESTEROV ? SumRange.BUILT_IN_TRAINER : SumRange.OWN_TRAINER;
+  }
+
   /**
    * Requires a calibration at the smallest floor, where the noise is largest. A roster below that
    * floor passes, because none of its rounds gets a spec.
@@ -175,7 +201,7 @@ public record Settings(
     }
     try {
       for (Query query : unit.listQueries()) {
-        Calibration.compute(query, dimension, siteCount, floor, budget.getAllowance());
+        computeCalibration(query, dimension, siteCount, floor);
       }
     } catch (IllegalArgumentException e) {
       throw new ConfigException("privacy: " + e.getMessage(), e);

@@ -40,6 +40,30 @@ class FederationFileTest {
   }
 
   @Test
+  void runningFederationGetsWideSumsOnlyOnRequest() throws IOException {
+    String text = NAME + "privacy.unit = 'patient'\n";
+    Settings wide = load(text + REGION).settings();
+    String narrowJson =
+        Mappers.JSON.writeValueAsString(
+            load(text + "privacy.wide_sums = false" + REGION).settings());
+    Settings narrow = Mappers.JSON.readValue(narrowJson, Settings.class);
+
+    assertThat(narrowJson).doesNotContain("wide_sums");
+    assertThat(Mappers.JSON.writeValueAsString(wide)).contains("\"wide_sums\":true");
+    assertThat(readNextSettings(text, narrow)).isEqualTo(narrow).isNotEqualTo(wide);
+    assertThat(readNextSettings(text + "privacy.wide_sums = true", narrow)).isEqualTo(wide);
+    assertThat(readNextSettings(text, wide)).isEqualTo(wide);
+    assertThatThrownBy(() -> load(NAME + "privacy.wide_sums = true" + REGION))
+        .hasMessageContaining("privacy.wide_sums needs privacy.unit");
+  }
+
+  private Settings readNextSettings(String text, Settings previous) throws IOException {
+    return TomlTable.read(
+        Files.writeString(directory.resolve("next.toml"), text),
+        table -> FederationReader.readTerms(table, 41, previous).settings());
+  }
+
+  @Test
   void preservesEveryKeyThroughProvisioning() throws IOException {
     FederationFile file =
         load(

@@ -1,0 +1,34 @@
+package org.nareva.privacy;
+
+/** How large a site's sum over patients may be before it is clamped or projected. */
+public enum SumRange {
+  /** That of a roster without wide_sums. A large site's sums can exceed it. */
+  NARROW(0, 1),
+
+  /**
+   * Holds any statistics of 400,000 patients, and the gradient of a site with 20 times the average
+   * number of records.
+   */
+  BUILT_IN_TRAINER(400_000, 20),
+
+  /** Above this norm, float32 rounding in a trainer's result would exceed the sensitivity. */
+  OWN_TRAINER(1 << 16, 1);
+
+  private final int minStatisticsNorm;
+  private final int gradientFactor;
+
+  SumRange(int minStatisticsNorm, int gradientFactor) {
+    this.minStatisticsNorm = minStatisticsNorm;
+    this.gradientFactor = gradientFactor;
+  }
+
+  /** Returns the norm, in clip norms, up to which the statistics query projects no sum. */
+  int getMinStatisticsNorm() {
+    return minStatisticsNorm;
+  }
+
+  /** Returns the ratio of the gradient query's value limit to the range of an average site. */
+  public int getGradientFactor() {
+    return gradientFactor;
+  }
+}
