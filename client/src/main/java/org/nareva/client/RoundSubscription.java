@@ -158,6 +158,7 @@ public final class RoundSubscription implements Upstream.Subscriber, AutoCloseab
     lastInterval = interval;
     return report.toBuilder()
         .setSoftwareVersion(SoftwareVersion.CURRENT)
+        .setSupportsWideSums(true)
         .setIntervalMillis((int) Math.max(1, intervalMillis))
         .build();
   }

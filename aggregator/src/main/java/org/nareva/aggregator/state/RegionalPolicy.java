@@ -109,7 +109,7 @@ public final class RegionalPolicy {
         ChildReport report = inputs.liveness().getReport(site.id());
         boolean isWilling =
             report.getCheckIn().getSiteCount() > 0 || Probation.hasPassed(round, site.id());
-        if (isWilling && !uncountedIds.contains(site.id())) {
+        if (isWilling && !uncountedIds.contains(site.id()) && !needsUpgrade(report, inputs)) {
           CheckIns.addSite(withProbation, report.getCheckIn());
           if (!probationIds.contains(site.id())) {
             CheckIns.addSite(checkIn, report.getCheckIn());
@@ -265,6 +265,11 @@ public final class RegionalPolicy {
                     id,
                     "%s repeatedly paid for a release that was not delivered, and counts again in round %d or after 'nareva resume'"
                         .formatted(id, retryRound)));
+    for (Map.Entry<String, ChildReport> site : inputs.liveness().reports().entrySet()) {
+      if (needsUpgrade(site.getValue(), inputs)) {
+        causes.put(site.getKey(), site.getKey() + " needs an upgrade for privacy.wide_sums");
+      }
+    }
     ByteString spec = Probation.getNationalSpec(inputs.nationalView());
     if (!spec.isEmpty()) {
       int floor = Rounds.parseCommitted(Spec.parser(), spec).getFloor();
@@ -280,6 +285,13 @@ public final class RegionalPolicy {
               });
     }
     return causes;
+  }
+
+  /** Such a site checks in under its earlier roster, and would decline after others have paid. */
+  private static boolean needsUpgrade(ChildReport site, Inputs inputs) {
+    return inputs.roster().getSettings().wideSums()
+        && site.hasCheckIn()
+        && !site.getSupportsWideSums();
   }
 
   /** No site must pay in a region that cannot deliver 8. */

@@ -6,6 +6,8 @@ import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
 import static org.nareva.aggregator.state.TestRoster.getProposals;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,6 +25,8 @@ import org.nareva.aggregator.v1.ChildAnswer;
 import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.config.FederationFile;
+import org.nareva.protocol.config.Provisioner;
 import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.CheckIn;
@@ -80,6 +84,31 @@ class RegionalPolicyTest {
     view.setRound(2).addBarredSites("region-0-site-0");
     region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs(view)).toBuilder());
     assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+  }
+
+  @Test
+  void siteThatCannotReadARosterWithWideSumsIsNotCounted(@TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("f.toml"),
+            "name = 'test'\nprivacy.unit = 'patient'\nregions = [{ id = 'region-0', sites = 8 }]");
+    Roster wideRoster =
+        Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
+            .loadOperator()
+            .getRoster();
+    IntStream.range(0, 7).forEach(index -> checkIn("region-0-site-" + index, 1));
+    reports.replaceAll((_, report) -> report.toBuilder().setSupportsWideSums(true).build());
+    checkIn("region-0-site-7", 1);
+    var liveness = new Liveness(reports, Set.of(), Set.of());
+    RoundView view = createView(Phase.PHASE_COLLECTING).build();
+    var inputs = new RegionalPolicy.Inputs(wideRoster, "region-0", view, false, liveness);
+
+    region.apply(RegionalPolicy.createOpening(region.getRound(), inputs).toBuilder());
+
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+    assertThat(RegionalPolicy.createReport(region.getRound(), inputs).getCheckIn().getSiteCount())
+        .isEqualTo(7);
   }
 
   @Test
