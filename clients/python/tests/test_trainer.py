@@ -235,7 +235,16 @@ def test_lines_of_one_patient_add_one_clipped_update(
             for rows in nareva.read_patients(records, "mrn")
         )
     )
-    assert float(load_file(output)["scale"]) == pytest.approx(1 + 0.99)
+    assert float(load_file(output)["scale"]) == pytest.approx(1 + 0.93)
+
+
+def test_sum_of_400000_patients_is_not_projected(
+    output: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
+    nareva.run_patient_trainer(lambda _: [{"scale": 0.875}] * 400_000)
+    assert float(load_file(output)["scale"]) == 350_000
 
 
 def test_sums_a_sparse_gradient(output: Path, monkeypatch: pytest.MonkeyPatch) -> None:

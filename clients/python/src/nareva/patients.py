@@ -21,10 +21,10 @@ __all__ = ["compute_patient_updates", "read_patients", "run_patient_trainer"]
 
 Patient = TypeVar("Patient")
 
-# Rounding a sum of this many clip norms to float32 moves it by at most 2**-8 clip norms.
-# Clipping slightly below the clip norm pays for that error in both neighboring sums.
-_MAX_SUM_NORM = 2**16
-_CLIP_FRACTION = 0.99
+# Rounding a sum of this many clip norms to float32 moves it by under 0.024 clip norms, and the
+# projection errs by under 0.009. Clipping below the clip norm pays for both in two neighboring sums.
+_MAX_SUM_NORM = 400_000
+_CLIP_FRACTION = 0.93
 # Adding this many terms in float64 errs by at most 2**-14 clip norms.
 _MAX_PATIENT_COUNT = 2**20
 _MAX_LOGGED_ROW_COUNT = 10

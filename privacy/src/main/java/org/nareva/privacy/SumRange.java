@@ -11,8 +11,8 @@ public enum SumRange {
    */
   BUILT_IN_TRAINER(400_000, 20),
 
-  /** Above this norm, float32 rounding in a trainer's result would exceed the sensitivity. */
-  OWN_TRAINER(1 << 16, 1);
+  /** Holds any sum of 400,000 patients. Every round has the statistics query. */
+  OWN_TRAINER(400_000, 1);
 
   private final int minStatisticsNorm;
   private final int gradientFactor;

@@ -100,10 +100,10 @@ class LargeSitesTest {
       Calibration calibration = selectCalibration(settings, 1, hasTrainingCopy);
       long[] rounded = new long[1];
 
-      SiteSum.fromTrustedUpdate(new float[] {1 << 16}, 1, 1)
+      SiteSum.fromTrustedUpdate(new float[] {400_000}, 1, 1)
           .roundValues(calibration, (index, value) -> rounded[index] = value);
 
-      assertThat(rounded).containsExactly((long) calibration.getGrid() << 16);
+      assertThat(rounded).containsExactly(400_000L * calibration.getGrid());
     }
   }
 
