@@ -208,7 +208,7 @@ def test_one_patient_changes_the_sum_by_at_most_the_clip_norm(
     added: dict[str, ArrayLike] = {"scale": value, "weight": np.full((2, 3), value)}
     assert sum_updates(others) == [1500, 0, 0, 0, 0, 0, 0]
     change = np.linalg.norm(np.subtract(sum_updates([added, *others]), sum_updates(others)))
-    expected = min(abs(value) * 7**0.5, 1.98) if abs(value) < 1e100 else 0
+    expected = min(abs(value) * 7**0.5, 1.86) if abs(value) < 1e100 else 0
     assert change == pytest.approx(expected, abs=1e-3)
 
 

@@ -22,7 +22,7 @@ __all__ = ["compute_patient_updates", "read_patients", "run_patient_trainer"]
 Patient = TypeVar("Patient")
 
 # Rounding a sum of this many clip norms to float32 moves it by under 0.024 clip norms, and the
-# projection errs by under 0.009. Clipping below the clip norm pays for both in two neighboring sums.
+# projection errs by under 0.009. Clipping below the clip norm pays for both in neighboring sums.
 _MAX_SUM_NORM = 400_000
 _CLIP_FRACTION = 0.93
 # Adding this many terms in float64 errs by at most 2**-14 clip norms.
