@@ -1,17 +1,21 @@
 package org.nareva.model;
 
+import static org.nareva.model.SecantPreconditioner.computeDotProduct;
+
 import java.util.Arrays;
-import java.util.stream.DoubleStream;
+import java.util.Comparator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.nareva.privacy.Calibration;
 import org.nareva.privacy.Query;
+import org.nareva.privacy.SumRange;
 
 /**
  * The server step of the built-in model under the patient unit. A statistics round refines the
  * {@link FeatureStatistics}. A gradient round takes a Nesterov step, preconditioned by the
  * features' variances, under a Gaussian prior that tightens with the noise. The published weights
- * are an average of the iterates, each weighted by its step number.
+ * are an average of the iterates, each weighted by its step number. Under a roster with wide_sums, a {@link SecantPreconditioner} and its trust radius keep correlated features from diverging.
  *
  * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
  * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.
@@ -41,6 +45,7 @@ public final class NesterovOptimizer {
 
   // The features whose gradients are tested for oscillation, beside the intercept.
   private static final double MIN_MONITORED_VARIANCE = 0.01;
+  private static final double MIN_PRECONDITIONED_VARIANCE = 0.001;
   private static final int MAX_MONITORED_COUNT = 4096;
 
   private final NesterovState state;
@@ -54,6 +59,8 @@ public final class NesterovOptimizer {
 
   /** The terms of the Newton step in one weight. */
   private record Coordinate(double gradientUnit, double curvature, double ridge) {}
+
+  private record MonitoredWeight(int index, Coordinate coordinate, double variance) {}
 
   private NesterovOptimizer(
       NesterovState state, int[] aggregate, Calibration calibration, int siteCount) {
@@ -88,6 +95,10 @@ public final class NesterovOptimizer {
     int dimension = calibration.dimension();
     var query = new StatisticsQuery(dimension, schema);
     NesterovState state = NesterovState.readFrom(previous, dimension, query.getLength());
+    // A roster without wide_sums may have nodes of 0.4.2, which must obtain the same bytes.
+    if (calibration.sumRange() != SumRange.NARROW) {
+      state.preconditioner = SecantPreconditioner.readFrom(previous, dimension);
+    }
     var optimizer = new NesterovOptimizer(state, aggregate, calibration, siteCount);
     if (calibration.query() == Query.PATIENT_STATISTICS) {
       boolean isTrained = !optimizer.isUntrained();
@@ -187,31 +198,101 @@ public final class NesterovOptimizer {
         frequent,
         position -> createCoordinate(statistics, scales, statistics.variances()[position]));
 
-    DoubleStream monitored =
-        IntStream.range(0, indices.length)
-            .filter(position -> statistics.variances()[position] > MIN_MONITORED_VARIANCE)
-            .limit(MAX_MONITORED_COUNT)
-            .mapToDouble(position -> normalizeGradient(indices[position], frequent[position]));
-    dampOscillation(
-        DoubleStream.concat(DoubleStream.of(normalizeGradient(0, intercept)), monitored).toArray());
+    int[] monitored = selectMonitoredPositions(statistics.variances());
+    var weights = new MonitoredWeight[1 + monitored.length];
+    weights[0] = new MonitoredWeight(0, intercept, 1);
+    for (int slot = 1; slot < weights.length; slot++) {
+      int position = monitored[slot - 1];
+      weights[slot] =
+          new MonitoredWeight(indices[position], frequent[position], statistics.variances()[position]);
+    }
+    double[] changes = computeMonitoredChanges(weights);
 
-    double rate = RATE * state.rateFactor * Math.min(1, FULL_RATE_STEP_COUNT / state.stepCount);
+    double rate = computeRate();
     // The gradient is for centered features, and the weights are for the original ones.
-    double interceptChange = computeChange(0, intercept, rate);
-    for (int index = 1, position = 0; index < state.dimension; index++) {
+    double interceptChange = changes[0];
+    for (int index = 1, position = 0, slot = 1; index < state.dimension; index++) {
       boolean isFrequent = position < indices.length && indices[position] == index;
       int level =
           Math.clamp(
               (int) (levelsPerSum * state.values[state.statisticsOffset + index]),
               0,
               rare.length - 1);
-      double change = computeChange(index, isFrequent ? frequent[position] : rare[level], rate);
+      double change =
+          slot < weights.length && weights[slot].index == index
+              ? changes[slot++]
+              : computeChange(index, isFrequent ? frequent[position] : rare[level], rate);
       if (isFrequent) {
         interceptChange -= statistics.means()[position++] * change;
       }
       applyChange(index, change);
     }
     applyChange(0, interceptChange / EncodedRecord.INTERCEPT_VALUE);
+  }
+
+  /** Returns ascending positions. The preconditioner gets those of the largest variances. */
+  private int[] selectMonitoredPositions(float[] variances) {
+    double minVariance =
+        state.preconditioner == null ? MIN_MONITORED_VARIANCE : MIN_PRECONDITIONED_VARIANCE;
+    Stream<Integer> positions =
+        IntStream.range(0, variances.length).filter(position -> variances[position] > minVariance).boxed();
+    if (state.preconditioner != null) {
+      positions = positions.sorted(Comparator.comparingDouble(position -> -variances[position]));
+    }
+    return positions.limit(MAX_MONITORED_COUNT).mapToInt(Integer::intValue).sorted().toArray();
+  }
+
+  private double[] computeMonitoredChanges(MonitoredWeight[] weights) {
+    SecantPreconditioner preconditioner = state.preconditioner;
+    if (preconditioner != null) {
+      return computePreconditionedChanges(weights, preconditioner);
+    }
+    dampOscillation(weights);
+    double[] changes = new double[weights.length];
+    Arrays.setAll(
+        changes, slot -> computeChange(weights[slot].index, weights[slot].coordinate, computeRate()));
+    return changes;
+  }
+
+  private double[] computePreconditionedChanges(
+      MonitoredWeight[] weights, SecantPreconditioner preconditioner) {
+    double[] scales = new double[weights.length];
+    double[] gradient = new double[weights.length];
+    double[] noiseVariances = new double[weights.length];
+    for (int slot = 0; slot < weights.length; slot++) {
+      Coordinate coordinate = weights[slot].coordinate;
+      scales[slot] = Math.sqrt(coordinate.curvature + coordinate.ridge);
+      gradient[slot] = computeGradient(weights[slot].index, coordinate) / scales[slot];
+      double deviation = noise / unit * coordinate.gradientUnit / scales[slot];
+      noiseVariances[slot] = deviation * deviation;
+    }
+    int[] indices = Arrays.stream(weights).mapToInt(MonitoredWeight::index).toArray();
+    if (preconditioner.updateDirections(indices, gradient, noiseVariances)) {
+      resetMomentum();
+    } else {
+      dampOscillation(weights);
+    }
+
+    double[] steps = preconditioner.multiplyVector(gradient);
+    double[] changes = new double[weights.length];
+    // The deviation of the change in log-odds if all features are perfectly correlated.
+    double maxDeviation = 0;
+    for (int slot = 0; slot < weights.length; slot++) {
+      changes[slot] = applyMomentum(indices[slot], steps[slot] / scales[slot], computeRate());
+      maxDeviation += Math.abs(changes[slot]) * Math.sqrt(weights[slot].variance);
+    }
+    double factor = Math.min(1, preconditioner.getTrustRadius() / maxDeviation);
+    for (int slot = 0; slot < weights.length; slot++) {
+      changes[slot] *= factor;
+      state.values[state.velocityOffset + indices[slot]] *= (float) factor;
+      steps[slot] = changes[slot] * scales[slot];
+    }
+    preconditioner.recordStep(steps);
+    return changes;
+  }
+
+  private double computeRate() {
+    return RATE * state.rateFactor * Math.min(1, FULL_RATE_STEP_COUNT / state.stepCount);
   }
 
   private Coordinate createCoordinate(
@@ -252,21 +333,34 @@ public final class NesterovOptimizer {
   }
 
   /** Halves the rate if a gradient well above the noise has reversed its direction. */
-  private void dampOscillation(double[] gradient) {
+  private void dampOscillation(MonitoredWeight[] weights) {
+    double[] gradient =
+        Arrays.stream(weights)
+            .mapToDouble(weight -> normalizeGradient(weight.index, weight.coordinate))
+            .toArray();
     double[] previous = state.previousGradient;
     state.previousGradient = gradient;
     if (previous.length == gradient.length
         && computeDotProduct(gradient, previous) < -0.5 * computeDotProduct(previous, previous)
         && computeDotProduct(gradient, gradient) > 4.0 * gradient.length) {
       state.rateFactor /= 2;
-      state.previousGradient = new double[0];
-      Arrays.fill(state.values, state.velocityOffset, state.values.length, 0);
+      resetMomentum();
     }
+  }
+
+  private void resetMomentum() {
+    state.previousGradient = new double[0];
+    Arrays.fill(state.values, state.velocityOffset, state.values.length, 0);
   }
 
   /** Also updates the velocity. */
   private double computeChange(int index, Coordinate coordinate, double rate) {
     double step = computeGradient(index, coordinate) / (coordinate.curvature + coordinate.ridge);
+    return applyMomentum(index, step, rate);
+  }
+
+  /** Adds {@code step} to the velocity, and returns the weight's change. */
+  private double applyMomentum(int index, double step, double rate) {
     double velocity = MOMENTUM * state.values[state.velocityOffset + index] + step;
     state.values[state.velocityOffset + index] = (float) velocity;
     return Math.clamp(-rate * (step + MOMENTUM * velocity), -MAX_CHANGE, MAX_CHANGE);
@@ -277,13 +371,5 @@ public final class NesterovOptimizer {
     double iterate = values[state.iterateOffset + index] + change;
     values[state.iterateOffset + index] = (float) iterate;
     values[index] += (float) (2 / (state.stepCount + 1) * (iterate - values[index]));
-  }
-
-  private static double computeDotProduct(double[] left, double[] right) {
-    double sum = 0;
-    for (int i = 0; i < left.length; i++) {
-      sum += left[i] * right[i];
-    }
-    return sum;
   }
 }

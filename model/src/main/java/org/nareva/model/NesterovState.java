@@ -38,6 +38,9 @@ final class NesterovState {
   /** The last gradient at the coordinates that are tested for oscillation; may be empty. */
   double[] previousGradient = {};
 
+  /** Null under a roster without wide_sums. */
+  @Nullable SecantPreconditioner preconditioner;
+
   @Nullable PrivateEvaluation evaluation;
 
   /** Such a version has no training copy, so sites get the published weights to evaluate. */
@@ -101,6 +104,9 @@ final class NesterovState {
     };
     metadata.put(SCALARS, MetadataNumbers.formatArray(scalars));
     metadata.put(PREVIOUS_GRADIENT, MetadataNumbers.formatArray(previousGradient));
+    if (preconditioner != null) {
+      metadata.putAll(preconditioner.toMetadata());
+    }
     var layout =
         new TensorLayout(
             List.of(
