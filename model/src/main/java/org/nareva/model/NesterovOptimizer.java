@@ -15,7 +15,8 @@ import org.nareva.privacy.SumRange;
  * The server step of the built-in model under the patient unit. A statistics round refines the
  * {@link FeatureStatistics}. A gradient round takes a Nesterov step, preconditioned by the
  * features' variances, under a Gaussian prior that tightens with the noise. The published weights
- * are an average of the iterates, each weighted by its step number. Under a roster with wide_sums, a {@link SecantPreconditioner} and its trust radius keep correlated features from diverging.
+ * are an average of the iterates, each weighted by its step number. Under a roster with wide_sums,
+ * a {@link SecantPreconditioner} and its trust radius keep correlated features from diverging.
  *
  * <p>The step is reproducible bit for bit: it uses IEEE 754 arithmetic and {@link StrictMath} only.
  * Audits repeat it, so a change to it or to any of its constants needs a new mechanism version.
@@ -204,7 +205,8 @@ public final class NesterovOptimizer {
     for (int slot = 1; slot < weights.length; slot++) {
       int position = monitored[slot - 1];
       weights[slot] =
-          new MonitoredWeight(indices[position], frequent[position], statistics.variances()[position]);
+          new MonitoredWeight(
+              indices[position], frequent[position], statistics.variances()[position]);
     }
     double[] changes = computeMonitoredChanges(weights);
 
@@ -235,7 +237,9 @@ public final class NesterovOptimizer {
     double minVariance =
         state.preconditioner == null ? MIN_MONITORED_VARIANCE : MIN_PRECONDITIONED_VARIANCE;
     Stream<Integer> positions =
-        IntStream.range(0, variances.length).filter(position -> variances[position] > minVariance).boxed();
+        IntStream.range(0, variances.length)
+            .filter(position -> variances[position] > minVariance)
+            .boxed();
     if (state.preconditioner != null) {
       positions = positions.sorted(Comparator.comparingDouble(position -> -variances[position]));
     }
@@ -250,7 +254,8 @@ public final class NesterovOptimizer {
     dampOscillation(weights);
     double[] changes = new double[weights.length];
     Arrays.setAll(
-        changes, slot -> computeChange(weights[slot].index, weights[slot].coordinate, computeRate()));
+        changes,
+        slot -> computeChange(weights[slot].index, weights[slot].coordinate, computeRate()));
     return changes;
   }
 

@@ -11,9 +11,9 @@ import java.util.Map;
  * correlated features have and their variances do not show. It finds them from the difference of
  * consecutive gradients, as Shor's r-algorithm does. Mutable.
  *
- * <p>Vectors have one value for each of {@code indices}, scaled so that the Hessian's diagonal is 1.
- * The matrix is the identity minus the outer product of each of {@code directions} with itself, and
- * is positive definite.
+ * <p>Vectors have one value for each of {@code indices}, scaled so that the Hessian's diagonal is
+ * 1. The matrix is the identity minus the outer product of each of {@code directions} with itself,
+ * and is positive definite.
  */
 final class SecantPreconditioner {
   private static final String SCALARS = "secant_scalars";
@@ -87,7 +87,8 @@ final class SecantPreconditioner {
   }
 
   /**
-   * Adds a direction if the previous step overshot along it, and returns whether it did. Also updates the trust radius. {@link #recordStep} must follow.
+   * Adds a direction if the previous step overshot along it, and returns whether it did. Also
+   * updates the trust radius. {@link #recordStep} must follow.
    *
    * @param currentIndices ascending; a statistics round may change them
    * @param noiseVariances of each value of {@code gradient}

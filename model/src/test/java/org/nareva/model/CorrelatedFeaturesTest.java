@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.OutputStream;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
@@ -67,13 +67,17 @@ class CorrelatedFeaturesTest {
   /** The hash is from release 0.4.2, whose run diverges. */
   @Test
   void rosterWithoutWideSumsKeepsItsStep() throws Exception {
-    assertThat(computeStateHash(ROUND_COUNT)).isEqualTo("147cff31855e403510ab211edc1100a781046ecd3f1f506b34035d4569d152a6");
+    assertThat(computeStateHash(ROUND_COUNT))
+        .isEqualTo("147cff31855e403510ab211edc1100a781046ecd3f1f506b34035d4569d152a6");
   }
 
-  /** Saved versions are audited against this step, so another hash needs a new mechanism version. */
+  /**
+   * Saved versions are audited against this step, so another hash needs a new mechanism version.
+   */
   @Test
   void stepIsReproducibleAfterARosterEnablesWideSums() throws Exception {
-    assertThat(computeStateHash(3)).isEqualTo("68c55aecffe0b0805949d956142b5a6c2d510a51be36ead0569c0fdb55f9c4d3");
+    assertThat(computeStateHash(3))
+        .isEqualTo("68c55aecffe0b0805949d956142b5a6c2d510a51be36ead0569c0fdb55f9c4d3");
   }
 
   private String computeStateHash(int narrowRoundCount) throws Exception {
@@ -118,7 +122,10 @@ class CorrelatedFeaturesTest {
           Calibration.compute(
               copy.isEmpty() ? Query.PATIENT_STATISTICS : Query.PATIENT_GRADIENT,
               round <= narrowRoundCount ? SumRange.NARROW : SumRange.BUILT_IN_TRAINER,
-              dimension, SITE_COUNT, SITE_COUNT, 1L << 33);
+              dimension,
+              SITE_COUNT,
+              SITE_COUNT,
+              1L << 33);
       FloatTensors model =
           copy.isEmpty()
               ? checkpoint.weights()
@@ -128,7 +135,8 @@ class CorrelatedFeaturesTest {
           .computeSum(model, calibration)
           .roundValues(
               calibration,
-              (index, value) -> total[index] += (double) SITE_COUNT * value / calibration.quantizationStep());
+              (index, value) ->
+                  total[index] += (double) SITE_COUNT * value / calibration.quantizationStep());
       double deviation = calibration.getStandardDeviation(SITE_COUNT);
       int[] aggregate =
           Arrays.stream(total)
@@ -136,7 +144,13 @@ class CorrelatedFeaturesTest {
               .toArray();
       checkpoint =
           NesterovOptimizer.applyStep(
-              state, aggregate, calibration, SITE_COUNT, ROUND_COUNT - round, SCHEMA, /* mechanism= */ 4);
+              state,
+              aggregate,
+              calibration,
+              SITE_COUNT,
+              ROUND_COUNT - round,
+              SCHEMA,
+              /* mechanism= */ 4);
       try (OutputStream output = Files.newOutputStream(directory.resolve("state"))) {
         Safetensors.writeFloats(output, checkpoint.optimizerState());
       }
