@@ -222,7 +222,7 @@ def test_one_patient_changes_the_sum_by_at_most_the_clip_norm(
     added: dict[str, ArrayLike] = {"scale": value, "weight": np.full((2, 3), value)}
     assert sum_updates(others) == [1500, 0, 0, 0, 0, 0, 0]
     change = np.linalg.norm(np.subtract(sum_updates([added, *others]), sum_updates(others)))
-    expected = min(abs(value) * 7**0.5, 1.98) if abs(value) < 1e100 else 0
+    expected = min(abs(value) * 7**0.5, 1.86) if abs(value) < 1e100 else 0
     assert change == pytest.approx(expected, abs=1e-3)
 
 
@@ -249,7 +249,16 @@ def test_lines_of_one_patient_add_one_clipped_update(
             for rows in nareva.read_patients(records, "mrn")
         )
     )
-    assert float(load_file(output)["scale"]) == pytest.approx(1 + 0.99)
+    assert float(load_file(output)["scale"]) == pytest.approx(1 + 0.93)
+
+
+def test_sum_of_400000_patients_is_not_projected(
+    output: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("NAREVA_UNIT", "patient")
+    monkeypatch.setenv("NAREVA_CLIP_NORM", "1")
+    nareva.run_patient_trainer(lambda _: [{"scale": 0.875}] * 400_000)
+    assert float(load_file(output)["scale"]) == 350_000
 
 
 def test_sums_a_sparse_gradient(output: Path, monkeypatch: pytest.MonkeyPatch) -> None:
