@@ -23,7 +23,9 @@ A site of 0.4.2 still checked in under its old roster, and raised the floor. Reg
 
 **Result.** Without noise, the tester's files give exactly 5,457,410 records and 733,810 positives. Three runs on 1,400 real sites gave rates of 0.1334, 0.1357 and 0.1350, each +/- 0.0009,
 and mean risks of 1.01, 0.98 and 0.97 of the truth. So the tester's script, which requires one 95% interval to cover, failed twice, by 2.2 and 2.6 deviations in opposite directions. Four
-other evaluations of those runs, and the control, covered it. The own trainer's step is 0.35. A federation of 0.4.2 that was upgraded and then changed its roster in mid-training passed `audit`.
+other evaluations of those runs, both of a fourth run of 5 rounds, and the control covered it. In that fourth run's three statistics aggregates, the unused values had 1.000 to 1.005 of the
+assumed deviation, and 94% to 96% of the sums of 18 were within their 95% interval. So the misses are probably chance.
+The own trainer's step is 0.35. A federation of 0.4.2 that was upgraded and then changed its roster in mid-training passed `audit`.
 
 **Cost.** A gradient upload has 18 bits a value instead of 14, and a summary 20 instead of 16. The AUC in `simulate`, at epsilon 3 and 20 rounds:
 
