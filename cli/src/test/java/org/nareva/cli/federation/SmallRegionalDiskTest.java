@@ -34,7 +34,8 @@ class SmallRegionalDiskTest {
         new ProcessBuilder("sh", "-c", "command -v bwrap").start().waitFor() == 0,
         "bwrap is not on PATH");
     Duration timeout = InProcessFederation.TIMEOUT;
-    var schedule = new Schedule(Duration.ZERO, Duration.ofSeconds(20), timeout, null, timeout, 1, true);
+    var schedule =
+        new Schedule(Duration.ZERO, Duration.ofSeconds(20), timeout, null, timeout, 1, true);
     Settings settings = Settings.create(DIMENSION, new Budget(8, 1e-6, 1), 8, schedule);
     var directory =
         Provisioner.create(FederationFile.createLocal(settings, List.of(8), 1, 1), path);
