@@ -48,3 +48,5 @@ noise hides the direction, calibration improves but the AUC falls. The state's m
 a variance of 0 instead of 1. The iterate then oscillates, and the log-odds ended 0.28 off at dimension 4,000. This was seen only in a unit test, and no fix was tried: sites send no squares of categories.
 
 **Tests.** `CorrelatedFeaturesTest`. Without the fix, its two panels end 5.7 and 19.9 off in log-odds. It also holds the hash of 0.4.2's state, and the expected failure for the shared weight.
+
+`CorrelatedFeaturesTest.rosterWithoutWideSumsPredictsTheRisk` is the expected failure for the old step.

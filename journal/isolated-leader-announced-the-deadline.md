@@ -12,3 +12,5 @@
 A longer outage therefore still refuses that one round.
 
 **Tests.** `DeliveryOutageTest` and `NationalOutageTest.paidRoundIsSavedIfTwoLeadersHaveNoRegionAtItsDeadline`. They replace two expected failures, which assumed a fix inside `NationalPolicy` and `OutageDetector`.
+
+`DeliveryOutageTest.extendsAPaidRoundWhoseRegionsReturnAfterThreeDeadlines` is the expected failure for the longer outage.

@@ -38,3 +38,6 @@ The own trainer's step is 0.35. A federation of 0.4.2 that was upgraded and then
 | 1,400 of 20,000 | 0.7751 | 0.7740 |
 
 **Tests.** `LargeSitesTest`, `RegionalPolicyTest.siteThatCannotReadARosterWithWideSumsIsNotCounted` and `test_sum_of_400000_patients_is_not_projected` fail without the fix.
+
+**What remains.** A roster without `wide_sums` keeps the old limits, and a sum above 400,000 clip norms is still scaled down.
+`LargeSitesTest.rosterWithoutWideSumsKeepsTheWeightOfALargeSite` and `LargeSitesTest.siteOfTwoMillionPatientsKeepsItsWeight` are expected to fail.

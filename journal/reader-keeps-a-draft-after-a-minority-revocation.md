@@ -14,3 +14,5 @@ continues the stored national keys. Without the first condition, a server with a
 **Limit.** A reader that requests only numbered or approved versions keeps the draft until the next roster. Old records name old rosters, so checking those would fetch the roster for each.
 
 **Tests.** `ModelReaderTest.minorityRevocationReplacesADraftOnlyIfTheLatestRecordNamesIt` and `test_minority_revocation_replaces_a_draft_only_if_the_latest_record_names_it`.
+
+`ModelReaderTest.minorityRevocationReplacesADraftIfANumberedRecordNamesIt` is the expected failure for the limit.

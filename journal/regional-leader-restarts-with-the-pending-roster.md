@@ -13,3 +13,5 @@ Deferring at every start was rejected, since an administrator who installs a ros
 **What remains.** That installation on a stopped replica, a kill within 3 s of an installation, and a roster that changes the regional or national replicas.
 
 **Test.** `RosterAnnouncementTest.regionalLeaderThatRestartsWithThePendingRosterCostsNoRound`.
+
+`RosterAnnouncementTest.regionalLeaderKeepsTheRoundsRosterAfterAnOfflineInstallation` is the expected failure for the stopped replica.

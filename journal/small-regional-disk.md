@@ -8,3 +8,5 @@
 The same check runs during a round, when the stored payloads would count against a larger requirement.
 
 **Test.** `SmallRegionalDiskTest.noSitePaysIfItsRegionCannotStoreEightPayloads`.
+
+The larger region was not reproduced on real disks. `LeaderStepsTest.diskThatPassesItsProbeCanStoreThePayloadsOfFortySites` compares the two sizes, and is expected to fail.

@@ -3,6 +3,7 @@ package org.nareva.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpExchange;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.Artifact;
 import org.nareva.protocol.Hashes;
@@ -44,6 +46,7 @@ import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.SignedVersion;
 import org.nareva.protocol.v1.Version;
 import org.nareva.protocol.v1.VersionChain;
+import org.opentest4j.MultipleFailuresError;
 
 /** One server stands for two endpoints, {@code /first} and {@code /second}. */
 class ModelReaderTest {
@@ -103,6 +106,21 @@ class ModelReaderTest {
   @ValueSource(booleans = {false, true})
   void minorityRevocationReplacesADraftOnlyIfTheLatestRecordNamesIt(boolean isNamed)
       throws Exception {
+    assertThat(isDraftReplacedByRead(isNamed, /* readsLatest= */ true)).isEqualTo(isNamed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the latest record is compared with the stored roster",
+      withExceptions = MultipleFailuresError.class)
+  void minorityRevocationReplacesADraftIfANumberedRecordNamesIt() throws Exception {
+    boolean isReplaced = isDraftReplacedByRead(/* isNamed= */ true, /* readsLatest= */ false);
+
+    assertSoftly(softly -> softly.assertThat(isReplaced).isTrue());
+  }
+
+  /** {@code isNamed} is whether the record names the roster that revokes a national minority. */
+  private boolean isDraftReplacedByRead(boolean isNamed, boolean readsLatest) throws Exception {
     FederationDirectory federation =
         Provisioner.create(
             FederationFile.createLocal(national.getRoster().getSettings(), List.of(8), 3, 3),
@@ -123,17 +141,21 @@ class ModelReaderTest {
     for (String id : List.of("national-0", "national-1")) {
       signed.addSignatures(VersionSignatures.sign(federation.loadNode(id).getIdentity(), record));
     }
-    resources.put("/first/v1/models/latest/signed_record", signed.build().toByteArray());
+    resources.put(
+        "/first/v1/models/%s/signed_record".formatted(readsLatest ? "latest" : "0"),
+        signed.build().toByteArray());
     resources.put("/first/v1/roster", revocation.toBytes().toByteArray());
 
     try (var draftReader =
         new ModelReader(
             new ReadEndpoints(endpoints, TIMEOUT, "secret", null), root.getPublicKey())) {
       draftReader.adoptRoster(draft.toBytes());
-      assertThat(draftReader.getLatestVersion().version().getNumber()).isZero();
+      var published = readsLatest ? draftReader.getLatestVersion() : draftReader.getVersion(0);
+      assertThat(published.version().getNumber()).isZero();
 
-      assertThat(draftReader.findNewestRoster().map(Roster::getHash))
-          .contains((isNamed ? revocation : draft).getHash());
+      var hash = draftReader.findNewestRoster().orElseThrow().getHash();
+      assertThat(List.of(revocation.getHash(), draft.getHash())).contains(hash);
+      return hash.equals(revocation.getHash());
     }
   }
 

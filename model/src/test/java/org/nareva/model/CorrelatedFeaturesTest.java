@@ -64,6 +64,18 @@ class CorrelatedFeaturesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "without wide_sums, the step ignores correlations, and diverges",
+      withExceptions = MultipleFailuresError.class)
+  void rosterWithoutWideSumsPredictsTheRisk() throws IOException {
+    try (EncodedRecords records = encodeRecords(2000)) {
+      double error = computeMaxLogitError(records, trainModel(records, ROUND_COUNT));
+
+      assertSoftly(softly -> softly.assertThat(error).isLessThan(0.2));
+    }
+  }
+
   /** The hash is from release 0.4.2, whose run diverges. */
   @Test
   void rosterWithoutWideSumsKeepsItsStep() throws Exception {

@@ -3,6 +3,7 @@ package org.nareva.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.Checkpoint;
 import org.nareva.model.CsvRecords;
 import org.nareva.model.EncodedRecords;
@@ -26,6 +28,7 @@ import org.nareva.privacy.SiteSum;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Version;
+import org.opentest4j.MultipleFailuresError;
 
 /** Under the patient unit, each record has equal weight among 1,400 sites of unequal size. */
 class LargeSitesTest {
@@ -35,6 +38,7 @@ class LargeSitesTest {
   private static final int ROUND_COUNT = 20;
 
   @TempDir Path directory;
+  private String extraPrivacyKeys = "";
 
   @Test
   void evaluationAndMeanRiskCountEachRecordOfALargeSite() throws IOException {
@@ -107,6 +111,40 @@ class LargeSitesTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "without wide_sums, the norm limit of 1,400 sites is below 400,000 clip norms",
+      withExceptions = MultipleFailuresError.class)
+  void rosterWithoutWideSumsKeepsTheWeightOfALargeSite() throws IOException {
+    extraPrivacyKeys = ", wide_sums = false";
+    assertThat(computeReleasedNorm(1000)).isEqualTo(1000);
+
+    double norm = computeReleasedNorm(400_000);
+
+    assertSoftly(softly -> softly.assertThat(norm).isCloseTo(400_000, withinPercentage(1)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a site's share of the modulus holds only 400,000 clip norms",
+      withExceptions = MultipleFailuresError.class)
+  void siteOfTwoMillionPatientsKeepsItsWeight() throws IOException {
+    assertThat(computeReleasedNorm(400_000)).isEqualTo(400_000);
+
+    double norm = computeReleasedNorm(2_000_000);
+
+    assertSoftly(softly -> softly.assertThat(norm).isCloseTo(2_000_000, withinPercentage(1)));
+  }
+
+  /** Returns, in clip norms, what the statistics query keeps of a sum of identical patients. */
+  private double computeReleasedNorm(int patientCount) throws IOException {
+    Calibration calibration = selectCalibration(loadSettings(""), 0, /* hasTrainingCopy= */ false);
+    long[] rounded = new long[1];
+    SiteSum.fromTrustedUpdate(new float[] {patientCount}, 1, 1)
+        .roundValues(calibration, (index, value) -> rounded[index] = value);
+    return (double) rounded[0] / calibration.getGrid();
+  }
+
   private static Calibration selectCalibration(
       Settings settings, int baseRound, boolean hasTrainingCopy) {
     Version.Builder base = Version.newBuilder().setRound(baseRound);
@@ -125,12 +163,12 @@ class LargeSitesTest {
     String text =
         """
         name = "test"
-        privacy = { unit = "patient", planned_rounds = %d }
+        privacy = { unit = "patient", planned_rounds = %d%s }
         regions = [{ id = "north", sites = 8 }]
         [model]
         dimension = %d
         %s"""
-            .formatted(ROUND_COUNT, DIMENSION, extraLines);
+            .formatted(ROUND_COUNT, extraPrivacyKeys, DIMENSION, extraLines);
     return FederationFile.load(Files.writeString(directory.resolve("f.toml"), text)).settings();
   }
 

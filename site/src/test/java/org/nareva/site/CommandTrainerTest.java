@@ -2,6 +2,8 @@ package org.nareva.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.model.CalibratedOptimizer;
 import org.nareva.model.FloatTensors;
 import org.nareva.model.Safetensors;
@@ -40,6 +43,7 @@ import org.nareva.protocol.config.ConfigException;
 import org.nareva.protocol.config.FederationFile;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Provisioner;
+import org.opentest4j.MultipleFailuresError;
 
 @Timeout(120)
 class CommandTrainerTest {
@@ -511,6 +515,24 @@ class CommandTrainerTest {
             .hasMessageContaining("is open for writing");
       }
     }
+  }
+
+  /** A site declines for free only after a {@link TrainerSetupException}. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "a process that cannot be created counts as a failed trainer, for which the site pays",
+      withExceptions = MultipleFailuresError.class)
+  void processThatCannotBeCreatedIsASetupFailure() throws Exception {
+    Trainer trainer = SiteNode.createTrainer(createSite("none", COPY_TRAINED));
+    assertThat(trainer.computeUpdate(MODEL, 1, TimeBudget.createUnlimited())).hasSize(3);
+    Files.move(code, directory.resolve("moved"));
+
+    Throwable failure =
+        catchThrowable(() -> trainer.computeUpdate(MODEL, 2, TimeBudget.createUnlimited()));
+
+    assertThat(failure).isInstanceOf(IOException.class);
+    assertSoftly(softly -> softly.assertThat(failure).isInstanceOf(TrainerSetupException.class));
   }
 
   private NodeConfig createSite(String sandbox, String script, String... trainerLines)

@@ -2,15 +2,18 @@ package org.nareva.aggregator.rounds;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.state.PolicyClock;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Round;
 import org.nareva.protocol.config.Schedule;
 import org.nareva.protocol.v1.Phase;
+import org.opentest4j.MultipleFailuresError;
 
 class DeliveryOutageTest {
   private final DeliveryOutage outage = new DeliveryOutage();
@@ -52,6 +55,19 @@ class DeliveryOutageTest {
     assertThat(recordState(true, 0)).isFalse();
     assertThat(recordState(true, limitSeconds - 1)).isTrue();
     assertThat(recordState(true, limitSeconds)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the extensions end when the round is two deadlines old",
+      withExceptions = MultipleFailuresError.class)
+  void extendsAPaidRoundWhoseRegionsReturnAfterThreeDeadlines() {
+    assertThat(recordState(true, 0)).isFalse();
+    assertThat(recordState(true, 5)).isTrue();
+
+    boolean isExtended = recordState(false, 3 * Schedule.DEFAULT.deadline().toSeconds());
+
+    assertSoftly(softly -> softly.assertThat(isExtended).isTrue());
   }
 
   @Test

@@ -160,6 +160,26 @@ class RosterAnnouncementTest {
     }
   }
 
+  /** No {@link RosterWatcher} runs, so the replica first sees the roster when it starts. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "a replica starts with a roster that it never deferred, and so refuses the round's spec",
+      withExceptions = MultipleFailuresError.class)
+  void regionalLeaderKeepsTheRoundsRosterAfterAnOfflineInstallation(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      String id = "region-0-replica-0";
+      installRosterInPaidRound(federation, /* isPublished= */ true);
+
+      federation.stopNode(id);
+      federation.startNode(id);
+
+      long rosterVersion = federation.getStartedConfig(id).getRoster().getVersion();
+      assertSoftly(softly -> softly.assertThat(rosterVersion).isOne());
+    }
+  }
+
   @Test
   void installRefusesARosterThatConflictsWithThePendingOne(@TempDir Path path) throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
