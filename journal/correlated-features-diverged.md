@@ -50,3 +50,20 @@ a variance of 0 instead of 1. The iterate then oscillates, and the log-odds ende
 **Tests.** `CorrelatedFeaturesTest`. Without the fix, its two panels end 5.7 and 19.9 off in log-odds. It also holds the hash of 0.4.2's state, and the expected failure for the shared weight.
 
 `CorrelatedFeaturesTest.rosterWithoutWideSumsPredictsTheRisk` is the expected failure for the old step.
+
+## The first radius left code lists half trained
+
+A second model tester gave each patient 15 of 3,000 independent codes. The final calibration slope was 2.3, against 1.08 on 0.4.2. The AUC and the mean risk, by which the fix had been judged, hid that.
+The sum of absolute deviations overstates the change for `n` independent features by `sqrt(n)`. The estimate now also uses the number of features in an average record, as that tester proposed.
+
+The slope is then 1.09 and 1.14. The figures above precede this correction. After it, three runs each gave:
+
+| Records | Final AUC | Predicted/observed | Slope |
+| --- | --- | --- | --- |
+| Diabetes 130 | 0.6743 | 0.93 to 0.94 | 1.18 |
+| Synthetic, 64 sites | 0.7499 | 1.03 to 1.04 | 1.01 |
+| Newly generated: a panel of 25 | 0.700 | 1.01 to 1.04 | 1.10 |
+| 16 correlated columns | 0.734 | 1.06 to 1.11 | 1.05 |
+| A panel of 150, with 5,000 patients a site | 0.628 | 1.16 to 1.41 | 0.99 |
+
+The test is `trustRadiusDoesNotLeaveManyIndependentCodesUndertrained`. The hash of the unreleased step changed with it.

@@ -61,7 +61,7 @@ public final class NesterovOptimizer {
   /** The terms of the Newton step in one weight. */
   private record Coordinate(double gradientUnit, double curvature, double ridge) {}
 
-  private record MonitoredWeight(int index, Coordinate coordinate, double variance) {}
+  private record MonitoredWeight(int index, Coordinate coordinate, double mean, double variance) {}
 
   private NesterovOptimizer(
       NesterovState state, int[] aggregate, Calibration calibration, int siteCount) {
@@ -201,12 +201,15 @@ public final class NesterovOptimizer {
 
     int[] monitored = selectMonitoredPositions(statistics.variances());
     var weights = new MonitoredWeight[1 + monitored.length];
-    weights[0] = new MonitoredWeight(0, intercept, 1);
+    weights[0] = new MonitoredWeight(0, intercept, 1, 1);
     for (int slot = 1; slot < weights.length; slot++) {
       int position = monitored[slot - 1];
       weights[slot] =
           new MonitoredWeight(
-              indices[position], frequent[position], statistics.variances()[position]);
+              indices[position],
+              frequent[position],
+              statistics.means()[position],
+              statistics.variances()[position]);
     }
     double[] changes = computeMonitoredChanges(weights);
 
@@ -280,13 +283,11 @@ public final class NesterovOptimizer {
 
     double[] steps = preconditioner.multiplyVector(gradient);
     double[] changes = new double[weights.length];
-    // The deviation of the change in log-odds if all features are perfectly correlated.
-    double maxDeviation = 0;
     for (int slot = 0; slot < weights.length; slot++) {
       changes[slot] = applyMomentum(indices[slot], steps[slot] / scales[slot], computeRate());
-      maxDeviation += Math.abs(changes[slot]) * Math.sqrt(weights[slot].variance);
     }
-    double factor = Math.min(1, preconditioner.getTrustRadius() / maxDeviation);
+    double factor =
+        Math.min(1, preconditioner.getTrustRadius() / estimateMaxDeviation(weights, changes));
     for (int slot = 0; slot < weights.length; slot++) {
       changes[slot] *= factor;
       state.values[state.velocityOffset + indices[slot]] *= (float) factor;
@@ -294,6 +295,23 @@ public final class NesterovOptimizer {
     }
     preconditioner.recordStep(steps);
     return changes;
+  }
+
+  /**
+   * Returns the deviation of the change in log-odds if the features are as correlated as they can
+   * be. Only as many can move together as one record has.
+   */
+  private static double estimateMaxDeviation(MonitoredWeight[] weights, double[] changes) {
+    double absoluteSum = 0;
+    double squaredSum = 0;
+    double featuresPerRecord = 0;
+    for (int slot = 0; slot < weights.length; slot++) {
+      double deviation = Math.abs(changes[slot]) * Math.sqrt(weights[slot].variance);
+      absoluteSum += deviation;
+      squaredSum += deviation * deviation;
+      featuresPerRecord += Math.min(1, Math.abs(weights[slot].mean));
+    }
+    return Math.min(absoluteSum, Math.sqrt(featuresPerRecord * squaredSum));
   }
 
   private double computeRate() {

@@ -35,7 +35,7 @@ class CorrelatedFeaturesTest {
   private static final int POSITIVE_INTERVAL_WITHOUT_PANEL = 50;
   private static final List<String> COLUMNS =
       IntStream.range(0, 25).mapToObj(index -> "lab" + index).toList();
-  private static final RecordSchema SCHEMA =
+  private RecordSchema schema =
       RecordSchema.fromJson("y", null, null, null, COLUMNS, null, null, 3, "id", null);
 
   @TempDir Path directory;
@@ -76,6 +76,34 @@ class CorrelatedFeaturesTest {
     }
   }
 
+  @Test
+  void trustRadiusDoesNotLeaveManyIndependentCodesUndertrained() throws IOException {
+    schema = RecordSchema.fromJson("y", null, null, null, null, List.of("dx"), null, 3, "id", null);
+    var random = new Random(1);
+    var text = new StringBuilder("id,y,dx\n");
+    for (int id = 0; id < 10 * RECORD_COUNT; id++) {
+      int[] codes = random.ints(15, 0, 3000).toArray();
+      double logit = -2.5 + Arrays.stream(codes).mapToDouble(code -> 0.3 * (code % 3 - 1)).sum();
+      text.append(id).append(random.nextDouble() * (1 + Math.exp(-logit)) < 1 ? ",1," : ",0,");
+      Arrays.stream(codes).forEach(code -> text.append('C').append(code).append(';'));
+      text.append('\n');
+    }
+    try (EncodedRecords records = encodeText(text)) {
+      double previousNorm = computeFeatureNorm(trainModel(records, ROUND_COUNT));
+
+      double norm = computeFeatureNorm(trainModel(records, /* narrowRoundCount= */ 0));
+
+      assertThat(norm / previousNorm).isBetween(0.9, 1.1);
+    }
+  }
+
+  private static double computeFeatureNorm(float[] weights) {
+    return Math.sqrt(
+        IntStream.range(1, weights.length)
+            .mapToDouble(index -> weights[index] * weights[index])
+            .sum());
+  }
+
   /** The hash is from release 0.4.2, whose run diverges. */
   @Test
   void rosterWithoutWideSumsKeepsItsStep() throws Exception {
@@ -89,7 +117,7 @@ class CorrelatedFeaturesTest {
   @Test
   void stepIsReproducibleAfterARosterEnablesWideSums() throws Exception {
     assertThat(computeStateHash(3))
-        .isEqualTo("68c55aecffe0b0805949d956142b5a6c2d510a51be36ead0569c0fdb55f9c4d3");
+        .isEqualTo("d8ff85ab3009bbd1099e94e7e8c0536a89bc22ff4319fc07304792247a5f22d2");
   }
 
   private String computeStateHash(int narrowRoundCount) throws Exception {
@@ -143,7 +171,7 @@ class CorrelatedFeaturesTest {
               ? checkpoint.weights()
               : TrainingCopy.read(Files.write(directory.resolve("copy"), copy.get()), dimension);
       double[] total = new double[Release.getLength(dimension)];
-      new PatientTrainer(records, SCHEMA)
+      new PatientTrainer(records, schema)
           .computeSum(model, calibration)
           .roundValues(
               calibration,
@@ -161,7 +189,7 @@ class CorrelatedFeaturesTest {
               calibration,
               SITE_COUNT,
               ROUND_COUNT - round,
-              SCHEMA,
+              schema,
               /* mechanism= */ 4);
       try (OutputStream output = Files.newOutputStream(directory.resolve("state"))) {
         Safetensors.writeFloats(output, checkpoint.optimizerState());
@@ -180,8 +208,12 @@ class CorrelatedFeaturesTest {
           .append((hasPanel ? ",14" : ",").repeat(COLUMNS.size()))
           .append('\n');
     }
+    return encodeText(text);
+  }
+
+  private EncodedRecords encodeText(CharSequence text) throws IOException {
     Path file = Files.writeString(directory.resolve("records.csv"), text);
     return EncodedRecords.encodeFile(
-        new CsvRecords(file, SCHEMA, dimension), directory, /* groupedByPatient= */ true);
+        new CsvRecords(file, schema, dimension), directory, /* groupedByPatient= */ true);
   }
 }
