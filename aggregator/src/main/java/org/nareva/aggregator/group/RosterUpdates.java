@@ -121,9 +121,12 @@ public final class RosterUpdates implements AutoCloseable {
    */
   public boolean maySendOutsideGroup(Roster roster) {
     boolean hasLog = !hasStartedEmpty || replica.group.isReady();
+    if (replica.tier != Tier.NATIONAL) {
+      // A new machine catches up only once its peers have accepted its roster.
+      return hasLog;
+    }
     GroupState state = replica.getState();
-    return replica.tier != Tier.NATIONAL
-        || Rosters.isCommitted(state, roster)
+    return Rosters.isCommitted(state, roster)
         || (hasLog
             && Rosters.getLast(state).equals(lastRecordedRoster)
             && !replica.config.conflictsWithPublishedRoster(roster));

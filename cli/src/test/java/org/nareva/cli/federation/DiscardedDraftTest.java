@@ -87,6 +87,22 @@ class DiscardedDraftTest {
   }
 
   @Test
+  void emptyRegionalReplicaSendsItsRosterOnlyToItsPeers() throws Exception {
+    runSuccessfully("enrol", "install", consortium.getNode("north-replica-2"), draft);
+    NodeConfig site = NodeConfig.load(consortium.getNode("north-site-0"));
+    NodeConfig peer = NodeConfig.load(consortium.getNode("north-replica-0"));
+    try (var federation = new InProcessFederation(consortium.directory)) {
+      federation.startNode("north-replica-2");
+
+      exchangeRosters(site, "north-replica-2");
+      exchangeRosters(peer, "north-replica-2");
+    }
+
+    assertThat(site.getRoster().getVersion()).isOne();
+    assertThat(peer.getRoster().getVersion()).isEqualTo(2);
+  }
+
+  @Test
   void restartedReplicaSendsARosterThatConflictsWithThePendingOneOnlyToItsPeers() throws Exception {
     try (var federation = new InProcessFederation(consortium.directory)) {
       startAggregators(federation);
