@@ -18,3 +18,10 @@ and such an installation is how a group without a leader is repaired. `RosterAnn
 
 **Tests.** `RosterAnnouncementTest.nationalLeaderThatStartsWithThePendingRosterCostsNoRound`, `RosterWatcherTest.pendingRosterWaitsWhileAnElectionHidesTheRound` and
 `DiscardedDraftTest.replicaStartsWithAPendingRosterOnlyIfItIsUrgentOrChangesItsGroup`.
+
+A second model tester found two faults in this fix. In both, a replica answered a revoked operator whom 0.4.2 refused.
+
+| Fault | Fix | Test |
+| --- | --- | --- |
+| The 30 s without a leader never ended, since the replica still reported its stored round. | The round counts only while there is a leader. | `RosterWatcherTest.pendingRosterIsAdoptedInARoundWithoutALeader` |
+| A replica started with an urgent roster. After a later installation, its next start returned to the round's roster. | It stores the roster with which it starts. | `RosterAnnouncementTest.restartDoesNotReturnFromARosterThatWasUrgentAtThePreviousStart` |

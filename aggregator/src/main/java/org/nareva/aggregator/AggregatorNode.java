@@ -39,6 +39,7 @@ import org.nareva.aggregator.versions.VersionHandlers;
 import org.nareva.protocol.config.NodeConfig;
 import org.nareva.protocol.config.Role;
 import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.storage.DurableFiles;
 import org.nareva.transport.RpcServer;
 
 /** A running replica of a regional or the national aggregator group. */
@@ -103,6 +104,7 @@ public final class AggregatorNode implements AutoCloseable {
   }
 
   private void startServices(AggregatorOptions options) throws IOException {
+    replica.config.storeStartupRoster(DurableFiles::write);
     if (replica.tier == Tier.NATIONAL) {
       closers.push(new RoundAgeRecorder(replica)::close);
     }

@@ -44,6 +44,12 @@ final class AggregatorCommand extends NodeCommand {
   }
 
   @Override
+  boolean hasLeader() {
+    var status = node.getStatus();
+    return status.getLeader() || (status.getReady() && !status.getIsolated());
+  }
+
+  @Override
   void startNodes(Monitor monitor) throws IOException {
     NodeConfig config = loadConfig(path, "aggregator");
     String id = config.getSelf().id();

@@ -53,6 +53,11 @@ abstract class NodeCommand implements Callable<Integer> {
     return OptionalLong.empty();
   }
 
+  /** Returns false for a replica that neither leads nor follows a leader. */
+  boolean hasLeader() {
+    return true;
+  }
+
   @Override
   public Integer call() throws Exception {
     QueuedLogOutput.install();
@@ -79,7 +84,8 @@ abstract class NodeCommand implements Callable<Integer> {
     ScheduledExecutorService timer =
         registerResource(Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()));
     for (NodeConfig config : configs) {
-      registerResource(RosterWatcher.start(config, () -> findRoundInProgress(config)));
+      registerResource(
+          RosterWatcher.start(config, () -> findRoundInProgress(config), this::hasLeader));
       var warnings = new CertificateWarnings(config);
       Logger log = EventLogs.getLogger(config.getSelf().id());
       Runnable logWarnings =

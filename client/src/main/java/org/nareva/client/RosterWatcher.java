@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.protocol.config.FileStamp;
@@ -34,7 +35,7 @@ public final class RosterWatcher implements AutoCloseable {
   /** While a roster waits for a round's end, since the next round can follow at once. */
   private static final Duration WAITING_INTERVAL = Duration.ofMillis(100);
 
-  /** A replica reports no round during its start or an election, although the round continues. */
+  /** A replica has no leader during its start or an election, although the round continues. */
   private static final Duration PENDING_ROSTER_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(30);
@@ -49,6 +50,7 @@ public final class RosterWatcher implements AutoCloseable {
 
   private final NodeConfig config;
   private final Supplier<OptionalLong> roundInProgress;
+  private final BooleanSupplier hasLeader;
   private final Thread fileThread;
   private final Thread recoveryThread;
   private final long startNanos = System.nanoTime();
@@ -57,7 +59,9 @@ public final class RosterWatcher implements AutoCloseable {
   private long announcedVersion;
   private long roundSeenAtNanos = System.nanoTime();
 
-  private RosterWatcher(NodeConfig config, Supplier<OptionalLong> roundInProgress) {
+  private RosterWatcher(
+      NodeConfig config, Supplier<OptionalLong> roundInProgress, BooleanSupplier hasLeader) {
+    this.hasLeader = hasLeader;
     this.config = config;
     this.roundInProgress = roundInProgress;
     fileThread = createLoop("use its roster and keys", this::reloadFiles);
@@ -77,7 +81,13 @@ public final class RosterWatcher implements AutoCloseable {
    *     it would waste a release; an installed roster waits for its end
    */
   public static RosterWatcher start(NodeConfig config, Supplier<OptionalLong> roundInProgress) {
-    var watcher = new RosterWatcher(config, roundInProgress);
+    return start(config, roundInProgress, () -> true);
+  }
+
+  /** For a replica, which still reports its last round while {@code hasLeader} is false. */
+  public static RosterWatcher start(
+      NodeConfig config, Supplier<OptionalLong> roundInProgress, BooleanSupplier hasLeader) {
+    var watcher = new RosterWatcher(config, roundInProgress, hasLeader);
     watcher.fileThread.start();
     watcher.recoveryThread.start();
     return watcher;
@@ -85,7 +95,7 @@ public final class RosterWatcher implements AutoCloseable {
 
   /** Starts only {@link RosterRecovery}, for a command that a renewal can overtake. */
   public static RosterWatcher startRecovery(NodeConfig config) {
-    var watcher = new RosterWatcher(config, OptionalLong::empty);
+    var watcher = new RosterWatcher(config, OptionalLong::empty, () -> true);
     watcher.recoveryThread.start();
     return watcher;
   }
@@ -130,11 +140,14 @@ public final class RosterWatcher implements AutoCloseable {
     boolean isRejoiningRound =
         config.wasRosterDeferredAtStart(roster)
             && System.nanoTime() - startNanos < PENDING_ROSTER_TIMEOUT.toNanos();
+    if (round.isPresent()
+        && (installation == null
+            || !installation.stamp().equals(stamp)
+            || hasLeader.getAsBoolean())) {
+      roundSeenAtNanos = System.nanoTime();
+    }
     if (isRejoiningRound || installation == null || !installation.stamp().equals(stamp)) {
       installation = new Installation(stamp, round);
-    }
-    if (round.isPresent()) {
-      roundSeenAtNanos = System.nanoTime();
     }
     boolean mayBeInRound =
         config.mayAwaitActivation(roster)

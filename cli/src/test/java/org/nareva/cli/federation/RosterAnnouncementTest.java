@@ -181,6 +181,28 @@ class RosterAnnouncementTest {
   }
 
   @Test
+  void restartDoesNotReturnFromARosterThatWasUrgentAtThePreviousStart(@TempDir Path path)
+      throws Exception {
+    try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
+      installRosterInPaidRound(federation, /* isPublished= */ true);
+      awaitStoredPendingRoster(federation);
+      federation.stopNode("national-0");
+      Path nodeFile = federation.directory.getNodeFile("national-0");
+      Path rosterFile = federation.directory.getRosterFile();
+      assertThat(
+              CommandResult.runCommand("enrol", "install", "--now", nodeFile, rosterFile).status())
+          .isZero();
+      federation.startNode("national-0");
+      federation.stopNode("national-0");
+
+      // The installation of a later roster also ends the urgency.
+      Files.delete(nodeFile.resolveSibling("roster.urgent"));
+
+      assertThat(NodeConfig.load(nodeFile).getRoster().getVersion()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void installRefusesARosterThatConflictsWithThePendingOne(@TempDir Path path) throws Exception {
     try (var federation = new InProcessFederation(path, List.of(8), 1, 1)) {
       Path installedFile = federation.directory.getRosterFile();

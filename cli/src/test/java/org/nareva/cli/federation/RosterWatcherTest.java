@@ -95,6 +95,20 @@ class RosterWatcherTest {
     }
   }
 
+  @Test
+  void pendingRosterIsAdoptedInARoundWithoutALeader(@TempDir Path path) throws Exception {
+    var consortium = new Consortium(path);
+    Path node = consortium.getNode("national-0");
+    NodeConfig config = NodeConfig.load(node);
+    Path rosterFile = consortium.signRoster("--revoke", "north-site-8");
+    config.recordPublishedRoster(config.readRoster(rosterFile));
+    runSuccessfully("enrol", "install", node, rosterFile);
+
+    try (var _ = RosterWatcher.start(config, () -> OptionalLong.of(1), () -> false)) {
+      waitUntil(() -> config.getRoster().getVersion() == 2);
+    }
+  }
+
   /** The peers defer a roster that a replica only started with, and must ask for it again. */
   @Test
   void rosterInUseIsAnnouncedOnceItIsUrgent(@TempDir Path path) throws Exception {

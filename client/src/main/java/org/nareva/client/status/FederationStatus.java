@@ -147,7 +147,10 @@ public record FederationStatus(
         roster.getFederation(),
         roster.getVersion(),
         current.map(ReplicaStatus::getLatestVersion).orElse(null),
-        current.map(status -> status.getDetails().getFileLoss().getVersionCount()).orElse(null),
+        current
+            .filter(status -> status.getDetails().hasFileLoss())
+            .map(status -> status.getDetails().getFileLoss().getVersionCount())
+            .orElse(null),
         leader
             .filter(status -> status.getPaused() || status.getRecoveryProgress().isEmpty())
             .map(ReplicaStatus::getPaused)

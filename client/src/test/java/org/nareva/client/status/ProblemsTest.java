@@ -260,6 +260,7 @@ class ProblemsTest {
 
   @Test
   void oldFileLossIsAProblemOnlyForTheApprovedVersionAndAfterTheRecovery() {
+    assertThat(createStatus().lostVersionCount()).as("from a leader of 0.4.2").isNull();
     var loss = national.getDetailsBuilder().getFileLossBuilder().setVersionCount(3);
     assertThat(createStatus().problems()).isEmpty();
     assertThat(createStatus().lostVersionCount()).isEqualTo(3);

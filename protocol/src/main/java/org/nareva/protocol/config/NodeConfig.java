@@ -242,6 +242,15 @@ public final class NodeConfig {
     }
   }
 
+  /**
+   * Keeps a later start from deferring a roster in favour of one that is older than the current.
+   */
+  public synchronized void storeStartupRoster(NodeDirectory.FileWriter writer) throws IOException {
+    if (storedPendingRoster != null || rosterDeferredAtStart.isPresent()) {
+      directory.storeRosterIfNewer(getRoster(), writer);
+    }
+  }
+
   /** Returns whether an earlier process of this node deferred {@code roster}. */
   public boolean wasRosterDeferredAtStart(Roster roster) {
     return rosterDeferredAtStart.map(Roster::getHash).equals(Optional.of(roster.getHash()));

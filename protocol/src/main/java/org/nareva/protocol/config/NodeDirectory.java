@@ -240,6 +240,13 @@ public final class NodeDirectory {
         dataDirectory.resolve(DEFERRED_ROSTER_FILE_NAME), deferred.toBytes().toByteArray());
   }
 
+  void storeRosterIfNewer(Roster roster, FileWriter writer) throws IOException {
+    if (findStoredRoster(ROSTER_FILE_NAME).map(Roster::getVersion).orElse(0L)
+        < roster.getVersion()) {
+      storeRoster(roster, writer);
+    }
+  }
+
   void storeRoster(Roster roster, FileWriter writer) throws IOException {
     if (!Files.isDirectory(dataDirectory)) {
       // A key holder or an operator has no other file that would make this entry durable.
