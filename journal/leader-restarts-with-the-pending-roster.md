@@ -23,5 +23,5 @@ A second model tester found two faults in this fix. In both, a replica answered 
 
 | Fault | Fix | Test |
 | --- | --- | --- |
-| The 30 s without a leader never ended, since the replica still reported its stored round. | The round counts only while there is a leader. | `RosterWatcherTest.pendingRosterIsAdoptedInARoundWithoutALeader` |
+| The 30 s without a leader never ended, since the replica still reported its stored round. | After a restart, the round counts only while there is a leader. Applying that to every replica let a 42 s outage refuse a paid round, as a third tester showed. | `RosterWatcherTest.onlyARestartedReplicaAdoptsAPendingRosterWithoutALeader` |
 | A replica started with an urgent roster. After a later installation, its next start returned to the round's roster. | It stores the roster with which it starts. | `RosterAnnouncementTest.restartDoesNotReturnFromARosterThatWasUrgentAtThePreviousStart` |

@@ -140,10 +140,9 @@ public final class RosterWatcher implements AutoCloseable {
     boolean isRejoiningRound =
         config.wasRosterDeferredAtStart(roster)
             && System.nanoTime() - startNanos < PENDING_ROSTER_TIMEOUT.toNanos();
+    // A restart is an administrator's way to apply a roster in a group without a leader.
     if (round.isPresent()
-        && (installation == null
-            || !installation.stamp().equals(stamp)
-            || hasLeader.getAsBoolean())) {
+        && (!config.isBehindRosterInstalledAtStart() || hasLeader.getAsBoolean())) {
       roundSeenAtNanos = System.nanoTime();
     }
     if (isRejoiningRound || installation == null || !installation.stamp().equals(stamp)) {

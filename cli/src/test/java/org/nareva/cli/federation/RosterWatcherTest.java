@@ -96,17 +96,38 @@ class RosterWatcherTest {
   }
 
   @Test
-  void pendingRosterIsAdoptedInARoundWithoutALeader(@TempDir Path path) throws Exception {
+  void onlyARestartedReplicaAdoptsAPendingRosterWithoutALeader(@TempDir Path path)
+      throws Exception {
     var consortium = new Consortium(path);
-    Path node = consortium.getNode("national-0");
-    NodeConfig config = NodeConfig.load(node);
     Path rosterFile = consortium.signRoster("--revoke", "north-site-8");
-    config.recordPublishedRoster(config.readRoster(rosterFile));
-    runSuccessfully("enrol", "install", node, rosterFile);
+    NodeConfig running = installPendingRoster(consortium.getNode("national-0"), rosterFile);
+    installPendingRoster(consortium.getNode("national-1"), rosterFile);
+    NodeConfig restarted = NodeConfig.load(consortium.getNode("national-1"));
+    var pollCount = new AtomicInteger();
 
-    try (var _ = RosterWatcher.start(config, () -> OptionalLong.of(1), () -> false)) {
-      waitUntil(() -> config.getRoster().getVersion() == 2);
+    try (var _ =
+        RosterWatcher.start(
+            running,
+            () -> {
+              pollCount.incrementAndGet();
+              return OptionalLong.of(1);
+            },
+            () -> false)) {
+      waitUntil(() -> pollCount.get() > 10);
+      try (var _ = RosterWatcher.start(restarted, () -> OptionalLong.of(1), () -> false)) {
+        waitUntil(() -> restarted.getRoster().getVersion() == 2);
+      }
+
+      assertThat(running.getRoster().getVersion()).isOne();
     }
+  }
+
+  private static NodeConfig installPendingRoster(Path node, Path rosterFile) throws Exception {
+    NodeConfig config = NodeConfig.load(node);
+    config.recordPublishedRoster(config.readRoster(rosterFile));
+    config.storePendingRoster(Files::write);
+    runSuccessfully("enrol", "install", node, rosterFile);
+    return config;
   }
 
   /** The peers defer a roster that a replica only started with, and must ask for it again. */

@@ -44,6 +44,7 @@ public final class NodeConfig {
   private volatile Membership membership;
   private final AtomicReference<@Nullable Roster> lastPublishedRoster = new AtomicReference<>();
   private final Optional<Roster> rosterDeferredAtStart;
+  private final long installedVersionAtStart;
   private @Nullable Roster storedPendingRoster;
   private volatile BooleanSupplier rosterDeferral = () -> false;
   private volatile Consumer<Roster> deferredRosterListener = _ -> {};
@@ -72,6 +73,7 @@ public final class NodeConfig {
     lastPublishedRoster.set(storedPendingRoster);
     rosterDeferredAtStart = directory.findDeferredRoster();
     Roster roster = directory.loadStartupRoster(rosterDeferredAtStart.orElse(storedPendingRoster));
+    installedVersionAtStart = storedPendingRoster == null ? 0 : directory.loadRoster().getVersion();
     Member self = table.get("id").convert(roster::requireMember);
     membership = new Membership(roster, self, directory.loadIdentity(self));
     peers.recordCertificate(self, membership.identity().getCertificate());
@@ -249,6 +251,14 @@ public final class NodeConfig {
     if (storedPendingRoster != null || rosterDeferredAtStart.isPresent()) {
       directory.storeRosterIfNewer(getRoster(), writer);
     }
+  }
+
+  /**
+   * Returns whether this replica has not adopted a pending roster that was installed before its
+   * start.
+   */
+  public boolean isBehindRosterInstalledAtStart() {
+    return getRoster().getVersion() < installedVersionAtStart;
   }
 
   /** Returns whether an earlier process of this node deferred {@code roster}. */
