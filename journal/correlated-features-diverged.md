@@ -67,3 +67,9 @@ The slope is then 1.09 and 1.14. The figures above precede this correction. Afte
 | A panel of 150, with 5,000 patients a site | 0.628 | 1.16 to 1.41 | 0.99 |
 
 The test is `trustRadiusDoesNotLeaveManyIndependentCodesUndertrained`. The hash of the unreleased step changed with it.
+
+## The radius still undertrained wide tables
+
+A third model tester used 250 independent numeric columns: the slope was 1.46, against 0.98 on 0.4.2. Every record has all those features, so the estimate again overstates the change.
+While the loss keeps its slope, the radius now grows fourfold, up to 64, and only an overshoot lowers it. That slope is then 1.01. With 100 columns and 8 rounds it is 1.27, from 1.54, against 1.11 on 0.4.2.
+Three runs each of ten other sets, eight of them correlated, showed no divergence. Diabetes 130 has an AUC of 0.6751, and the panel of 25 has 0.700. The test is `trustRadiusDoesNotLeaveAWideTableUndertrained`.

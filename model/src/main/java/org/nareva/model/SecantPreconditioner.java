@@ -39,8 +39,8 @@ final class SecantPreconditioner {
   private static final double MIN_TRUST_RADIUS = 0.5;
   private static final double DEFAULT_TRUST_RADIUS = 2;
 
-  /** Applies while the loss keeps over half of its slope along each step. */
-  private static final double MAX_TRUST_RADIUS = 8;
+  /** The radius exceeds the default only after steps along which the loss kept half its slope. */
+  private static final double MAX_TRUST_RADIUS = 64;
 
   private int[] indices = {};
   private final List<double[]> directions = new ArrayList<>();
@@ -118,8 +118,13 @@ final class SecantPreconditioner {
             && computeDotProduct(gradient, direction) > 0;
     boolean isDescending =
         computeDotProduct(gradient, previousStep) < 0.5 * computeDotProduct(previous, previousStep);
-    double maxRadius = isDescending ? MAX_TRUST_RADIUS : DEFAULT_TRUST_RADIUS;
-    trustRadius = hasOvershot ? MIN_TRUST_RADIUS : Math.min(maxRadius, 2 * trustRadius);
+    if (hasOvershot) {
+      trustRadius = MIN_TRUST_RADIUS;
+    } else if (isDescending) {
+      trustRadius = Math.min(MAX_TRUST_RADIUS, 4 * trustRadius);
+    } else if (trustRadius < DEFAULT_TRUST_RADIUS) {
+      trustRadius = Math.min(DEFAULT_TRUST_RADIUS, 2 * trustRadius);
+    }
     if (!hasOvershot || directions.size() >= MAX_DIRECTION_COUNT) {
       return false;
     }

@@ -30,7 +30,6 @@ import org.opentest4j.MultipleFailuresError;
 class CorrelatedFeaturesTest {
   private static final int SITE_COUNT = 64;
   private static final int RECORD_COUNT = 4000;
-  private static final int ROUND_COUNT = 20;
   private static final int POSITIVE_INTERVAL_WITH_PANEL = 20;
   private static final int POSITIVE_INTERVAL_WITHOUT_PANEL = 50;
   private static final List<String> COLUMNS =
@@ -39,6 +38,7 @@ class CorrelatedFeaturesTest {
       RecordSchema.fromJson("y", null, null, null, COLUMNS, null, null, 3, "id", null);
 
   @TempDir Path directory;
+  private int roundCount = 20;
   private int dimension = 65_536;
 
   @ParameterizedTest
@@ -70,7 +70,7 @@ class CorrelatedFeaturesTest {
       withExceptions = MultipleFailuresError.class)
   void rosterWithoutWideSumsPredictsTheRisk() throws IOException {
     try (EncodedRecords records = encodeRecords(2000)) {
-      double error = computeMaxLogitError(records, trainModel(records, ROUND_COUNT));
+      double error = computeMaxLogitError(records, trainModel(records, roundCount));
 
       assertSoftly(softly -> softly.assertThat(error).isLessThan(0.2));
     }
@@ -88,12 +88,38 @@ class CorrelatedFeaturesTest {
       Arrays.stream(codes).forEach(code -> text.append('C').append(code).append(';'));
       text.append('\n');
     }
+
+    assertThat(computeNormRatio(text)).isBetween(0.9, 1.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20})
+  void trustRadiusDoesNotLeaveAWideTableUndertrained(int plannedRounds) throws IOException {
+    roundCount = plannedRounds;
+
+    assertThat(computeNormRatio(createWideTable())).isGreaterThan(0.9);
+  }
+
+  private CharSequence createWideTable() {
+    List<String> columns = IntStream.range(0, 200).mapToObj(index -> "c" + index).toList();
+    schema = RecordSchema.fromJson("y", null, null, columns, null, null, null, 3, "id", null);
+    var random = new Random(1);
+    var text = new StringBuilder("id," + String.join(",", columns) + ",y\n");
+    for (int id = 0; id < 5 * RECORD_COUNT; id++) {
+      int[] levels = random.ints(columns.size(), 0, 5).toArray();
+      double logit = -2.5 + Arrays.stream(levels).mapToDouble(level -> 0.07 * (level - 2)).sum();
+      text.append(id);
+      Arrays.stream(levels).forEach(level -> text.append(",L").append(level));
+      text.append(random.nextDouble() * (1 + Math.exp(-logit)) < 1 ? ",1\n" : ",0\n");
+    }
+    return text;
+  }
+
+  /** Returns the norm of the final weights with the trust radius, over that without it. */
+  private double computeNormRatio(CharSequence text) throws IOException {
     try (EncodedRecords records = encodeText(text)) {
-      double previousNorm = computeFeatureNorm(trainModel(records, ROUND_COUNT));
-
-      double norm = computeFeatureNorm(trainModel(records, /* narrowRoundCount= */ 0));
-
-      assertThat(norm / previousNorm).isBetween(0.9, 1.1);
+      return computeFeatureNorm(trainModel(records, /* narrowRoundCount= */ 0))
+          / computeFeatureNorm(trainModel(records, roundCount));
     }
   }
 
@@ -107,7 +133,7 @@ class CorrelatedFeaturesTest {
   /** The hash is from release 0.4.2, whose run diverges. */
   @Test
   void rosterWithoutWideSumsKeepsItsStep() throws Exception {
-    assertThat(computeStateHash(ROUND_COUNT))
+    assertThat(computeStateHash(roundCount))
         .isEqualTo("147cff31855e403510ab211edc1100a781046ecd3f1f506b34035d4569d152a6");
   }
 
@@ -117,7 +143,7 @@ class CorrelatedFeaturesTest {
   @Test
   void stepIsReproducibleAfterARosterEnablesWideSums() throws Exception {
     assertThat(computeStateHash(3))
-        .isEqualTo("d8ff85ab3009bbd1099e94e7e8c0536a89bc22ff4319fc07304792247a5f22d2");
+        .isEqualTo("8f818fabc2de962bce1d11a6f7ca86e347332c041aaf2f140dbb4269512ec56d");
   }
 
   private String computeStateHash(int narrowRoundCount) throws Exception {
@@ -156,7 +182,7 @@ class CorrelatedFeaturesTest {
     var random = new Random(1);
     Checkpoint checkpoint = ServerOptimizer.createInitial(dimension);
     FloatTensors state = checkpoint.optimizerState();
-    for (int round = 1; round <= ROUND_COUNT; round++) {
+    for (int round = 1; round <= roundCount; round++) {
       Optional<byte[]> copy = round == 1 ? Optional.empty() : TrainingCopy.encode(checkpoint);
       Calibration calibration =
           Calibration.compute(
@@ -188,7 +214,7 @@ class CorrelatedFeaturesTest {
               aggregate,
               calibration,
               SITE_COUNT,
-              ROUND_COUNT - round,
+              roundCount - round,
               schema,
               /* mechanism= */ 4);
       try (OutputStream output = Files.newOutputStream(directory.resolve("state"))) {
