@@ -10,6 +10,7 @@
 
 **Cost.** A paid round whose regions have all stopped ends later. The extension stops once the round is two deadlines old: regions may never return, and the roster that replaces them waits for the round.
 A longer outage therefore still refuses that one round.
+A second model tester replaced machines in every region, and the extension delayed the roster that they needed. A pending roster now ends it too.
 
 **Tests.** `DeliveryOutageTest` and `NationalOutageTest.paidRoundIsSavedIfTwoLeadersHaveNoRegionAtItsDeadline`. They replace two expected failures, which assumed a fix inside `NationalPolicy` and `OutageDetector`.
 

@@ -3,12 +3,13 @@ package org.nareva.aggregator.rounds;
 import java.util.OptionalLong;
 import org.nareva.aggregator.group.AppliedState;
 import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Rosters;
 import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.protocol.config.Schedule;
 
 /** Times a state in which a running national leader can accept no region's summary. */
 final class DeliveryOutage {
-  /** Regions may never return, and a new roster waits for the end of the round. */
+  /** Regions may never return. */
   private static final int MAX_ROUND_AGE_IN_DEADLINES = 2;
 
   private OptionalLong blockedSinceNanos = OptionalLong.empty();
@@ -26,7 +27,9 @@ final class DeliveryOutage {
       AppliedState.TimedState timed,
       Schedule schedule,
       PolicyClock clock) {
+    // A pending roster waits for the end of the round, and the regions may need it to return.
     if (StoragePolicy.isBeforeSpec(timed.state().getRound())
+        || Rosters.hasPendingRoster(timed.state())
         || clock.hasElapsed(
             timed.openedAtNanos(), schedule.deadline().multipliedBy(MAX_ROUND_AGE_IN_DEADLINES))) {
       blockedSinceNanos = OptionalLong.empty();

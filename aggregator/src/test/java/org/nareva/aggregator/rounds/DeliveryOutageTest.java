@@ -22,7 +22,20 @@ class DeliveryOutageTest {
           .setNumber(1)
           .setPhase(Phase.PHASE_COLLECTING)
           .setSpec(ByteString.copyFromUtf8("spec"));
+  private final GroupState.Builder state = GroupState.newBuilder();
   private boolean hasBlockedDisk;
+
+  @Test
+  void pendingRosterEndsTheExtensions() {
+    round.setRosterVersion(1);
+    state.addRostersBuilder().setVersion(1);
+    assertThat(recordState(true, 0)).isFalse();
+    assertThat(recordState(true, 10)).isTrue();
+
+    state.addRostersBuilder().setVersion(2);
+
+    assertThat(recordState(true, 20)).isFalse();
+  }
 
   @Test
   void blockedDiskExtendsAtOnceAndOnceAfterItsRepair() {
@@ -79,7 +92,7 @@ class DeliveryOutageTest {
   }
 
   private boolean recordState(boolean isIsolated, long roundAgeSeconds) {
-    var timed = new AppliedState.TimedState(GroupState.newBuilder().setRound(round).build(), 0, 0);
+    var timed = new AppliedState.TimedState(state.setRound(round).build(), 0, 0);
     return outage.recordState(
         isIsolated,
         hasBlockedDisk,
