@@ -16,22 +16,27 @@
   </licenses>
 
   <modules>
-    <module>masking</module>
-    <module>privacy</module>
-    <module>model</module>
+    <module>core/masking</module>
+    <module>core/privacy</module>
+    <module>core/tensors</module>
+    <module>core/records</module>
+    <module>core/model</module>
     <module>protocol</module>
-    <module>storage</module>
-    <module>transport</module>
-    <module>client</module>
-    <module>replication</module>
-    <module>keyholder</module>
-    <module>aggregator</module>
-    <module>site</module>
-    <module>audit</module>
-    <module>monitoring</module>
-    <module>cli</module>
-    <module>bench</module>
-    <module>simulation</module>
+    <module>federation/config</module>
+    <module>federation/documents</module>
+    <module>federation/derivation</module>
+    <module>runtime/storage</module>
+    <module>runtime/transport</module>
+    <module>runtime/client</module>
+    <module>runtime/replication</module>
+    <module>roles/keyholder</module>
+    <module>roles/aggregator</module>
+    <module>roles/site</module>
+    <module>roles/audit</module>
+    <module>application/monitoring</module>
+    <module>application/cli</module>
+    <module>testing/bench</module>
+    <module>testing/simulation</module>
     <module>experiments</module>
   </modules>
 

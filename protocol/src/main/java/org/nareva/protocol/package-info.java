@@ -1,7 +1,4 @@
-/**
- * The validation rules of a round, written once for every role. A violation throws {@link
- * org.nareva.protocol.RefusedException}. Nothing here reads a clock or opens a socket.
- */
+/** The wire messages, their hashes and the refusal of one. */
 @NullMarked
 package org.nareva.protocol;
 

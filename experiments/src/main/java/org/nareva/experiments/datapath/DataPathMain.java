@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
-import org.nareva.cli.HelpOption;
+import org.nareva.cli.common.HelpOption;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -5,12 +5,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
 import org.nareva.experiments.training.SimulatedRun;
-import org.nareva.model.SyntheticRecords;
-import org.nareva.model.TrainingCopy;
+import org.nareva.model.copies.TrainingCopy;
 import org.nareva.privacy.Calibration;
-import org.nareva.protocol.config.Schedule;
-import org.nareva.protocol.config.Settings;
+import org.nareva.records.synthetic.SyntheticRecords;
 
 /**
  * Prints the size of the training copy, and the CPU time to encode and read it, under the noise of

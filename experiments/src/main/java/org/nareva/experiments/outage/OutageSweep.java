@@ -9,11 +9,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
-import org.nareva.protocol.config.FederationFile;
-import org.nareva.protocol.config.Provisioner;
-import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.config.Schedule;
-import org.nareva.protocol.config.Settings;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Provisioner;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
 
 /** Prints the CSV file that experiments/plot_outages.gp plots. */
 public final class OutageSweep {

@@ -7,14 +7,14 @@ import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
 import org.nareva.experiments.pairwise.v1.KeyList;
 import org.nareva.experiments.pairwise.v1.PublicKeys;
 import org.nareva.experiments.pairwise.v1.SurvivorList;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 

@@ -14,12 +14,12 @@ import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.bench.workload.Workload;
 import org.nareva.bench.workload.WorkloadParser;
-import org.nareva.cli.ParentWatchdog;
+import org.nareva.cli.node.ParentWatchdog;
+import org.nareva.config.FederationDirectory;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
 import org.nareva.experiments.pairwise.ServerRound.Aggregate;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.config.FederationDirectory;
-import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Role;
 
 /** A child of {@link PairwiseRun}: the server, or all sites. It exits at the end of its input. */
 final class NodeProcess {

@@ -8,7 +8,7 @@ import org.nareva.bench.workload.Dropout;
 import org.nareva.bench.workload.InvalidWorkloadException;
 import org.nareva.bench.workload.Workload;
 import org.nareva.bench.workload.WorkloadParser;
-import org.nareva.cli.HelpOption;
+import org.nareva.cli.common.HelpOption;
 import org.nareva.storage.DurableFiles;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

@@ -22,18 +22,18 @@ import org.nareva.bench.workload.SiteIndex;
 import org.nareva.bench.workload.SitePlan;
 import org.nareva.bench.workload.Workload;
 import org.nareva.cli.JvmCommand;
+import org.nareva.config.Address;
+import org.nareva.config.FederationFile;
+import org.nareva.config.FreePorts;
+import org.nareva.config.NodePlan;
+import org.nareva.config.NodePlan.Endpoint;
+import org.nareva.config.Provisioner;
+import org.nareva.config.RecordsConfig;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
 import org.nareva.experiments.pairwise.NodeProcess.OpenRound;
 import org.nareva.experiments.pairwise.NodeProcess.ReleaseDrawn;
 import org.nareva.experiments.pairwise.NodeProcess.RoundEnded;
-import org.nareva.protocol.config.Address;
-import org.nareva.protocol.config.FederationFile;
-import org.nareva.protocol.config.FreePorts;
-import org.nareva.protocol.config.NodePlan;
-import org.nareva.protocol.config.NodePlan.Endpoint;
-import org.nareva.protocol.config.Provisioner;
-import org.nareva.protocol.config.RecordsConfig;
-import org.nareva.protocol.config.Role;
-import org.nareva.protocol.config.Roster;
 
 /**
  * Runs one workload: a server process, a process for all sites, and a shaped link for each site.

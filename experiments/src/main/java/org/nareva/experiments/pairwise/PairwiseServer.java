@@ -8,15 +8,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.derivation.ServerStep;
 import org.nareva.experiments.pairwise.ServerRound.Aggregate;
 import org.nareva.model.Checkpoint;
-import org.nareva.model.Safetensors;
 import org.nareva.model.ServerOptimizer;
-import org.nareva.model.TrainingCopy;
-import org.nareva.protocol.ServerStep;
-import org.nareva.protocol.config.NodeConfig;
-import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.config.Schedule;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.tensors.Safetensors;
 import org.nareva.transport.RpcServer;
 
 /** The only server. It holds uploads in memory, and never fsyncs the model that it writes. */

@@ -12,12 +12,12 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.nareva.config.Roster;
 import org.nareva.experiments.pairwise.v1.KeyList;
 import org.nareva.experiments.pairwise.v1.SurvivorList;
 import org.nareva.masking.Ring;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 

@@ -10,6 +10,8 @@ import java.util.Set;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
+import org.nareva.config.Identity;
+import org.nareva.config.Roster;
 import org.nareva.experiments.pairwise.v1.KeyList;
 import org.nareva.experiments.pairwise.v1.PublicKeys;
 import org.nareva.experiments.pairwise.v1.SharePair;
@@ -17,8 +19,6 @@ import org.nareva.experiments.pairwise.v1.SurvivorList;
 import org.nareva.privacy.Calibration;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.config.Identity;
-import org.nareva.protocol.config.Roster;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
 

@@ -7,15 +7,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.nareva.config.Settings;
+import org.nareva.derivation.ServerStep;
 import org.nareva.model.Checkpoint;
-import org.nareva.model.FloatTensors;
-import org.nareva.model.ReadmissionTrainer;
-import org.nareva.model.RecordSource;
-import org.nareva.model.TimeBudget;
-import org.nareva.model.TrainingCopy;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.model.hospital.ReadmissionTrainer;
 import org.nareva.privacy.Calibration;
-import org.nareva.protocol.ServerStep;
-import org.nareva.protocol.config.Settings;
+import org.nareva.records.RecordSource;
+import org.nareva.records.TimeBudget;
+import org.nareva.tensors.FloatTensors;
 
 /**
  * One federation's rounds, without masking or a network. Every site has weight 1. The noise is a

@@ -20,16 +20,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Identity;
+import org.nareva.config.Provisioner;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
 import org.nareva.experiments.pairwise.v1.KeyList;
 import org.nareva.experiments.pairwise.v1.SurvivorList;
 import org.nareva.privacy.Budget;
 import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.config.FederationFile;
-import org.nareva.protocol.config.Identity;
-import org.nareva.protocol.config.Provisioner;
-import org.nareva.protocol.config.Roster;
-import org.nareva.protocol.config.Schedule;
-import org.nareva.protocol.config.Settings;
 import org.nareva.protocol.v1.Reason;
 
 /** The protocol without I/O, with the test as the server. The quorum is 11 of 15 sites. */

@@ -13,15 +13,15 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Settings;
 import org.nareva.experiments.training.SimulatedRun.Participation;
-import org.nareva.model.Evaluation;
-import org.nareva.model.Evaluation.Report;
-import org.nareva.model.RecordSource;
-import org.nareva.model.RiskCalibration;
-import org.nareva.model.SyntheticRecords;
+import org.nareva.model.evaluation.Evaluation;
+import org.nareva.model.evaluation.Evaluation.Report;
+import org.nareva.model.hospital.RiskCalibration;
 import org.nareva.privacy.Calibration;
-import org.nareva.protocol.config.FederationFile;
-import org.nareva.protocol.config.Settings;
+import org.nareva.records.RecordSource;
+import org.nareva.records.synthetic.SyntheticRecords;
 
 /** The calibration targets under default tuning. The averaging optimizer is format 1's step. */
 class SimulatedRunTest {

@@ -1,0 +1,246 @@
+package org.nareva.cli;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.nareva.config.ConfigException;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Role;
+import org.nareva.config.Settings;
+import org.nareva.records.EncodedRecords;
+import org.nareva.site.SiteProcess;
+import org.nareva.transport.EventLoops;
+
+/**
+ * The JVM options of every node, whether {@code up}, {@code bench} or {@code bin/nareva} starts it.
+ *
+ * <p>Over a hundred such processes may share a machine, so each starts with a small heap and few
+ * threads. The heap limit is an upper bound, not a reservation. journal/regional-cost.md has the
+ * gain of each option.
+ */
+public final class JvmCommand {
+  private static final long MIB = 1 << 20;
+  private static final int MAX_REGIONAL_CARRIER_COUNT = 4;
+  private static final int MAX_NATIONAL_CARRIER_COUNT = 8;
+  private static final int NODES_PER_IO_THREAD = 20;
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  /** glibc otherwise keeps a round's freed buffers resident until the next round. */
+  private static final String TRIM_NATIVE_HEAP = "-XX:TrimNativeHeapInterval=20000";
+
+  /** The JVM's own timers otherwise wake a node 5 times a second. See journal/idle-cost.md. */
+  private static final List<String> IDLE_OPTIONS =
+      List.of(
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:AsyncDeflationInterval=30000",
+          "-XX:ServiceThreadCleanupInterval=30000");
+
+  /** Chunks of 8 MiB. gRPC's 2 MiB chunks are freed and zeroed again many times a second. */
+  private static final String LARGE_NETTY_CHUNKS =
+      "-Dio.grpc.netty.shaded.io.netty.allocator.maxOrder=10";
+
+  // Heap bytes for each distinct feature in training, with a third for the young generation.
+  private static final int NEWTON_FEATURE_SIZE = 150;
+  private static final int LBFGS_FEATURE_SIZE = 450;
+  private static final int PATIENT_FEATURE_SIZE = 90;
+
+  private JvmCommand() {}
+
+  /** Prints the options for {@code bin/nareva}, one on each line. */
+  public static void main(String[] arguments) {
+    findOptions(arguments).forEach(System.out::println);
+  }
+
+  /**
+   * Returns the options for a node command with {@code arguments}, or none if they name no valid
+   * node, which that command then reports.
+   */
+  public static List<String> findOptions(String... arguments) {
+    List<Path> paths = Stream.of(arguments).skip(1).map(Path::of).filter(Files::exists).toList();
+    if (paths.isEmpty()) {
+      return List.of();
+    }
+    try {
+      NodeConfig config = NodeConfig.load(paths.getFirst());
+      return createOptions(config.getSelf().role(), config.getRoster().getSettings(), paths.size());
+    } catch (ConfigException _) {
+      return List.of();
+    }
+  }
+
+  /**
+   * Returns the mutable command line of a child JVM that has this JVM's runtime and class path.
+   * Further JVM options can be inserted at index 1.
+   *
+   * @param nodeCount the nodes of {@code role} that the process hosts
+   */
+  public static List<String> create(
+      Role role, int dimension, int nodeCount, Class<?> mainClass, List<String> arguments) {
+    return createCommand(createOptions(role, dimension, nodeCount), mainClass, arguments);
+  }
+
+  public static List<String> createCommand(
+      List<String> options, Class<?> mainClass, List<String> arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(options);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
+    command.addAll(arguments);
+    return command;
+  }
+
+  public static List<String> createOptions(Role role, Settings settings, int nodeCount) {
+    return createOptionsWithHeap(role, nodeCount, computeHeapSize(role, settings, nodeCount));
+  }
+
+  /** For a federation without CSV records. */
+  static List<String> createOptions(Role role, int dimension, int nodeCount) {
+    return createOptionsWithHeap(role, nodeCount, computeHeapSize(role, dimension, nodeCount));
+  }
+
+  private static List<String> createOptionsWithHeap(Role role, int nodeCount, long heapSize) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    // A thread that serves several sites finds work without a wake-up more often.
+    int ioThreadCount = Math.min(Math.ceilDiv(nodeCount, NODES_PER_IO_THREAD), coreCount / 2);
+    int eventLoopCount = Math.max(role.isAggregator() ? 2 : 1, ioThreadCount);
+    List<String> options = new ArrayList<>();
+    options.add("--add-modules=jdk.incubator.vector");
+    options.add("--enable-native-access=ALL-UNNAMED");
+    options.add("--sun-misc-unsafe-memory-access=allow");
+    options.add("-XX:+ExitOnOutOfMemoryError");
+    options.addAll(IDLE_OPTIONS);
+    options.addAll(createCollectorOptions(role, nodeCount));
+    options.add("-Xms48m");
+    options.add("-Xmx" + heapSize / MIB + "m");
+    options.add("-XX:MaxDirectMemorySize=" + (1024 + 4 * nodeCount) + "m");
+    options.add("-D" + EventLoops.THREAD_COUNT_PROPERTY + "=" + eventLoopCount);
+    // Netty's default is two arenas for each core, and short-lived threads end up using them all.
+    options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numDirectArenas=" + eventLoopCount);
+    options.add("-Dio.grpc.netty.shaded.io.netty.allocator.numHeapArenas=1");
+    // Lets Netty allocate a chunk without zeroing it, so that only its used pages are resident.
+    options.add("--add-opens=java.base/java.nio=ALL-UNNAMED");
+    options.add("-Dio.grpc.netty.shaded.io.netty.tryReflectionSetAccessible=true");
+    // Leak detection records a stack trace for one buffer in 128.
+    options.add("-Dio.grpc.netty.shaded.io.netty.leakDetection.level=disabled");
+    options.addAll(
+        switch (role) {
+          case REGION -> createRegionalOptions(Math.min(coreCount, MAX_REGIONAL_CARRIER_COUNT));
+          case NATIONAL -> createNationalOptions(Math.min(coreCount, MAX_NATIONAL_CARRIER_COUNT));
+          // A key holder opens shares with the code that a site seals them with.
+          case SITE, KEY_HOLDER -> createSiteOptions(nodeCount);
+          case OPERATOR -> List.of();
+        });
+    return options;
+  }
+
+  private static List<String> createCollectorOptions(Role role, int nodeCount) {
+    if (nodeCount > 1) {
+      // A serial collection would stop every node of a shared process while one core does the work.
+      return List.of("-XX:+UseG1GC");
+    }
+    if (role != Role.NATIONAL) {
+      return List.of("-XX:+UseSerialGC", "-XX:CICompilerCount=2");
+    }
+    // The serial collector fills the heap to its limit, which is sized for the largest roster. G1
+    // frees a round's vectors at its next collection. journal/round-time.md has the gain.
+    return List.of(
+        "-XX:+UseG1GC",
+        "-XX:CICompilerCount=2",
+        "-XX:ParallelGCThreads=2",
+        "-XX:-G1UseConcRefinement", // Its thread wakes up to 20 times a second.
+        "-XX:MaxNewSize=32m",
+        "-XX:GCTimeRatio=4");
+  }
+
+  private static List<String> createRegionalOptions(int carrierCount) {
+    List<String> options = new ArrayList<>();
+    // The serial collector otherwise gives a third of the heap limit to short-lived objects.
+    options.add("-Xmn16m");
+    options.add(createCarrierOption(carrierCount));
+    if (IS_LINUX) {
+      options.add("-XX:+UseTransparentHugePages");
+      options.add(TRIM_NATIVE_HEAP);
+    }
+    options.add(LARGE_NETTY_CHUNKS);
+    options.addAll(CompilerOptions.createForRegion());
+    return options;
+  }
+
+  private static List<String> createNationalOptions(int carrierCount) {
+    List<String> options = new ArrayList<>();
+    options.add(createCarrierOption(carrierCount));
+    if (IS_LINUX) {
+      options.add(TRIM_NATIVE_HEAP);
+    }
+    options.add(LARGE_NETTY_CHUNKS);
+    options.addAll(CompilerOptions.createForNationalTier());
+    return options;
+  }
+
+  /** journal/site-cost.md has the gain. */
+  private static List<String> createSiteOptions(int siteCount) {
+    List<String> options = new ArrayList<>();
+    if (siteCount == 1) {
+      // The serial collector otherwise gives a third of the heap to short-lived objects.
+      options.add("-Xmn24m");
+    } else {
+      // G1 otherwise marks a small heap all the time, and fills a large one with garbage.
+      options.addAll(List.of("-Xms160m", "-XX:MaxNewSize=96m"));
+    }
+    // Loading the first round's classes would otherwise cause a full collection.
+    options.add("-XX:MetaspaceSize=128m");
+    if (IS_LINUX) {
+      options.add("-XX:+UseTransparentHugePages");
+      options.add("-XX:TrimNativeHeapInterval=60000");
+    }
+    options.addAll(CompilerOptions.createForSite());
+    return options;
+  }
+
+  /** Few carrier threads are cheaper, because an idle one scans every queue before it parks. */
+  private static String createCarrierOption(int carrierCount) {
+    return "-Djdk.virtualThreadScheduler.parallelism=" + carrierCount;
+  }
+
+  /** A site holds vectors only while it computes, which at most one site for each core does. */
+  private static int countBusyNodes(int nodeCount) {
+    return Math.min(nodeCount, Runtime.getRuntime().availableProcessors());
+  }
+
+  /** Allows the largest accepted CSV file for each busy site, and for one reload beside them. */
+  public static long computeHeapSize(Role role, Settings settings, int nodeCount) {
+    long heapSize = computeHeapSize(role, settings.dimension(), nodeCount);
+    if (role == Role.NATIONAL && settings.unit() == PrivacyUnit.PATIENT) {
+      // The Nesterov state has 3 further vectors. The round, its cache store and a replay hold one.
+      return heapSize + nodeCount * 3L * 3 * Float.BYTES * settings.dimension();
+    }
+    if (role != Role.SITE || settings.records() == null) {
+      return heapSize;
+    }
+    if (settings.unit() == PrivacyUnit.PATIENT) {
+      // No file is rejected for its feature count.
+      return heapSize
+          + (countBusyNodes(nodeCount) + 1L) * settings.dimension() * PATIENT_FEATURE_SIZE;
+    }
+    long featureCount = Math.min(settings.dimension(), EncodedRecords.MAX_FEATURE_COUNT);
+    int featureSize =
+        settings.training().localEpochs() == 1 ? NEWTON_FEATURE_SIZE : LBFGS_FEATURE_SIZE;
+    return heapSize + (countBusyNodes(nodeCount) + 1) * featureCount * featureSize;
+  }
+
+  private static long computeHeapSize(Role role, int dimension, int nodeCount) {
+    long vectorSize = (long) Integer.BYTES * dimension;
+    return switch (role) {
+      case SITE ->
+          (160 + 2L * nodeCount) * MIB
+              + countBusyNodes(nodeCount) * 13L * vectorSize
+              + SiteProcess.computeSecretsSize(nodeCount, dimension);
+      case REGION -> nodeCount * (104 * MIB + vectorSize);
+      case NATIONAL, OPERATOR -> nodeCount * (512 * MIB + 16 * vectorSize);
+      case KEY_HOLDER -> nodeCount * 512L * MIB;
+    };
+  }
+}

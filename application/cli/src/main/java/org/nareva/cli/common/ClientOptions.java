@@ -1,0 +1,105 @@
+package org.nareva.cli.common;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.nareva.client.GroupClient;
+import org.nareva.client.NodeProber;
+import org.nareva.client.RosterRecovery;
+import org.nareva.client.status.FederationStatus;
+import org.nareva.config.CertificateExpiry;
+import org.nareva.config.ConfigException;
+import org.nareva.config.FederationDirectory;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.NodePlan;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ControlReply;
+import org.nareva.protocol.v1.ControlRequest;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The arguments of every command that calls a running federation. */
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
+final class ClientOptions {
+  /** A status lists every refused site of the recent rounds. */
+  private static final int MAX_STATUS_SIZE = 32 << 20;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "CONFIG",
+      description = "The directory that init created, or a node's directory or node.toml.")
+  public Path path;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "15",
+      description = "Longest wait for an answer. Default: 15.")
+  int timeoutSeconds;
+
+  public Duration getTimeout() {
+    if (timeoutSeconds < 1) {
+      throw new IllegalArgumentException("--timeout must be at least 1, not " + timeoutSeconds);
+    }
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  /** For a federation's directory, returns the operator's configuration. */
+  public NodeConfig loadConfig() {
+    Path operatorFile = new FederationDirectory(path).getNodeFile(NodePlan.OPERATOR_ID);
+    return NodeConfig.load(Files.exists(operatorFile) ? operatorFile : path);
+  }
+
+  /** Returns the operator's configuration, with the highest roster of the national replicas. */
+  public NodeConfig loadOperatorConfig() throws InterruptedException {
+    NodeConfig config = loadConfig();
+    if (config.getSelf().role() != Role.OPERATOR) {
+      throw new ConfigException(
+          "this command needs the operator's directory, not that of " + config.getSelf().id());
+    }
+    refreshRoster(config, getTimeout());
+    return config;
+  }
+
+  /** An operator has no running node that would follow the rosters and their renewals. */
+  public static void refreshRoster(NodeConfig operator, Duration commandTimeout)
+      throws InterruptedException {
+    Duration timeout = commandTimeout.dividedBy(3);
+    try (GroupClient client = openClient(operator)) {
+      client.refreshRoster(timeout);
+    }
+    new RosterRecovery(operator, timeout).exchangeRosters();
+  }
+
+  public FederationStatus fetchStatus(NodeConfig operator) throws InterruptedException {
+    try (NodeProber prober = new NodeProber(operator, MAX_STATUS_SIZE)) {
+      return FederationStatus.create(prober.probeNodes(getTimeout()), Instant.now());
+    }
+  }
+
+  public ControlReply sendControl(NodeConfig operator, ControlRequest request)
+      throws InterruptedException {
+    CertificateExpiry expiry = operator.getCertificateExpiry();
+    Instant now = Instant.now();
+    if (expiry.isExpired(now)) {
+      throw new IllegalStateException(
+          expiry.describeWithAdvice(now)
+              + ", then publish that roster with 'nareva enrol install' on a national replica");
+    }
+    try (GroupClient client = openClient(operator)) {
+      return client.callLeader(AggregatorGrpc.getControlMethod(), request, getTimeout());
+    }
+  }
+
+  /** A site calls its region, and any other node the national group. */
+  public static GroupClient openClient(NodeConfig config) {
+    boolean isSite = config.getSelf().role() == Role.SITE;
+    return new GroupClient(
+        config, isSite ? config.getSelf().group() : Roster.NATIONAL_GROUP, List.of());
+  }
+}

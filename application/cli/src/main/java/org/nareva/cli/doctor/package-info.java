@@ -1,0 +1,5 @@
+/** Checks of a node's installation. */
+@NullMarked
+package org.nareva.cli.doctor;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,284 @@
+package org.nareva.cli.enrolment;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.nareva.cli.common.ClientOptions;
+import org.nareva.cli.common.Output;
+import org.nareva.client.UnavailableException;
+import org.nareva.config.ConfigException;
+import org.nareva.config.EnrolmentRequest;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+import org.nareva.config.RootKey;
+import org.nareva.config.Roster;
+import org.nareva.config.RosterDraft;
+import org.nareva.config.RosterRules;
+import org.nareva.config.Settings;
+import org.nareva.derivation.CalibrationForecast;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.ControlReply;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.DurableFiles;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "roster",
+    description = "Sign the list of members with the offline root key, and publish it.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      RosterCommand.Keygen.class,
+      InspectCommand.class,
+      RosterCommand.Sign.class,
+      RosterCommand.Publish.class
+    })
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
+final class RosterCommand {
+  private RosterCommand() {}
+
+  @Command(name = "keygen", description = "Create the root key, and print its public key.")
+  static final class Keygen implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Parameters(paramLabel = "FILE", description = "A new file for the private key.")
+    Path file;
+
+    @Override
+    public Integer call() throws IOException {
+      RootKey root = RootKey.create(file);
+      DurableFiles.syncCreated(file);
+      spec.commandLine().getOut().println(Hashes.toHex(root.getPublicKey()));
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "sign", description = "Sign the first roster, or the next version of one.")
+  static final class Sign implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
+    @Option(
+        names = "--root-key",
+        required = true,
+        paramLabel = "FILE",
+        description = "The root key.")
+    Path rootKeyFile;
+
+    @Option(
+        names = "--new-root-key",
+        paramLabel = "FILE",
+        description = "A key from 'roster keygen' that replaces --root-key from this roster on.")
+    @Nullable Path newRootKeyFile;
+
+    @Option(names = "--from", paramLabel = "ROSTER", description = "The last published roster.")
+    @Nullable Path previousFile;
+
+    @Option(
+        names = "--settings",
+        paramLabel = "FILE",
+        description =
+            "A federation file, whose nodes are ignored. Default: the settings of --from.")
+    @Nullable Path settingsFile;
+
+    @Option(names = "--add", arity = "1..*", paramLabel = "REQUEST", description = "New members.")
+    List<Path> additions = new ArrayList<>();
+
+    @Option(
+        names = "--replace",
+        arity = "1..*",
+        paramLabel = "REQUEST",
+        description = "New keys or addresses for existing members.")
+    List<Path> replacements = new ArrayList<>();
+
+    @Option(
+        names = "--move",
+        arity = "1..*",
+        paramLabel = "ID=REGION",
+        description = "Sites that change their region, and keep their keys and spend.")
+    Map<String, String> regionsBySite = new LinkedHashMap<>();
+
+    @Option(
+        names = "--revoke",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Members that lose their keys and keep their id, until --replace.")
+    List<String> revokedIds = new ArrayList<>();
+
+    @Option(
+        names = "--remove",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Members that leave.")
+    List<String> removedIds = new ArrayList<>();
+
+    @Option(
+        names = "--remove-region",
+        arity = "1..*",
+        paramLabel = "ID",
+        description = "Regions that leave, with their replicas and sites.")
+    List<String> removedRegionIds = new ArrayList<>();
+
+    @Option(
+        names = {"-o", "--output"},
+        required = true,
+        paramLabel = "FILE",
+        description = "A new file.")
+    Path output;
+
+    @Override
+    public Integer call() throws IOException {
+      RosterDraft draft = new RosterDraft(RootKey.load(rootKeyFile), previousFile);
+      if (newRootKeyFile != null) {
+        draft.rotateRootKey(RootKey.load(newRootKeyFile));
+      }
+      List<EnrolmentRequest> added = readRequests(additions);
+      List<EnrolmentRequest> replaced = readRequests(replacements);
+      // First, so that a site can leave a region that the same roster removes.
+      regionsBySite.forEach(draft::moveSite);
+      removedIds.forEach(draft::removeMember);
+      removedRegionIds.forEach(draft::removeRegion);
+      added.forEach(draft::addMember);
+      revokedIds.forEach(draft::revokeMember);
+      replaced.forEach(draft::replaceMember);
+      if (settingsFile != null) {
+        draft.setSettingsFile(settingsFile);
+      }
+      Roster roster = draft.signRoster(output);
+      DurableFiles.syncCreated(output);
+      PrintWriter out = spec.commandLine().getOut();
+      if (!added.isEmpty() || !replaced.isEmpty()) {
+        printRequests(out, Stream.concat(added.stream(), replaced.stream()).toList());
+      }
+      Settings settings = roster.getSettings();
+      out.printf(
+          "Signed roster %d of %s as %s: %d sites in %d regions; epsilon %s over %d rounds, min_sites %d.%n",
+          roster.getVersion(),
+          roster.getFederation(),
+          output,
+          roster.getSites().size(),
+          roster.getRegionIds().size(),
+          settings.budget().epsilon(),
+          settings.budget().plannedRounds(),
+          settings.minSites());
+      printWarnings(out, roster);
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "publish", description = "Give a signed roster to the running national group.")
+  static final class Publish implements Callable<Integer> {
+    @Spec CommandSpec spec;
+    @Mixin ClientOptions options;
+
+    @Parameters(index = "1", paramLabel = "ROSTER", description = "The signed roster.")
+    Path file;
+
+    @Override
+    public Integer call() throws InterruptedException {
+      NodeConfig config = options.loadOperatorConfig();
+      Roster roster = config.readRoster(file);
+      var request = ControlRequest.newBuilder().setPublishRoster(roster.toBytes()).build();
+      ControlReply reply;
+      try {
+        reply = options.sendControl(config, request);
+      } catch (RefusedException e) {
+        throw e.getReason() == Reason.MALFORMED
+            ? new ConfigException(file + ": " + e.getRefusal().getDetail(), e)
+            : e;
+      }
+      spec.commandLine()
+          .getOut()
+          .printf(
+              "Published roster %d. It takes effect as soon as no round is in progress.%n",
+              roster.getVersion());
+      if (reply.getIsUnwitnessed()) {
+        awaitRegions(request);
+      }
+      return ExitCode.OK;
+    }
+
+    /** The leader delays each reply while too few regions store the roster. */
+    private void awaitRegions(ControlRequest request) throws InterruptedException {
+      String message =
+          "the roster is published, but too few regions are known to store it, so a restore of the"
+              + " national group would undo it; repeat this command once half of them run";
+      long deadlineNanos = System.nanoTime() + options.getTimeout().toNanos();
+      try {
+        // The roster may have renewed the operator's own certificate.
+        while (options.sendControl(options.loadOperatorConfig(), request).getIsUnwitnessed()) {
+          if (System.nanoTime() - deadlineNanos > 0) {
+            throw new IllegalStateException(message);
+          }
+        }
+      } catch (RefusedException | UnavailableException e) {
+        throw new IllegalStateException(message + ". The last check failed: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  static void printWarnings(PrintWriter out, Roster roster) {
+    for (String regionId : roster.getRegionIds()) {
+      long siteCount = countUnrevoked(roster.getSites(regionId));
+      if (siteCount < Roster.MIN_REGION_SITES) {
+        out.printf(
+            "Region %s has %d sites with keys, fewer than %d, so no round will include it.%n",
+            regionId, siteCount, Roster.MIN_REGION_SITES);
+      }
+    }
+    if (!RosterRules.canReachFloor(roster)) {
+      out.println("privacy.min_sites exceeds the number of sites, so every round will be refused.");
+    }
+    long holderCount = countUnrevoked(roster.getKeyHolders());
+    if (holderCount < Roster.KEY_THRESHOLD) {
+      out.printf(
+          "Only %d key holders have keys, fewer than %d, so no round can run.%n",
+          holderCount, Roster.KEY_THRESHOLD);
+    }
+    CalibrationForecast.findWarning(roster).ifPresent(out::println);
+  }
+
+  private static long countUnrevoked(List<Member> members) {
+    return members.stream().filter(member -> !member.isRevoked()).count();
+  }
+
+  private static List<EnrolmentRequest> readRequests(List<Path> files) {
+    return files.stream().map(EnrolmentRequest::read).toList();
+  }
+
+  static void printRequests(PrintWriter out, List<EnrolmentRequest> requests) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("ID", "ROLE", "GROUP", "WEIGHT", "ADDRESS", "EXPIRES", "FINGERPRINT"));
+    for (EnrolmentRequest request : requests) {
+      Member member = request.member();
+      rows.add(
+          List.of(
+              member.id(),
+              member.role().name(),
+              member.group(),
+              member.role() == Role.SITE ? Double.toString(member.weight()) : "",
+              Objects.toString(member.apiAddress(), ""),
+              LocalDate.ofInstant(request.expiry(), ZoneOffset.UTC).toString(),
+              request.fingerprint()));
+    }
+    Output.printTable(out, rows);
+  }
+}

@@ -1,0 +1,119 @@
+package org.nareva.cli.model;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.WritableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.nareva.cli.common.ClientOptions;
+import org.nareva.client.GroupClient;
+import org.nareva.client.RosterRecovery;
+import org.nareva.client.UnavailableException;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.DurableFiles;
+import org.nareva.storage.OutputFiles;
+import org.nareva.tensors.FloatTensors;
+
+/** Saves a version's weights. The target changes only once the whole file has the right hash. */
+public final class ModelDownload {
+  public interface Download {
+    void saveWeights(Path target) throws IOException, InterruptedException;
+  }
+
+  private ModelDownload() {}
+
+  /** Reads the built-in model that {@code download} saves to a temporary file. */
+  public static FloatTensors readBuiltIn(NodeConfig config, Download download)
+      throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("nareva-model");
+    directory.toFile().deleteOnExit();
+    try {
+      Path file = directory.resolve("model.safetensors");
+      file.toFile().deleteOnExit();
+      download.saveWeights(file);
+      return ModelFiles.readBuiltIn(config, file);
+    } finally {
+      DurableFiles.deleteRecursively(directory);
+    }
+  }
+
+  /** Fails once {@code timeout} passes with no answer or no further byte. */
+  public static Version saveWeights(
+      NodeConfig config, OptionalLong number, Path target, Duration timeout)
+      throws IOException, InterruptedException {
+    if (config.getSelf().role() == Role.OPERATOR) {
+      ClientOptions.refreshRoster(config, timeout);
+    }
+    long rosterVersion = config.getRoster().getVersion();
+    try {
+      return downloadWeights(config, number, target, timeout);
+    } catch (UnavailableException e) {
+      // A site that is stopped has not followed its region's renewal.
+      if (config.getSelf().role() == Role.SITE) {
+        new RosterRecovery(config, timeout).exchangeRosters();
+      }
+      if (config.getRoster().getVersion() == rosterVersion) {
+        throw e;
+      }
+      return downloadWeights(config, number, target, timeout);
+    }
+  }
+
+  private static Version downloadWeights(
+      NodeConfig config, OptionalLong number, Path path, Duration timeout)
+      throws IOException, InterruptedException {
+    try (GroupClient client = ClientOptions.openClient(config)) {
+      Version version = fetchVersion(client, number, timeout);
+      Path target = DurableFiles.resolveTarget(path).toAbsolutePath();
+      Path temporary =
+          Files.createTempFile(target.resolveSibling(""), ".", DurableFiles.TEMPORARY_SUFFIX);
+      temporary.toFile().deleteOnExit(); // A signal skips the finally block.
+      try {
+        try (OutputStream output = Files.newOutputStream(temporary, StandardOpenOption.WRITE)) {
+          copyBlob(client, version.getWeights(), output, timeout);
+        }
+        OutputFiles.replace(temporary, target);
+      } finally {
+        Files.deleteIfExists(temporary);
+      }
+      return version;
+    }
+  }
+
+  /** Follows {@link Versions#LATEST_APPROVAL} to the version that it approves. */
+  private static Version fetchVersion(GroupClient client, OptionalLong number, Duration timeout)
+      throws InterruptedException {
+    Version version = Versions.parse(client.getVersion(number, timeout));
+    return number.equals(OptionalLong.of(Versions.LATEST_APPROVAL))
+        ? fetchVersion(client, OptionalLong.of(version.getApprovedVersion()), timeout)
+        : version;
+  }
+
+  private static void copyBlob(
+      GroupClient client, BlobRef blob, OutputStream output, Duration timeout) throws IOException {
+    MessageDigest digest = Hashes.createDigest();
+    WritableByteChannel channel = Channels.newChannel(new DigestOutputStream(output, digest));
+    try {
+      client.download(blob, 0, channel::write, timeout);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("download interrupted");
+    }
+    if (!ByteString.copyFrom(digest.digest()).equals(blob.getHash())) {
+      throw new IOException("the downloaded weights do not have the version's hash");
+    }
+  }
+}

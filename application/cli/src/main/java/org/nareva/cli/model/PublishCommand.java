@@ -1,0 +1,220 @@
+package org.nareva.cli.model;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.nareva.cli.common.ClientOptions;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.client.RosterWatcher;
+import org.nareva.client.UnavailableException;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Schedule;
+import org.nareva.derivation.ModelDescriptions;
+import org.nareva.documents.Versions;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Saves an operator's model as the next version. One run of the command saves at most one. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+abstract class PublishCommand implements Callable<Integer> {
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions options;
+
+  @Option(
+      names = "--new-layout",
+      description = "Accept tensor names or shapes that differ from the latest version's.")
+  boolean allowNewLayout;
+
+  private final byte[] requestId = new byte[Versions.REQUEST_ID_SIZE];
+  private long printedNumber = -1;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    NodeConfig config = options.loadOperatorConfig();
+    new SecureRandom().nextBytes(requestId);
+    // A pending roster, which may renew the keys of either side, takes effect at the same round's
+    // end.
+    while (true) {
+      long rosterVersion = config.getRoster().getVersion();
+      try (var _ = RosterWatcher.startRecovery(config)) {
+        return runRequest(config);
+      } catch (RefusedException e) {
+        if (e.getReason() != Reason.UNAUTHORIZED) {
+          throw e;
+        }
+        config = options.loadOperatorConfig();
+        if (config.getRoster().getVersion() <= rosterVersion) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  abstract int runRequest(NodeConfig config) throws IOException, InterruptedException;
+
+  int publishModel(NodeConfig config, PublishRequest.Builder request, @Nullable Path file)
+      throws IOException, InterruptedException {
+    request.setRequestId(ByteString.copyFrom(requestId)).setAllowNewLayout(allowNewLayout);
+    Version version;
+    try (GroupClient client = ClientOptions.openClient(config)) {
+      // Fails within --timeout if the federation is down, instead of after a round's duration.
+      Version latest =
+          Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
+      if (latest.getNumber() != printedNumber) {
+        printedNumber = latest.getNumber();
+        spec.commandLine()
+            .getErr()
+            .printf(
+                "The latest version is %d. Waiting for any round in progress to end.%n",
+                printedNumber);
+      }
+      version = sendRequest(client, request.build(), file, computeTimeout(config));
+    }
+    spec.commandLine()
+        .getOut()
+        .printf(
+            "Saved version %d (SHA-256 %s). %s.%n",
+            version.getNumber(),
+            Hashes.toHex(version.getWeights().getHash()),
+            version.getApprovedVersion() > 0
+                ? "It records the approval of version %d, and leaves the model in training unchanged"
+                    .formatted(version.getApprovedVersion())
+                : "The next round trains from it");
+    return ExitCode.OK;
+  }
+
+  /** A round collects for a deadline and a grace, and may publish for a deadline and two more. */
+  Duration computeTimeout(NodeConfig config) {
+    Schedule schedule = config.getRoster().getSettings().schedule();
+    return schedule
+        .deadline()
+        .multipliedBy(2)
+        .plus(schedule.grace().multipliedBy(3))
+        .plus(options.getTimeout());
+  }
+
+  private static Version sendRequest(
+      GroupClient client, PublishRequest request, @Nullable Path file, Duration timeout)
+      throws IOException, InterruptedException {
+    try {
+      return Version.parseFrom(client.publishModel(request, file, timeout));
+    } catch (RefusedException e) {
+      if (e.getReason() == Reason.INVALID_MODEL || e.getReason() == Reason.NOT_FOUND) {
+        throw new IllegalArgumentException(e.getRefusal().getDetail(), e);
+      }
+      throw e;
+    } catch (UnavailableException e) {
+      throw new IOException(
+          e.getMessage() + "; the version may have been saved, so check 'nareva status' first", e);
+    }
+  }
+
+  @Command(name = "publish", description = "Start a new run from a supplied model.")
+  static final class Publish extends PublishCommand {
+    @Parameters(
+        index = "1",
+        paramLabel = "FILE",
+        description = "A safetensors file with the federation's dimension.")
+    Path modelFile;
+
+    @Override
+    int runRequest(NodeConfig config) throws IOException, InterruptedException {
+      FloatTensors model = ModelFiles.readForPublication(config, modelFile, options.getTimeout());
+      Checkpoint initial =
+          ServerOptimizer.createInitial(model)
+              .withDescription(ModelDescriptions.create(config.getRoster(), Privacy.PUBLIC));
+      Path canonicalFile = Files.createTempFile("nareva-model", ".safetensors");
+      try {
+        try (OutputStream output = Files.newOutputStream(canonicalFile)) {
+          Safetensors.writeFloats(output, initial.weights());
+        }
+        BlobRef file = Blobs.toRef(BlobId.compute(canonicalFile));
+        return publishModel(config, PublishRequest.newBuilder().setFile(file), canonicalFile);
+      } finally {
+        Files.delete(canonicalFile);
+      }
+    }
+  }
+
+  /**
+   * The approval is a field of a signed record, so it is as durable and verifiable as a version.
+   */
+  @Command(name = "approve", description = "Mark a version as the one approved for clinical use.")
+  static final class Approve extends PublishCommand {
+    /** Well below the 5 s for which each attempt keeps the leader from opening a round. */
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+
+    @Parameters(
+        index = "1",
+        paramLabel = "VERSION",
+        description = "It replaces any earlier approval.")
+    long versionNumber;
+
+    @Override
+    int runRequest(NodeConfig config) throws IOException, InterruptedException {
+      if (versionNumber < 1) {
+        throw new IllegalArgumentException("VERSION must be at least 1, not " + versionNumber);
+      }
+      // One wait for the round in progress, and one until its version is served.
+      long endNanos = System.nanoTime() + computeTimeout(config).multipliedBy(2).toNanos();
+      while (true) {
+        try (GroupClient client = ClientOptions.openClient(config)) {
+          Version latest =
+              Version.parseFrom(client.getVersion(OptionalLong.empty(), options.getTimeout()));
+          publishModel(
+              config,
+              PublishRequest.newBuilder()
+                  .setRepublishedVersion(latest.getNumber())
+                  .setApprovedVersion(versionNumber),
+              null);
+          spec.commandLine().getOut().println("Version " + versionNumber + " is approved.");
+          return ExitCode.OK;
+        } catch (RefusedException e) {
+          // A round has saved a version that is not served yet. No other opens while this retries.
+          if (e.getReason() != Reason.ROUND_CLOSED || System.nanoTime() - endNanos >= 0) {
+            throw e;
+          }
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  @Command(name = "republish", description = "Restore an earlier model as the next version.")
+  static final class Republish extends PublishCommand {
+    @Parameters(index = "1", paramLabel = "VERSION", description = "The version to restore.")
+    long versionNumber;
+
+    @Override
+    int runRequest(NodeConfig config) throws IOException, InterruptedException {
+      return publishModel(
+          config, PublishRequest.newBuilder().setRepublishedVersion(versionNumber), null);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.nareva.cli.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import org.nareva.config.NodeConfig;
+import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.monitoring.EventLogs;
+import org.nareva.monitoring.Monitor;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "keyholder", description = "Run a key holder.")
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
+final class KeyHolderCommand extends NodeCommand {
+  @Parameters(paramLabel = "NODE", description = "The key holder's directory or node.toml.")
+  Path path;
+
+  private KeyHolderNode node;
+
+  @Override
+  OptionalLong findRoundInProgress(NodeConfig config) {
+    return node.findRoundInProgress();
+  }
+
+  @Override
+  void startNodes(Monitor monitor) throws IOException {
+    NodeConfig config = loadConfig(path, "keyholder");
+    String id = config.getSelf().id();
+    var listener =
+        EventLogs.createKeyHolderListener(id).andThen(monitor.createKeyHolderListener(config));
+    node = registerResource(KeyHolderNode.start(config, List.of(), listener));
+    monitor.addKeyHolder(config);
+    EventLogs.getLogger(id).info("listening on {}", config.getApiListenAddress());
+  }
+}

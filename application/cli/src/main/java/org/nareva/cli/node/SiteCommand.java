@@ -1,0 +1,139 @@
+package org.nareva.cli.node;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.nareva.client.RegionClient;
+import org.nareva.config.ConfigException;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.RecordsConfig;
+import org.nareva.monitoring.EventLogs;
+import org.nareva.monitoring.Monitor;
+import org.nareva.site.SiteEvent;
+import org.nareva.site.SiteNode;
+import org.nareva.site.SiteProcess;
+import org.nareva.site.StartUpDelivery;
+import org.nareva.site.training.TrainerTrial;
+import org.nareva.site.training.TrainingPlan;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "site", description = "Run a hospital's node.")
+@SuppressWarnings("NullAway.Init")
+public // picocli sets the fields.
+final class SiteCommand extends NodeCommand {
+  static final String SHARED_CORES = "--shared-cores";
+
+  /** Set by {@code up}, whose sites share one machine even if each has its own process. */
+  @Option(names = SHARED_CORES, hidden = true)
+  boolean sharedCores;
+
+  @Parameters(
+      paramLabel = "NODE",
+      arity = "1..*",
+      description = "The site's directory or node.toml. Several sites share the process.")
+  List<Path> paths;
+
+  private final Map<NodeConfig, SiteNode> nodes = new HashMap<>();
+
+  @Override
+  OptionalLong findRoundInProgress(NodeConfig config) {
+    return Objects.requireNonNull(nodes.get(config)).findPayableRound();
+  }
+
+  @Override
+  void startNodes(Monitor monitor) throws IOException {
+    List<NodeConfig> configs = paths.stream().map(path -> loadConfig(path, "site")).toList();
+    List<StartUpDelivery> deliveries = new ArrayList<>();
+    List<RegionClient> upstreams = new ArrayList<>();
+    for (NodeConfig config : configs) {
+      RegionClient upstream = registerResource(new RegionClient(config));
+      upstreams.add(upstream);
+      deliveries.add(
+          registerResource(new StartUpDelivery(config, upstream, createListener(config, monitor))));
+    }
+    deliveries.forEach(StartUpDelivery::awaitTrialStart);
+    // No site starts, and so none spends, unless every trainer has passed its trial.
+    List<TrainingPlan> plans =
+        configs.parallelStream()
+            .map(config -> createPlan(config, sharedCores || configs.size() > 1))
+            .toList();
+    if (configs.size() > 1
+        && !sharedCores
+        && configs.stream().anyMatch(TrainerTrial::hasRealRecords)) {
+      EventLogs.getLogger(configs.getFirst().getSelf().id())
+          .warn(
+              "sites that compete for a core send at times that depend on their records; give each its own process and cores");
+    }
+    System.gc(); // The rounds' arrays then reuse the memory of the trials' arrays.
+    var process = new SiteProcess(configs.size());
+    for (int index = 0; index < configs.size(); index++) {
+      NodeConfig config = configs.get(index);
+      String id = config.getSelf().id();
+      TrainingPlan plan = plans.get(index);
+      deliveries.get(index).close();
+      RegionClient upstream = upstreams.get(index);
+      var listener = createListener(config, monitor);
+      SiteNode node = registerResource(SiteNode.start(config, process, plan, upstream, listener));
+      nodes.put(config, node);
+      monitor.addSite(config, node);
+      EventLogs.getLogger(id)
+          .info(
+              "started in region {}, with a training duration of {} ms",
+              config.getSelf().group(),
+              plan.duration().toMillis());
+    }
+  }
+
+  private static Consumer<SiteEvent> createListener(NodeConfig config, Monitor monitor) {
+    return EventLogs.createSiteListener(config.getSelf().id())
+        .andThen(monitor.createSiteListener(config));
+  }
+
+  /**
+   * Absent records may be mounted later, so they give the status that a supervisor retries. Under
+   * {@code up}, which restarts nothing, they remain bad input.
+   */
+  private TrainingPlan createPlan(NodeConfig config, boolean sharesCores) {
+    // Checked first, because the mount can appear during the trial.
+    if (sharedCores
+        || !(config.getRecords() instanceof RecordsConfig.Csv(Path path))
+        || !isAbsent(path)) {
+      return runTrial(config, sharesCores);
+    }
+    try {
+      return runTrial(config, sharesCores); // An own trainer need not read the path.
+    } catch (UncheckedIOException | ConfigException e) {
+      throw new IllegalStateException(
+          "records.csv %s is missing or empty, as before its file system is mounted: %s"
+              .formatted(path, e.getMessage()),
+          e);
+    }
+  }
+
+  /** An unused mount point is a directory that is empty or unreadable. */
+  private static boolean isAbsent(Path records) {
+    if (!Files.isDirectory(records)) {
+      return !Files.exists(records);
+    }
+    String[] names = records.toFile().list();
+    return names == null || names.length == 0;
+  }
+
+  private static TrainingPlan runTrial(NodeConfig config, boolean sharesCores) {
+    try {
+      return TrainerTrial.runAtStartUp(config, sharesCores);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package org.nareva.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.config.FederationDirectory;
+import org.nareva.config.Role;
+
+class JvmCommandTest {
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void createFederation() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("f.toml"),
+            """
+            name = "test"
+            model.dimension = 9000000
+            regions = [{ id = "north", sites = 8 }]
+            """);
+    assertThat(runCommand("init", file, directory.resolve("federation")).status()).isZero();
+  }
+
+  private static String getNodeFile(String id) {
+    return new FederationDirectory(directory.resolve("federation")).getNodeFile(id).toString();
+  }
+
+  @Test
+  void givesLauncherTheOptionsOfUpAndBench() {
+    assertThat(
+            JvmCommand.findOptions(
+                "aggregator", "--override-fence", getNodeFile("north-replica-0")))
+        .isEqualTo(JvmCommand.createOptions(Role.REGION, 9_000_000, 1));
+    assertThat(
+            JvmCommand.findOptions(
+                "site", getNodeFile("north-site-0"), getNodeFile("north-site-1")))
+        .isEqualTo(JvmCommand.createOptions(Role.SITE, 9_000_000, 2));
+  }
+
+  @Test
+  void leavesInvalidArgumentsToTheNodeCommand() {
+    assertThat(JvmCommand.findOptions("site", "--help")).isEmpty();
+    assertThat(JvmCommand.findOptions("site", directory.toString())).isEmpty();
+  }
+}

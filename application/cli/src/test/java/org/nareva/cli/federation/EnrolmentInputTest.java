@@ -1,0 +1,311 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static org.nareva.cli.CommandResult.runCommand;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.cli.CommandResult;
+import org.nareva.client.RosterWatcher;
+import org.nareva.config.EnrolmentRequest;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.NodeDirectory;
+import org.nareva.config.RootKey;
+import org.nareva.config.Roster;
+import org.nareva.config.RosterDraft;
+import org.nareva.config.RosterFiles;
+import org.nareva.storage.DurableFiles;
+import org.nareva.transport.Tls;
+
+/** What the enrolment commands and the doctor say about bad input. No node runs. */
+class EnrolmentInputTest {
+  @TempDir static Path path;
+  private static Consortium consortium;
+
+  @BeforeAll
+  static void enrolNodes() throws IOException {
+    consortium = new Consortium(path);
+  }
+
+  private static void assertSignRefused(String message, Object... changes) {
+    Path output = consortium.createPath();
+    CommandResult result = consortium.trySign(output, changes);
+    assertThat(result.err()).contains(message);
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(output).doesNotExist();
+  }
+
+  private static Path requestElsewhere(String id, String rootPublicKey, String regionId) {
+    Path directory = consortium.createPath();
+    Consortium.runSuccessfully(
+        "enrol",
+        "request",
+        directory,
+        "--id",
+        id,
+        "--role=Site",
+        "--region",
+        regionId,
+        "--csv=records.csv",
+        "--root-public-key",
+        rootPublicKey);
+    return directory.resolve(id + ".request");
+  }
+
+  @Test
+  void installAppliesTheRulesOfSigning(@TempDir Path directory) throws IOException {
+    var forked = new Consortium(directory);
+    Path node = forked.getNode("north-site-0");
+    Consortium.runSuccessfully(
+        "enrol", "install", node, forked.signRoster("--revoke", "north-replica-0"));
+    forked.rosterFile = forked.signRoster("--revoke", "north-replica-1");
+    Path fork = forked.signRoster();
+
+    assertThat(runCommand("enrol", "install", node, fork).err())
+        .contains("2 replicas of group north change");
+  }
+
+  @Test
+  void installWritesNoPolicyBesideALedgerThatWasMovedHere() throws IOException {
+    Path request = requestElsewhere("moved", consortium.rootPublicKey, "north");
+    Path node = request.getParent();
+    Files.writeString(Files.createDirectories(node.resolve("data")).resolve("ledger.db"), "");
+    var result = runCommand("enrol", "install", node, consortium.signRoster("--add", request));
+    assertThat(result.err()).contains("policy.toml");
+    assertThat(node.resolve("policy.toml")).doesNotExist();
+  }
+
+  @Test
+  void refusesChangesThatARunningFederationCannotFollow() throws IOException {
+    assertSignRefused("must keep the replica ids", "--remove", "north-replica-0");
+    assertSignRefused("change at most 1", "--revoke", "national-0", "national-1");
+    assertSignRefused("expected 7 key holders", "--remove", "keyholder-0");
+    assertSignRefused("needs an operator", "--remove", "operator");
+    assertSignRefused("no round could reach", "--remove", "north-site-0", "north-site-1");
+    assertSignRefused("no member \"north\"", "--remove", "north");
+    assertSignRefused(
+        "model.dimension cannot change",
+        "--settings",
+        consortium.writeFile(Consortium.SETTINGS.replace("3000", "4000")));
+  }
+
+  @Test
+  void refusesRequestsThatDoNotFitTheRoster() {
+    String root = consortium.rootPublicKey;
+    assertSignRefused("already a member", "--add", requestElsewhere("North-Site-0", root, "north"));
+    assertSignRefused("cannot move", "--replace", requestElsewhere("north-site-0", root, "south"));
+    assertSignRefused(
+        "cannot change its role", "--replace", requestElsewhere("operator", root, "north"));
+    assertSignRefused("has sites but no replica", "--add", requestElsewhere("a", root, "south"));
+    assertSignRefused(
+        "another root public key", "--add", requestElsewhere("a", "0".repeat(64), "north"));
+  }
+
+  @Test
+  void acceptsARequestPastedIntoAMessageButNotAnEditedOne() throws IOException {
+    String text = Files.readString(requestElsewhere("a", consortium.rootPublicKey, "north"));
+    assertThat(text).doesNotContain("PRIVATE");
+    consortium.signRoster(
+        "--add", consortium.writeFile("Hello,\r\n\r\n" + text.replace("\n", "\r\n") + "Regards"));
+
+    List<String> lines = text.lines().toList();
+    byte[] content =
+        Base64.getDecoder().decode(String.join("", lines.subList(1, lines.size() - 1)));
+    byte[] edited =
+        new String(content, StandardCharsets.ISO_8859_1)
+            .replace("north", "south")
+            .getBytes(StandardCharsets.ISO_8859_1);
+    String forged =
+        String.join(
+            "\n", lines.getFirst(), Base64.getEncoder().encodeToString(edited), lines.getLast());
+    assertSignRefused("not an intact signing request", "--add", consortium.writeFile(forged));
+  }
+
+  @Test
+  void installRefusesAnOlderRosterAndOneWithOtherKeys() {
+    Path node = consortium.getNode("north-site-3");
+    assertThat(
+            runCommand("enrol", "install", node, consortium.signRoster("--revoke", "north-site-3"))
+                .err())
+        .contains("not those that the roster lists");
+    Consortium.runSuccessfully("enrol", "install", node, consortium.signRoster());
+    assertThat(runCommand("enrol", "install", node, consortium.rosterFile).err())
+        .contains("version 1 is not above version 2");
+  }
+
+  @Test
+  void aStoredRosterOutlivesARestartAndNeverGoesBack() throws IOException {
+    NodeConfig config = consortium.directory.loadNode("north-site-4");
+    ByteString first = config.getRoster().toBytes();
+    ByteString second = ByteString.copyFrom(Files.readAllBytes(consortium.signRoster()));
+
+    assertThat(config.adoptRoster(second, DurableFiles::write)).isTrue();
+    assertThat(config.adoptRoster(first, DurableFiles::write)).isFalse();
+    assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(2);
+    Files.writeString(config.getDataDirectory().resolve("roster"), "damaged");
+    assertThat(consortium.directory.loadNode("north-site-4").getRoster().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void tlsRefusesAListedCertificateThatHasExpired() throws IOException {
+    Path node = consortium.getNode("north-site-8");
+    EnrolmentRequest expired =
+        EnrolmentRequest.read(NodeDirectory.open(node).renewKeys(Instant.EPOCH.plusSeconds(1)));
+    var draft =
+        new RosterDraft(RootKey.load(consortium.directory.getRootKeyFile()), consortium.rosterFile);
+    draft.replaceMember(
+        new EnrolmentRequest(expired.member(), expired.rootPublicKey(), Instant.MAX, ""));
+    Path file = consortium.createPath();
+    Roster roster = draft.signRoster(file);
+    Consortium.runSuccessfully("enrol", "install", node, file);
+
+    X509Certificate[] chain = {NodeConfig.load(node).getIdentity().getCertificate()};
+    assertThatThrownBy(
+            () -> Tls.createTrustManager(() -> roster, _ -> true).checkClientTrusted(chain, "EC"))
+        .isInstanceOf(CertificateExpiredException.class);
+    assertThat(runCommand("doctor", node).out()).contains("FAIL  certificate: expired");
+  }
+
+  @Test
+  void requestRefusesAHostNameThatNoPeerCanDial() {
+    Path node = consortium.createPath();
+    CommandResult result =
+        runCommand(
+            "enrol",
+            "request",
+            node,
+            "--id=a",
+            "--role=keyholder",
+            "--address=key_holder:7400",
+            "--root-public-key",
+            consortium.rootPublicKey);
+    assertThat(result.status()).isEqualTo(2);
+    assertThat(result.err()).contains("\"key_holder\"", "without _");
+    assertThat(node).doesNotExist();
+  }
+
+  @Test
+  void runningReplicaAdoptsAnInstalledRosterOnlyAfterItsRound() throws Exception {
+    NodeConfig config = consortium.directory.loadNode("national-2");
+    Consortium.runSuccessfully(
+        "enrol", "install", consortium.getNode("national-2"), consortium.signRoster());
+    var versions = new LinkedBlockingQueue<Long>();
+    var checkCount = new AtomicInteger();
+    Supplier<OptionalLong> roundInProgress =
+        () -> {
+          versions.add(config.getRoster().getVersion());
+          return checkCount.incrementAndGet() == 1 ? OptionalLong.of(7) : OptionalLong.empty();
+        };
+    try (var _ = RosterWatcher.start(config, roundInProgress)) {
+      assertTimeoutPreemptively(
+          InProcessFederation.TIMEOUT,
+          () -> {
+            while (config.getRoster().getVersion() == 1) {
+              Thread.sleep(50);
+            }
+          });
+    }
+    assertThat(versions).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void oneRosterMovesAndRenewsASite() throws IOException {
+    String id = "north-site-3";
+    Path request =
+        NodeDirectory.open(consortium.getNode(id)).renewKeys(Instant.now().plusSeconds(3600));
+    Path file =
+        consortium.signRoster(
+            "--add",
+            consortium.requestRegion("west", 1, 0),
+            "--replace",
+            request,
+            "--move",
+            id + "=west");
+
+    Member moved =
+        RosterFiles.load(file, RootKey.parsePublicKey(consortium.rootPublicKey))
+            .findMember(id)
+            .orElseThrow();
+    assertThat(moved.group()).isEqualTo("west");
+    assertThat(moved.signingKey()).isEqualTo(EnrolmentRequest.read(request).member().signingKey());
+  }
+
+  @Test
+  void signingNamesARevocationThatStopsRounds() {
+    CommandResult result =
+        consortium.trySign(
+            consortium.createPath(),
+            "--revoke",
+            "north-site-0",
+            "north-site-1",
+            "keyholder-0",
+            "keyholder-1",
+            "keyholder-2");
+
+    assertThat(result.status()).isZero();
+    assertThat(result.out())
+        .contains("Region north has 7 sites with keys", "Only 4 key holders have keys");
+  }
+
+  @Test
+  void doctorNamesEachProblem() throws IOException {
+    Path node = consortium.getNode("north-site-5");
+    Files.setPosixFilePermissions(
+        node.resolve("tls.key"), PosixFilePermissions.fromString("rw-r--r--"));
+    Files.writeString(node.resolve("data"), "a file instead of a directory");
+    CommandResult result = runCommand("doctor", node);
+    assertThat(result.status()).isEqualTo(1);
+    assertThat(result.out())
+        .contains("chmod 600", "FAIL  disk", "WARN  records", "OK    policy")
+        .containsPattern("FAIL  north-replica-0 .*no connection");
+
+    Path other = consortium.getNode("north-site-6");
+    Files.write(other.resolve("tls.key"), Files.readAllBytes(node.resolve("tls.key")));
+    assertThat(runCommand("doctor", other).out()).contains("tls.key is not the key of tls.crt");
+    Path pending = requestElsewhere("a", consortium.rootPublicKey, "north").getParent();
+    assertThat(runCommand("doctor", pending).out())
+        .contains("FAIL  configuration", "enrol install");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"national-0", "north-replica-0", "operator"})
+  void doctorChecksTheApiPortOfRegionalReplicas(String id) {
+    assertThat(runCommand("doctor", consortium.getNode(id)).out())
+        .containsPattern("FAIL  north-replica-1 at .*no connection");
+  }
+
+  @Test
+  void reportsAnExpiringCertificateAndRefusesAnExpiredOne() throws Exception {
+    Instant expiry = Instant.now().plusSeconds(3600);
+    Path node = consortium.getNode("north-site-7");
+    consortium.installRoster(
+        consortium.signRoster("--replace", NodeDirectory.open(node).renewKeys(expiry)),
+        List.of(Path.of("north-site-7.request")));
+    assertThat(runCommand("doctor", node).out()).contains("WARN  certificate");
+    assertSignRefused(
+        "expired at",
+        "--replace",
+        NodeDirectory.open(node).renewKeys(Instant.EPOCH.plusSeconds(1)));
+  }
+}

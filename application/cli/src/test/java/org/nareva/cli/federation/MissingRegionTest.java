@@ -1,0 +1,231 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+import static org.nareva.cli.federation.InProcessFederation.waitUntil;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.aggregator.state.Derivations;
+import org.nareva.cli.CommandResult;
+import org.nareva.client.GroupClient;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Member;
+import org.nareva.config.Provisioner;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.ChainPageRequest;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.WitnessGrpc;
+import org.nareva.storage.DurableFiles;
+
+/** Federations of 3 regions that start, restart and serve while some regions are down. */
+class MissingRegionTest {
+  private static final String NATIONAL_ID = "national-0";
+  private static final String REGION_0 = "region-0-replica-0";
+  private static final String REGION_1 = "region-1-replica-0";
+  private static final String REGION_2 = "region-2-replica-0";
+
+  @TempDir Path directory;
+
+  /** Each scenario waits 30 s for the missing region, so they run concurrently. */
+  @Test
+  void trainingNeedsNoOperatorWhileOneRegionIsDown() throws Exception {
+    List<Callable<Long>> scenarios =
+        List.of(
+            () -> trainWithoutRegion("first-start"),
+            () -> trainWithoutRegion("all-restart", NATIONAL_ID, REGION_0, REGION_1),
+            () -> trainWithoutRegion("one-election", NATIONAL_ID, REGION_0));
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (Future<Long> latest : threads.invokeAll(scenarios)) {
+        assertThat(latest.get()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void latestIsTheWitnessedVersionWhileTheNextOneWaits() throws Exception {
+    try (var federation = createFederation("waiting")) {
+      federation.startNodes();
+      waitUntil(() -> fetchLatest(federation).statusCode() == 200);
+      federation.isMethodBlocked = "StoreChain"::equals;
+      federation.resumeTraining();
+      assertThat(federation.awaitCommittedResult(1).getVersion()).isEqualTo(1);
+      federation.stopNode(REGION_1);
+      federation.stopNode(REGION_2);
+      federation.isMethodBlocked = _ -> false;
+
+      assertThat(readLatestNumber(federation)).isZero();
+
+      // A restarted group cannot know that it has not served version 1.
+      restartNodes(federation, NATIONAL_ID);
+      awaitStatus(federation, "no answer from [region-1, region-2]");
+      CommandResult waiver =
+          runCommand("waive", federation.directory.path(), "region-1", "region-2");
+      assertThat(waiver.status()).isEqualTo(1);
+      assertThat(waiver.err()).contains("the latest version is not served");
+      awaitStatus(federation, "version 1 is not yet signed and stored");
+      assertNotServing(federation);
+
+      federation.startNode(REGION_1);
+      federation.awaitRoundEnd(1);
+      assertThat(readLatestNumber(federation)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void waiverEndsOneRecoveryThatHasNoMajority() throws Exception {
+    try (var federation = createFederation("waiver")) {
+      Path operator = federation.directory.path();
+      for (String id : List.of(NATIONAL_ID, REGION_0, REGION_1, REGION_2)) {
+        federation.startNode(id);
+      }
+      waitUntil(() -> fetchLatest(federation).statusCode() == 200);
+      assertThat(runCommand("waive", operator, "region-1").err()).contains("no recovery");
+      assertThat(runCommand("waive", operator, "region-9").err()).contains("no region");
+      federation.stopNode(REGION_1);
+      federation.stopNode(REGION_2);
+
+      for (int restartCount = 0; restartCount < 2; restartCount++) {
+        restartNodes(federation, NATIONAL_ID);
+        awaitStatus(federation, "no answer from [region-1, region-2], and too few others");
+        assertNotServing(federation);
+
+        runSuccessfully("waive", operator, "region-1", "region-2");
+
+        waitUntil(() -> fetchLatest(federation).statusCode() == 200);
+        assertThat(readLatestNumber(federation)).isZero();
+      }
+    }
+  }
+
+  @Test
+  void receiptOfASiteRevealsThatBothTiersHaveOldDiskCopies() throws Exception {
+    try (var federation = createFederation("disk-copies")) {
+      federation.startNodes();
+      waitUntil(() -> fetchLatest(federation).statusCode() == 200);
+      List<String> restoredIds = List.of(NATIONAL_ID, REGION_0, REGION_1);
+      for (String id : restoredIds) {
+        federation.stopNode(id);
+        InProcessFederation.copyDirectory(
+            federation.directory.loadNode(id).getDataDirectory(), directory.resolve(id));
+        // Like a volume snapshot, the copy then cannot be recognized.
+        Files.delete(directory.resolve(id).resolve("format-inode"));
+        federation.startNode(id);
+      }
+      federation.resumeTraining();
+      federation.awaitRoundEnd(1);
+      Version served = federation.getLatestVersion();
+      try (var region =
+          new GroupClient(federation.directory.loadNode(NATIONAL_ID), "region-2", List.of())) {
+        waitUntil(
+            () ->
+                region
+                    .callLeader(
+                        WitnessGrpc.getReadChainMethod(),
+                        ChainPageRequest.getDefaultInstance(),
+                        InProcessFederation.TIMEOUT)
+                    .getFilesList()
+                    .containsAll(Derivations.getInputFiles(served)));
+      }
+
+      federation.stopNode(REGION_2);
+      for (String id : restoredIds) {
+        federation.stopNode(id);
+      }
+      for (Member holder : federation.roster.getKeyHolders()) {
+        restartNodes(federation, holder.id());
+      }
+      for (String id : restoredIds) {
+        Path dataDirectory = federation.directory.loadNode(id).getDataDirectory();
+        DurableFiles.deleteRecursively(dataDirectory);
+        InProcessFederation.copyDirectory(directory.resolve(id), dataDirectory);
+        federation.startNode(id);
+      }
+
+      awaitStatus(federation, "a site is ahead");
+      assertNotServing(federation);
+      federation.startNode(REGION_2);
+      assertThat(federation.getLatestVersion()).isEqualTo(served);
+    }
+  }
+
+  /** Returns the latest version's number after one round without region 2. */
+  private long trainWithoutRegion(String name, String... restartedIds) throws Exception {
+    try (var federation = createFederation(name)) {
+      federation.startNodes(REGION_2);
+      if (restartedIds.length > 0) {
+        federation.startNode(REGION_2);
+        waitUntil(() -> fetchLatest(federation).statusCode() == 200);
+        federation.stopNode(REGION_2);
+        restartNodes(federation, restartedIds);
+      }
+      awaitStatus(federation, "no answer from [region-2], which get at most 30 s");
+      waitUntil(() -> fetchLatest(federation).statusCode() == 200);
+      federation.resumeTraining();
+      assertThat(federation.awaitResult(1).getSiteCount()).isEqualTo(16);
+      runSuccessfully("status", federation.directory.path());
+      return readLatestNumber(federation);
+    }
+  }
+
+  /** Uses the default timeouts, with which a round does not wait for a silent region. */
+  private InProcessFederation createFederation(String name) {
+    Duration timeout = InProcessFederation.TIMEOUT;
+    var schedule = new Schedule(Duration.ZERO, timeout, timeout, null, null, 1, true);
+    Settings settings =
+        Settings.create(InProcessFederation.DIMENSION, new Budget(8, 1e-6, 1), 16, schedule);
+    return new InProcessFederation(
+        Provisioner.create(
+            FederationFile.createLocal(settings, List.of(8, 8, 8), 1, 1), directory.resolve(name)));
+  }
+
+  private static void restartNodes(InProcessFederation federation, String... ids) throws Exception {
+    for (String id : ids) {
+      federation.stopNode(id);
+    }
+    for (String id : ids) {
+      federation.startNode(id);
+    }
+  }
+
+  private static void assertNotServing(InProcessFederation federation) throws Exception {
+    assertThat(fetchLatest(federation).statusCode()).isEqualTo(503);
+    assertThat(runStatus(federation).status()).isEqualTo(1);
+  }
+
+  private static void awaitStatus(InProcessFederation federation, String text) throws Exception {
+    federation.awaitLeaderStatus(status -> status.getRecoveryProgress().contains(text));
+  }
+
+  private static CommandResult runStatus(InProcessFederation federation) {
+    return runCommand("status", federation.directory.path());
+  }
+
+  private static long readLatestNumber(InProcessFederation federation) throws Exception {
+    HttpResponse<byte[]> response = fetchLatest(federation);
+    assertThat(response.statusCode()).isEqualTo(200);
+    return Version.parseFrom(response.body()).getNumber();
+  }
+
+  private static HttpResponse<byte[]> fetchLatest(InProcessFederation federation) throws Exception {
+    URI uri = federation.getHttpUri(NATIONAL_ID).resolve("/v1/models/latest/record");
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
+}

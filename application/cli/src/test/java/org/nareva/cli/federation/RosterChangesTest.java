@@ -1,0 +1,268 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.aggregator.recovery.RegionClients;
+import org.nareva.client.RegionClient;
+import org.nareva.client.RosterRecovery;
+import org.nareva.config.EnrolmentRequest;
+import org.nareva.config.FederationDirectory;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Identity;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.NodeDirectory;
+import org.nareva.config.Provisioner;
+import org.nareva.config.RootKey;
+import org.nareva.config.RosterDraft;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
+import org.nareva.keyholder.KeyHolderNode;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RosterRequest;
+import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.protocol.v1.SpendRequest;
+import org.nareva.protocol.v1.StatusRequest;
+import org.nareva.storage.DurableFiles;
+import org.nareva.transport.RosterChannels;
+import org.nareva.transport.RpcServer;
+import org.opentest4j.MultipleFailuresError;
+
+/** Pairs of nodes, of which one has missed a roster. */
+@SuppressWarnings("NullAway.Init")
+@Timeout(120)
+class RosterChangesTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String NATIONAL_ID = "national-0";
+  private static final String REPLICA_ID = "region-0-replica-0";
+  private static final String SITE_ID = "region-0-site-0";
+
+  @TempDir Path path;
+  private FederationFile plan;
+  private FederationDirectory directory;
+  private RootKey root;
+
+  /** A leader that answers {@code GetRoster} with {@code roster}. */
+  private static final class FakeLeader extends AggregatorGrpc.AggregatorImplBase {
+    private final RosterFile roster;
+
+    FakeLeader(RosterFile roster) {
+      this.roster = roster;
+    }
+
+    @Override
+    public void getStatus(StatusRequest request, StreamObserver<ReplicaStatus> response) {
+      response.onNext(ReplicaStatus.newBuilder().setLeader(true).build());
+      response.onCompleted();
+    }
+
+    @Override
+    public void getRoster(RosterRequest request, StreamObserver<RosterFile> response) {
+      response.onNext(roster);
+      response.onCompleted();
+    }
+
+    @Override
+    public void getSpend(SpendRequest request, StreamObserver<SpendRecord> response) {
+      response.onNext(SpendRecord.getDefaultInstance());
+      response.onCompleted();
+    }
+  }
+
+  @BeforeEach
+  void provisionFederation() throws IOException {
+    Settings settings = Settings.create(3000, new Budget(8, 1e-6, 5), 8, Schedule.DEFAULT);
+    plan = FederationFile.createLocal(settings, List.of(8, 8), 2, 3);
+    directory = Provisioner.create(plan, path.resolve("federation"));
+    root = RootKey.load(directory.getRootKeyFile());
+  }
+
+  @Test
+  void keyHolderGetsTheRosterFromAReplicaWithoutItsFormerKeys() throws Exception {
+    NodeConfig holder = directory.loadNode("keyholder-0");
+    RootKey successor = RootKey.create(path.resolve("root-2.key"));
+    signRoster(draft -> draft.rotateRootKey(successor));
+    root = successor;
+    NodeConfig national = renewKeys(NATIONAL_ID);
+    Files.delete(national.getFile().resolveSibling("tls.key"));
+
+    try (var _ = KeyHolderNode.start(holder, List.of(), _ -> {})) {
+      recoverRoster(national, holder);
+    }
+
+    assertThat(holder.getRoster().getVersion()).isEqualTo(3);
+  }
+
+  @Test
+  void keyHolderRefusesTheHandshakeUnlessItsRootListsTheClientInANewerRoster() throws Exception {
+    NodeConfig holder = directory.loadNode("keyholder-0");
+    NodeConfig national = renewKeys(NATIONAL_ID);
+    ByteString revocation = signRoster(draft -> draft.revokeMember(NATIONAL_ID));
+    directory = Provisioner.create(plan, path.resolve("foreign"));
+    root = RootKey.load(directory.getRootKeyFile());
+    NodeConfig foreign = renewKeys(NATIONAL_ID);
+
+    try (var _ = KeyHolderNode.start(holder, List.of(), _ -> {})) {
+      assertHandshakeRefused(foreign, foreign.getIdentity(), holder);
+      assertHandshakeRefused(national, Identity.generate(NATIONAL_ID), holder);
+      holder.adoptRoster(revocation, DurableFiles::write);
+      assertHandshakeRefused(national, national.getIdentity(), holder);
+    }
+  }
+
+  @Test
+  void serverWithoutAReplicaKeyCannotDeliverAnUnpublishedRoster() throws Exception {
+    NodeConfig site = directory.loadNode(SITE_ID);
+    NodeConfig replica = directory.loadNode(REPLICA_ID);
+    ByteString roster = signRoster(_ -> {});
+    NodeConfig unlisted = renewKeys(REPLICA_ID);
+
+    try (var _ = startLeader(unlisted, roster)) {
+      recoverRoster(site, replica);
+    }
+    assertThat(site.getRoster().getVersion()).isOne();
+
+    try (var _ = startLeader(replica, roster)) {
+      recoverRoster(site, replica);
+    }
+    assertThat(site.getRoster().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void replicaInARoundRecoversOnlyTheRosterOfANationalMajority() throws Exception {
+    NodeConfig replica = directory.loadNode(REPLICA_ID);
+    replica.setRosterDeferral(() -> true);
+    NodeConfig national = renewKeys(NATIONAL_ID);
+
+    try (var _ = startLeader(national, national.getRoster().toBytes())) {
+      recoverRoster(replica, national);
+      assertThat(replica.getRoster().getVersion()).isOne();
+
+      replica.getPeers().recordAuthenticationFailure("national-1");
+      recoverRoster(replica, national);
+      assertThat(replica.getRoster().getVersion()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void replicaInARoundRecoversTheUrgentRosterOfOneNationalReplica() throws Exception {
+    NodeConfig replica = directory.loadNode(REPLICA_ID);
+    replica.setRosterDeferral(() -> true);
+    NodeConfig national = renewKeys(NATIONAL_ID);
+    var file = RosterFile.newBuilder().setContent(national.getRoster().toBytes()).setIsUrgent(true);
+
+    try (var _ = startLeader(national, file.build())) {
+      recoverRoster(replica, national);
+    }
+    assertThat(replica.getRoster().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void runningNodesReachARegionThatIsRecreatedWithOtherReplicaIds() throws Exception {
+    NodeConfig replica = directory.loadNode(REPLICA_ID);
+    recreateRegion(directory.loadNode("region-0-replica-1").getSelf());
+    NodeConfig site = directory.loadNode(SITE_ID);
+    NodeConfig national = directory.loadNode(NATIONAL_ID);
+
+    try (var siteClient = new RegionClient(site);
+        var nationalClients = new RegionClients(national);
+        var _ = startLeader(replica, ByteString.EMPTY)) {
+      var _ = nationalClients.getClient("region-0");
+      ByteString roster = recreateRegion(replica.getSelf());
+      site.adoptRoster(roster, DurableFiles::write);
+      national.adoptRoster(roster, DurableFiles::write);
+
+      assertThat(nationalClients.getClient("region-0").reachesLeader(TIMEOUT)).isTrue();
+      assertThat(siteClient.getSpend()).isEqualTo(SpendRecord.getDefaultInstance());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a roster has no proof of its publication",
+      withExceptions = MultipleFailuresError.class)
+  void replicaCannotDeliverAnUnpublishedRoster() throws Exception {
+    NodeConfig site = directory.loadNode(SITE_ID);
+    NodeConfig replica = directory.loadNode(REPLICA_ID);
+
+    try (var _ = startLeader(replica, signRoster(_ -> {}))) {
+      recoverRoster(site, replica);
+    }
+
+    assertSoftly(softly -> softly.assertThat(site.getRoster().getVersion()).isOne());
+  }
+
+  private ByteString recreateRegion(Member replica) throws IOException {
+    Member site = directory.loadNode(SITE_ID).getSelf();
+    signRoster(draft -> draft.removeRegion("region-0"));
+    return signRoster(
+        draft -> {
+          for (Member member : List.of(replica, site)) {
+            draft.addMember(new EnrolmentRequest(member, root.getPublicKey(), Instant.MAX, ""));
+          }
+        });
+  }
+
+  private NodeConfig renewKeys(String id) throws IOException {
+    Path request =
+        NodeDirectory.open(directory.getNodeFile(id))
+            .renewKeys(Instant.now().plus(Duration.ofDays(100)));
+    signRoster(draft -> draft.replaceMember(EnrolmentRequest.read(request)));
+    return directory.loadNode(id);
+  }
+
+  private ByteString signRoster(Consumer<RosterDraft> change) throws IOException {
+    var draft = new RosterDraft(root, directory.getRosterFile());
+    change.accept(draft);
+    Files.delete(directory.getRosterFile());
+    return draft.signRoster(directory.getRosterFile()).toBytes();
+  }
+
+  private static RpcServer startLeader(NodeConfig config, ByteString roster) throws IOException {
+    return startLeader(config, RosterFile.newBuilder().setContent(roster).build());
+  }
+
+  private static RpcServer startLeader(NodeConfig config, RosterFile roster) throws IOException {
+    return RpcServer.start(config, List.of(new FakeLeader(roster)), List.of());
+  }
+
+  private static void recoverRoster(NodeConfig client, NodeConfig server)
+      throws InterruptedException {
+    client.getPeers().recordAuthenticationFailure(server.getSelf().id());
+    new RosterRecovery(client, TIMEOUT).exchangeRosters();
+  }
+
+  private static void assertHandshakeRefused(
+      NodeConfig client, Identity identity, NodeConfig holder) {
+    ManagedChannel channel = RosterChannels.openToKeyHolder(client, holder.getSelf(), identity);
+    try {
+      var stub = KeyHolderGrpc.newBlockingStub(channel);
+      assertThatThrownBy(() -> stub.getStatus(KeyHolderStatusRequest.getDefaultInstance()))
+          .hasMessageStartingWith("UNAVAILABLE");
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+}

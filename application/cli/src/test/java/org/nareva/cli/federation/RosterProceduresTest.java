@@ -1,0 +1,183 @@
+package org.nareva.cli.federation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.nareva.cli.CommandResult.runCommand;
+import static org.nareva.cli.federation.Consortium.runSuccessfully;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.nareva.cli.CommandResult;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.NodeDirectory;
+import org.nareva.storage.DurableFiles;
+
+/** Follows docs/reference/enrolment.md on stopped nodes. */
+@SuppressWarnings("NullAway.Init")
+class RosterProceduresTest {
+  private static final String NODE_ID = "national-0";
+  private static final String SITE_ID = "north-site-8";
+
+  @TempDir Path directory;
+  private Consortium consortium;
+  private Path node;
+
+  @BeforeEach
+  void enrolFederation() throws IOException {
+    consortium = new Consortium(directory);
+    node = consortium.getNode(NODE_ID);
+  }
+
+  @Test
+  void newestKeysHaveTheHighestNumberAfterEachCleanup() throws IOException {
+    for (int number = 2; number <= 4; number++) {
+      renewKeys(number);
+      DurableFiles.deleteRecursively(node.resolve("keys-" + (number - 1)));
+    }
+
+    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void nodeStartsWithoutItsFormerPrivateKeys() throws IOException {
+    for (int number = 2; number <= 8; number++) {
+      renewKeys(number);
+      Files.deleteIfExists(node.resolve("keys-" + (number - 1)).resolve("tls.key"));
+
+      assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(number);
+    }
+  }
+
+  @Test
+  void restartedNodeKeepsRefusingARotatedRootKey() throws IOException {
+    Path newKey = consortium.createPath();
+    runSuccessfully("roster", "keygen", newKey);
+    byte[] rotated = Files.readAllBytes(consortium.signRoster("--new-root-key", newKey));
+    NodeConfig.load(node).adoptRoster(ByteString.copyFrom(rotated), DurableFiles::write);
+
+    consortium.rosterFile = consortium.signRoster();
+    Files.copy(
+        consortium.signRoster(), node.resolve("roster"), StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void descendantsOfADiscardedDraftCannotUndoARevocation() {
+    runSuccessfully("enrol", "install", node, consortium.signRoster("--revoke", SITE_ID));
+    consortium.rosterFile = consortium.signRoster();
+
+    for (int version = 3; version <= 4; version++) {
+      consortium.rosterFile = consortium.signRoster();
+      assertRefused(
+          runCommand("enrol", "install", node, consortium.rosterFile),
+          "roster " + version + " was signed from another roster 2");
+    }
+  }
+
+  @Test
+  void nodeWithADiscardedDraftInstallsAgainAfterAdoptingAPublishedRoster() throws IOException {
+    runSuccessfully("enrol", "install", node, consortium.signRoster());
+    consortium.rosterFile = consortium.signRoster("--revoke", SITE_ID);
+    consortium.rosterFile = consortium.signRoster();
+    assertRefused(
+        runCommand("enrol", "install", node, consortium.rosterFile),
+        "If this node's roster is the discarded draft, start the node");
+
+    ByteString published = ByteString.copyFrom(Files.readAllBytes(consortium.rosterFile));
+    NodeConfig.load(node)
+        .adoptRoster(published, consortium.readRoster().getHash(), DurableFiles::write);
+
+    runSuccessfully("enrol", "install", node, consortium.rosterFile);
+    runSuccessfully("enrol", "install", node, consortium.signRoster());
+    assertThat(NodeConfig.load(node).getRoster().getVersion()).isEqualTo(4);
+  }
+
+  @Test
+  void revocationsDoNotAccumulateToAMajority() {
+    consortium.rosterFile = consortium.signRoster("--revoke", "national-1");
+
+    assertRefused(
+        consortium.trySign(consortium.createPath(), "--revoke", "national-2"),
+        "2 replicas of group national change");
+  }
+
+  @Test
+  void onlyOperatorIsRevokedOnlyWithItsReplacement() throws IOException {
+    assertRefused(
+        consortium.trySign(consortium.createPath(), "--revoke", "operator"), "needs an operator");
+
+    DurableFiles.deleteRecursively(consortium.getNode("operator"));
+    Path request = consortium.createRequest("operator", "--role=operator");
+    consortium.installRoster(
+        consortium.signRoster("--revoke", "operator", "--replace", request), List.of(request));
+  }
+
+  @Test
+  void firstInstallOnANewVolumeWritesThePolicy() throws IOException {
+    Path request = consortium.requestSite("new-site", "north");
+    Files.createDirectories(consortium.getNode("new-site").resolve("data/lost+found"));
+
+    consortium.installRoster(consortium.signRoster("--add", request), List.of(request));
+
+    assertThat(consortium.getNode("new-site").resolve("policy.toml")).exists();
+  }
+
+  @Test
+  void firstInstallWritesThePolicyDurablyBeforeTheRoster() throws IOException {
+    Path request = consortium.requestSite("new-site", "north");
+    List<String> durableNames = new ArrayList<>();
+
+    NodeDirectory.open(consortium.getNode("new-site"))
+        .installRoster(
+            consortium.signRoster("--add", request),
+            (file, _) -> durableNames.add(file.getFileName().toString()));
+
+    assertThat(durableNames).containsExactly("policy.toml", "roster");
+  }
+
+  /** The occupied port ends the command after it has selected its nodes. */
+  @Test
+  void upSkipsARevokedSite() throws IOException {
+    Files.copy(
+        consortium.signRoster("--revoke", SITE_ID),
+        consortium.getNode(SITE_ID).resolve("roster"),
+        StandardCopyOption.REPLACE_EXISTING);
+    try (var socket = new ServerSocket()) {
+      socket.bind(NodeConfig.load(node).getApiListenAddress().toSocketAddress());
+
+      assertThat(runCommand("up", consortium.directory.path()).err())
+          .contains(SITE_ID + " is not started", NODE_ID + " cannot listen");
+    }
+  }
+
+  @Test
+  void statusNamesARevokedSite() throws IOException {
+    Path operator = consortium.directory.loadOperator().getFile().getParent();
+    runSuccessfully("enrol", "install", operator, consortium.signRoster("--revoke", SITE_ID));
+
+    assertThat(runCommand("status", operator).out())
+        .contains("revokes the keys of 1 node: " + SITE_ID)
+        .containsPattern(SITE_ID + " +\\S+ +revoked");
+  }
+
+  private void renewKeys(int expectedNumber) {
+    runSuccessfully("enrol", "renew", node);
+    Path request = node.resolve("keys-" + expectedNumber).resolve(NODE_ID + ".request");
+    consortium.rosterFile = consortium.signRoster("--replace", request);
+    runSuccessfully("enrol", "install", node, consortium.rosterFile);
+  }
+
+  private static void assertRefused(CommandResult result, String expectedMessage) {
+    assertThat(result.err()).contains(expectedMessage);
+    assertThat(result.status()).isEqualTo(2);
+  }
+}

@@ -1,0 +1,102 @@
+package org.nareva.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorLayout;
+import org.nareva.tensors.TensorLayout.Tensor;
+import org.nareva.tensors.WeightDifference;
+
+class FrozenTensorsTest {
+  private static final String FROZEN_NAMES = "[\"body\", \"norm.running_var\"]";
+
+  private static FloatTensors createModel(String frozenNames) {
+    var layout =
+        new TensorLayout(
+            List.of(
+                new Tensor("body", List.of(2)),
+                new Tensor("head", List.of(1)),
+                new Tensor("norm.running_var", List.of(1)),
+                new Tensor("output", List.of(1))));
+    return new FloatTensors(
+        layout, new float[] {-0f, 0.1f, 1, 1e-5f, 2}, Map.of("frozen_tensors", frozenNames));
+  }
+
+  @Test
+  void everyVersionKeepsFrozenValuesBitForBit() throws IOException {
+    ModelDescription.requirePublishable(createModel(FROZEN_NAMES), null);
+    Checkpoint checkpoint = ServerOptimizer.createInitial(createModel(FROZEN_NAMES));
+    var step = new ServerOptimizer.Step(new int[] {3, -3, 1, -7, -2}, 5, 1, 1, 4);
+    for (int round = 1; round <= 2; round++) {
+      checkpoint = new ServerOptimizer(1).applyStep(checkpoint.optimizerState(), step);
+    }
+
+    assertThat(checkpoint.weights().values()).isEqualTo(new float[] {-0f, 0.1f, 3, 1e-5f, -2});
+    assertThat(checkpoint.weights().metadata()).containsEntry("frozen_tensors", FROZEN_NAMES);
+  }
+
+  @Test
+  void updateOmitsATrainersChangeToFrozenValues() throws IOException {
+    float[] trained = {5, 5, 1.5f, 900, 2};
+
+    WeightDifference.subtractModel(trained, createModel(FROZEN_NAMES));
+
+    assertThat(trained).containsExactly(0, 0, 0.5f, 0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "layer1.bn.running_var",
+        "running_mean",
+        "bn/moving_variance:0",
+        "bn._variance",
+        "batch_stats.BatchNorm_0.var"
+      })
+  void refusesAPlainFileWithARunningStatistic(String name) {
+    var model = new FloatTensors(TensorLayout.ofVector(name, 1), new float[1], Map.of());
+
+    assertThatThrownBy(() -> ModelDescription.requirePublishable(model, null))
+        .hasMessageContaining('"' + name + "\" is a running statistic");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ["body"]                                       | is a running statistic
+          ["body", "head", "norm.running_var", "output"] | names every tensor
+          ["norm.running_var", "bias"]                   | names "bias"
+          body,head                                      | not a JSON array
+          [1]                                            | not a JSON array
+          """)
+  void refusesAnInvalidList(String frozenNames, String expectedMessage) {
+    assertThatThrownBy(() -> ModelDescription.requirePublishable(createModel(frozenNames), null))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void siteRejectsAnInvalidListBeforeTraining(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("model");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      Safetensors.writeFloats(output, createModel("[\"bias\"]"));
+    }
+
+    assertThatThrownBy(() -> TrainingCopy.read(file, 5)).hasMessageContaining("names \"bias\"");
+  }
+}

@@ -1,0 +1,195 @@
+package org.nareva.model.patient;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.model.ModelFile;
+import org.nareva.model.evaluation.Evaluation;
+import org.nareva.model.evaluation.PrivateEvaluation;
+import org.nareva.model.evaluation.PrivateEvaluation.Estimate;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.PatientSum;
+import org.nareva.privacy.Query;
+import org.nareva.records.CodeSystem;
+import org.nareva.records.CsvRecords;
+import org.nareva.records.EncodedRecord;
+import org.nareva.records.EncodedRecords;
+import org.nareva.records.EvaluationSettings;
+import org.nareva.records.RecordSchema;
+import org.nareva.tensors.FloatTensors;
+
+class EvaluationQueryTest {
+  private static final int DIMENSION = 100;
+  private static final int TRIAL_COUNT = 400;
+  private static final EvaluationSettings SETTINGS = new EvaluationSettings(0.5, Map.of());
+  private static final Calibration CALIBRATION =
+      Calibration.compute(Query.PATIENT_STATISTICS, DIMENSION, 8, 8, 1L << 33);
+
+  /**
+   * The logits are unit Gaussians whose means differ by 1, so the AUC is 0.7602. A fifth is
+   * positive.
+   */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 1, 3})
+  void intervalsCoverThePopulationsValues(double noise) throws IOException {
+    var random = new Random(1);
+    Evaluation.Report population =
+        Evaluation.summarizeLogits(
+            DoubleStream.generate(() -> drawLogit(random, true)).limit(50_000).sorted().toArray(),
+            DoubleStream.generate(() -> drawLogit(random, false))
+                .limit(200_000)
+                .sorted()
+                .toArray());
+    double[] expected = {0.7602, population.brierScore(), 0.2, 0.2};
+    int[] coverageCounts = new int[expected.length];
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      PrivateEvaluation.Group group = evaluateSample(random, noise, 1);
+      Estimate[] estimates = {
+        group.auc(), group.brierScore(), group.meanPrediction(), group.observedRate()
+      };
+      for (int i = 0; i < expected.length; i++) {
+        coverageCounts[i] +=
+            Math.abs(estimates[i].value() - expected[i]) <= estimates[i].margin() ? 1 : 0;
+      }
+    }
+
+    assertThat(Arrays.stream(coverageCounts)).allMatch(count -> count >= 0.92 * TRIAL_COUNT);
+    assertThat(coverageCounts[0]).isLessThan(TRIAL_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {-10, -1, 0.3, 2, 4, 10, 100})
+  void aucIntervalCoversAtAnyCalibrationSlope(double slope) throws IOException {
+    var random = new Random(1);
+    double expected = slope > 0 ? 0.7602 : 1 - 0.7602;
+    int missCount = 0;
+    for (int trial = 0; trial < 100; trial++) {
+      Estimate auc = evaluateSample(random, 0.3, slope).auc();
+      assertThat(auc != null || Math.abs(slope) > 2).isTrue();
+      missCount += auc != null && Math.abs(auc.value() - expected) > auc.margin() ? 1 : 0;
+    }
+
+    assertThat(missCount).isLessThanOrEqualTo(5);
+  }
+
+  /** Each digit of {@code expected} has the bits of a cell's subgroups. */
+  @ParameterizedTest
+  @CsvSource({
+    "text, F M N, F m N no, 1240",
+    "'', F M N, F m N no, 1244",
+    "'', F M, f N 0, 100",
+    "'', T F, true 0 t, 121",
+    "'', yes no 470, Y f 470.0, 124",
+    "'', 250 250.0, 250 250.0 250.00, 120",
+    "icd10, E11.9, E119 E11.9 E11, 110",
+    "ndc, 0002-8215-01, 00002821501 0002821501, 10"
+  })
+  void subgroupHasOnlyItsOwnValue(
+      String system, String values, String cells, String expected, @TempDir Path directory)
+      throws IOException {
+    var settings = new EvaluationSettings(0.5, Map.of("x", List.of(values.split(" ", -1))));
+    Map<String, CodeSystem> systems =
+        system.isEmpty() ? Map.of() : Map.of("x", CodeSystem.parseName(system));
+    var schema =
+        RecordSchema.fromJson(
+            "y", null, null, List.of("a"), null, null, systems, 3, "id", settings);
+    int id = IntStream.range(0, 20).filter(i -> settings.isHeldOut("" + i)).min().orElseThrow();
+    String text = "id,y,a,x" + (" " + cells).replace(" ", "\n" + id + ",1,b,");
+    var groups = new StringBuilder();
+
+    new CsvRecords(Files.writeString(directory.resolve("a.csv"), text), schema, DIMENSION)
+        .readPatientRows((record, _) -> groups.append(record.getEvaluationGroups() >> 1));
+
+    assertThat(groups).hasToString(expected);
+  }
+
+  @Test
+  void tooMuchNoiseGivesNoEstimateAndIsPredicted() throws IOException {
+    var statistics = new FeatureStatistics(625, 1, 0.2f, 1, new int[0], new float[0], new float[0]);
+    var query = new EvaluationQuery(SETTINGS);
+
+    assertThat(evaluateSample(new Random(1), 20, 1).auc()).isNull();
+    assertThat(query.isInformative(statistics, 8, 20)).isFalse();
+    assertThat(query.isInformative(statistics, 8, 3)).isTrue();
+  }
+
+  @Test
+  void heldOutPatientsEnterNeitherGradientsNorStatistics(@TempDir Path directory)
+      throws IOException {
+    var schema =
+        RecordSchema.fromJson("y", null, null, List.of("x"), null, null, null, 3, "id", SETTINGS);
+    String rows =
+        IntStream.range(0, 20)
+            .mapToObj(Integer::toString)
+            .filter(SETTINGS::isHeldOut)
+            .map(id -> id + ",a,1\n")
+            .collect(Collectors.joining());
+    var source =
+        new CsvRecords(
+            Files.writeString(directory.resolve("a.csv"), "id,x,y\n" + rows), schema, DIMENSION);
+    var statistics = new FeatureStatistics(625, 1, 0.2f, 1, new int[0], new float[0], new float[0]);
+    var model =
+        new FloatTensors(
+            ModelFile.createLayout(DIMENSION), new float[DIMENSION], statistics.toMetadata());
+    List<Integer> indices = new ArrayList<>();
+    try (var records = EncodedRecords.encodeFile(source, directory, /* groupedByPatient= */ true)) {
+      for (Query query : List.of(Query.PATIENT_GRADIENT, Query.PATIENT_STATISTICS)) {
+        Calibration calibration = Calibration.compute(query, DIMENSION, 8, 8, 1L << 33);
+        new PatientTrainer(records, schema)
+            .computeSum(model, calibration)
+            .roundValues(
+                calibration,
+                (index, value) -> {
+                  if (value != 0) {
+                    indices.add(index);
+                  }
+                });
+      }
+    }
+
+    assertThat(indices).hasSize(3).allMatch(index -> index >= DIMENSION + 2);
+  }
+
+  private static double drawLogit(Random random, boolean positive) {
+    return random.nextGaussian() + (positive ? 0.5 : -0.5) - Math.log(4);
+  }
+
+  /** The scores have the calibration slope {@code slope}. */
+  private static PrivateEvaluation.Group evaluateSample(Random random, double noise, double slope)
+      throws IOException {
+    var query = new EvaluationQuery(SETTINGS);
+    var sum =
+        new PatientSum(IntStream.range(0, query.getLength()).toArray(), new int[0], new double[0]);
+    var record = new EncodedRecord(1);
+    record.setEvaluationGroups(1);
+    for (int patient = 0; patient < 5000; patient++) {
+      record.setPositive(random.nextInt(5) == 0);
+      double centeredLogit = drawLogit(random, record.isPositive()) + Math.log(4);
+      query.addRecord(record, centeredLogit / slope - Math.log(4), sum, 0);
+      sum.commitPatient();
+    }
+    double[] total = new double[query.getLength()];
+    sum.computeTotal()
+        .roundValues(
+            CALIBRATION,
+            (index, value) ->
+                total[index] =
+                    (double) value / CALIBRATION.getGrid() + noise * random.nextGaussian());
+    return query.estimateQuality(total, noise, /* isMechanism3= */ false).groups().getFirst();
+  }
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.nareva</groupId>
+    <artifactId>nareva</artifactId>
+    <version>0.4.3</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>nareva-records</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.nareva</groupId>
+      <artifactId>nareva-tensors</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

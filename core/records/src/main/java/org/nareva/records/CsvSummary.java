@@ -1,0 +1,144 @@
+package org.nareva.records;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the rows of one pass over a CSV file, and decides whether the file is usable. */
+public final class CsvSummary {
+  private static final int MAX_EXAMPLE_COUNT = 10;
+
+  // A file is rejected if it exceeds both limits.
+  private static final int MAX_SKIPPED_ROW_COUNT = 5;
+  private static final int MAX_SKIPPED_PERCENT = 10;
+
+  private final List<SkippedRow> examples = new ArrayList<>();
+  private final Map<String, String> warningsByColumn = new LinkedHashMap<>();
+  private long recordCount;
+  private long positiveCount;
+  private long skippedRowCount;
+  private long invalidRowCount;
+  private long truncatedPatientCount;
+  private boolean lastRowIncomplete;
+  private @Nullable SkippedRow firstInvalidRow;
+  private @Nullable SkippedRow firstInvalidLabel;
+  private @Nullable String firstError;
+
+  CsvSummary() {}
+
+  public long getRecordCount() {
+    return recordCount;
+  }
+
+  /** Returns the count of skipped rows, other than totals, units and notes. */
+  public long getInvalidRowCount() {
+    return invalidRowCount;
+  }
+
+  /** Returns the count of records with the less frequent label. */
+  public long getMinorityClassCount() {
+    return Math.min(positiveCount, recordCount - positiveCount);
+  }
+
+  /**
+   * Returns whether a row is invalid, is omitted for its patient's size, or has a doubtful cell.
+   */
+  public boolean hasDoubtfulRows() {
+    return invalidRowCount > 0 || truncatedPatientCount > 0 || !warningsByColumn.isEmpty();
+  }
+
+  public boolean isLastRowIncomplete() {
+    return lastRowIncomplete;
+  }
+
+  /**
+   * Describes each column's first doubtful cell and the first skipped rows, and counts the rest.
+   */
+  public List<String> listWarnings() {
+    List<String> messages = new ArrayList<>(warningsByColumn.values());
+    findProblem()
+        .ifPresent(
+            problem ->
+                messages.addFirst(
+                    "the records are unusable, and releases on them waste budget: " + problem));
+    examples.forEach(row -> messages.add("skipped " + row));
+    if (skippedRowCount > examples.size()) {
+      messages.add("skipped " + (skippedRowCount - examples.size()) + " more rows");
+    }
+    if (truncatedPatientCount > 0) {
+      messages.add(
+          "omitted the last rows of %d patients who exceed %d features; check records.patient_id"
+              .formatted(truncatedPatientCount, PatientGrouper.MAX_PATIENT_SIZE));
+    }
+    return messages;
+  }
+
+  void addTruncatedPatient() {
+    truncatedPatientCount++;
+  }
+
+  void addRecord(EncodedRecord record) {
+    recordCount++;
+    positiveCount += record.isPositive() ? 1 : 0;
+    lastRowIncomplete = false;
+  }
+
+  void addWarning(long line, String column, String detail) {
+    warningsByColumn.computeIfAbsent(column, _ -> describeCell(line, column, detail));
+  }
+
+  /** Records a result for {@link #findProblem}. */
+  void addError(long line, String column, String detail) {
+    if (firstError == null) {
+      firstError = describeCell(line, column, detail);
+    }
+  }
+
+  private static String describeCell(long line, String column, String detail) {
+    return "line %d, column \"%s\": %s".formatted(line, column, detail);
+  }
+
+  void addSkippedRow(SkippedRow row) {
+    if (skippedRowCount++ < MAX_EXAMPLE_COUNT) {
+      examples.add(row);
+    }
+    lastRowIncomplete = row.kind() == SkippedRow.Kind.INCOMPLETE;
+    if (row.kind() != SkippedRow.Kind.ANNOTATION && invalidRowCount++ == 0) {
+      firstInvalidRow = row;
+    }
+    if (row.kind() == SkippedRow.Kind.CONFLICTING_HEADER && firstError == null) {
+      firstError = row.toString();
+    }
+    if (row.kind() == SkippedRow.Kind.INVALID_LABEL && firstInvalidLabel == null) {
+      firstInvalidLabel = row;
+    }
+  }
+
+  /** Describes the file's errors if they are systematic, so that its remaining rows are biased. */
+  public Optional<String> findProblem() {
+    if (firstError != null) {
+      return Optional.of(firstError);
+    }
+    long rowCount = recordCount + skippedRowCount;
+    if (rowCount == 0) {
+      return Optional.of("no records below the header");
+    }
+    if (recordCount == 0
+        || (skippedRowCount > MAX_SKIPPED_ROW_COUNT
+            && 100 * skippedRowCount > MAX_SKIPPED_PERCENT * rowCount)) {
+      return Optional.of(
+          "%d of %d rows cannot be read, and the limit is %d%%; for example %s"
+              .formatted(
+                  skippedRowCount,
+                  rowCount,
+                  MAX_SKIPPED_PERCENT,
+                  firstInvalidRow == null ? examples.getFirst() : firstInvalidRow));
+    }
+    return firstInvalidLabel != null && getMinorityClassCount() == 0
+        ? Optional.of(firstInvalidLabel + ", and all valid rows have the same outcome")
+        : Optional.empty();
+  }
+}

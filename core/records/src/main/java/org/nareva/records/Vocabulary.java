@@ -1,0 +1,126 @@
+package org.nareva.records;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+
+/** The distinct features of some rows. Hashing loses their names, so an export needs them. */
+public final class Vocabulary {
+  /** The characters that normalization turns into spaces, and so into separators. */
+  private static final Pattern OTHER_SPACE = Pattern.compile("[\\h\\p{Cc}\\p{Cf}]");
+
+  private final SortedSet<Feature> features =
+      new TreeSet<>(
+          Comparator.comparing(Feature::column)
+              .thenComparing(Feature::kind)
+              .thenComparing(Feature::name));
+  private final Map<String, SortedMap<String, Feature>> spellingsByColumn = new HashMap<>();
+
+  /** By column: for its cells whose only item is NA, whether each is a missing value. */
+  private final Map<String, Set<Boolean>> singleNaResultsByColumn = new HashMap<>();
+
+  private final RecordSchema schema;
+  private final List<String> columns;
+
+  public Vocabulary(RecordSchema schema) {
+    this.schema = schema;
+    columns = schema.listFeatureColumns();
+  }
+
+  public void addRow(CsvRow row) {
+    for (int column = 0; column < row.featureCells().size(); column++) {
+      String cell = row.featureCells().get(column);
+      for (Feature feature : row.featuresByColumn().get(column)) {
+        features.add(feature);
+        if (feature.kind() == Feature.Kind.CATEGORY) {
+          getSpellings(feature.column()).put(cell, feature);
+        }
+      }
+      if (schema.codeLists().contains(columns.get(column))) {
+        addCodes(columns.get(column), cell, row.featuresByColumn().get(column));
+      }
+    }
+  }
+
+  public SortedSet<Feature> getFeatures() {
+    return features;
+  }
+
+  /** Returns a column's categories or codes by the exact text that the rows have for them. */
+  public SortedMap<String, Feature> getSpellings(String column) {
+    return spellingsByColumn.computeIfAbsent(column, _ -> new TreeMap<>());
+  }
+
+  /**
+   * Returns the spellings of codes that are a missing value as the only item of a list: NA under
+   * encodings 2 and 3, unless the rows have it only with a separator or in brackets.
+   *
+   * @throws IllegalArgumentException if a cell's items do not determine its features
+   */
+  public List<String> listSingleMissingValues(String column) {
+    Set<Boolean> results = singleNaResultsByColumn.getOrDefault(column, Set.of());
+    if (results.size() > 1) {
+      throw new IllegalArgumentException(
+          "column \"%s\" has both NA, a missing value, and a list such as \"NA;\" or [NA], a code under records.encoding %d; they would be the same input, so replace the cells of only NA by empty ones"
+              .formatted(column, schema.encoding()));
+    }
+    if (results.contains(false) || !schema.codeLists().contains(column)) {
+      return List.of();
+    }
+    return getSpellings(column).keySet().stream()
+        .filter(spelling -> isCodeOnlyInAList(column, spelling))
+        .toList();
+  }
+
+  /** Adds the spellings of {@code cellFeatures}, and none that scoring the cell would ignore. */
+  private void addCodes(String column, String cell, List<Feature> cellFeatures) {
+    Pattern separators =
+        schema.encoding() == RecordSchema.FIRST_ENCODING
+            ? CellEncodingV1.CODE_SEPARATORS
+            : CellEncodingV2.CODE_SEPARATORS;
+    Set<Feature> expected = Set.copyOf(cellFeatures);
+    List<String> items =
+        separators
+            .splitAsStream(OTHER_SPACE.matcher(cell).replaceAll(" "))
+            .filter(item -> !item.isEmpty())
+            .toList();
+    for (String spelling : items) {
+      // Before encoding 4, NA is a code in a list and a missing value alone.
+      for (String code : splitCodes(column, spelling + ";")) {
+        Feature feature = Feature.create(column, Feature.Kind.CODE, code);
+        if (expected.contains(feature)) {
+          getSpellings(column).putIfAbsent(spelling, feature);
+        }
+      }
+    }
+    if (cellFeatures.size() == 1) {
+      getSpellings(column).putIfAbsent(cell, cellFeatures.getFirst());
+    }
+    if (items.size() == 1 && isCodeOnlyInAList(column, items.getFirst())) {
+      singleNaResultsByColumn
+          .computeIfAbsent(column, _ -> new HashSet<>())
+          .add(cellFeatures.isEmpty());
+    }
+  }
+
+  private boolean isCodeOnlyInAList(String column, String spelling) {
+    return splitCodes(column, spelling).isEmpty() && !splitCodes(column, spelling + ";").isEmpty();
+  }
+
+  private List<String> splitCodes(String column, String text) {
+    try {
+      return CellEncoding.create(schema.encoding(), schema.findCodeSystem(column).orElse(null))
+          .splitCodes(text);
+    } catch (InvalidCellException e) {
+      throw new IllegalStateException("a code of a valid cell is invalid", e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.nareva.tensors;
+
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The tensors that every version of a run keeps bit for bit. A model's metadata names them in a
+ * JSON array, so the hash in each signed version covers the list.
+ *
+ * <p>Sites still send noise for these values, because the noise also hides the mask's key. The
+ * server step discards it.
+ */
+public final class FrozenTensors {
+  public static final String METADATA_KEY = "frozen_tensors";
+
+  /** The names of normalization statistics in PyTorch, Keras, PaddlePaddle and Flax. */
+  private static final Pattern RUNNING_STATISTIC =
+      Pattern.compile(
+          "((running|moving)_|\\._)(mean|var|variance)(:\\d+)?$|(^|[./])batch_stats[./]");
+
+  private FrozenTensors() {}
+
+  /** Returns the indices of the frozen values of {@code model}. */
+  public static BitSet findIndices(FloatTensors model) throws InvalidTensorFileException {
+    Set<String> names = parseNames(model);
+    var indices = new BitSet();
+    int start = 0;
+    for (TensorLayout.Tensor tensor : model.layout().tensors()) {
+      int end = start + tensor.getValueCount();
+      if (names.remove(tensor.name())) {
+        indices.set(start, end);
+      }
+      start = end;
+    }
+    if (!names.isEmpty()) {
+      throw new InvalidTensorFileException(
+          "metadata %s names \"%s\", which is not a floating-point tensor of the model"
+              .formatted(METADATA_KEY, names.iterator().next()));
+    }
+    return indices;
+  }
+
+  /** Requires that {@code model} freezes all its running statistics, and not all its values. */
+  public static void requireTrainable(FloatTensors model) throws InvalidTensorFileException {
+    if (findIndices(model).cardinality() == model.values().length) {
+      throw new InvalidTensorFileException(
+          "metadata " + METADATA_KEY + " names every tensor, so no round could change the model");
+    }
+    Set<String> names = parseNames(model);
+    for (TensorLayout.Tensor tensor : model.layout().tensors()) {
+      if (RUNNING_STATISTIC.matcher(tensor.name()).find() && !names.contains(tensor.name())) {
+        throw new InvalidTensorFileException(
+            "tensor \"%s\" is a running statistic, and privacy noise would make a variance negative; save the model with nareva.save_weights(network, path), or list its buffers and untrained weights in the safetensors metadata %s, as a JSON array of names"
+                .formatted(tensor.name(), METADATA_KEY));
+      }
+    }
+  }
+
+  private static Set<String> parseNames(FloatTensors model) throws InvalidTensorFileException {
+    Set<String> names = new HashSet<>();
+    String text = model.metadata().get(METADATA_KEY);
+    if (text == null) {
+      return names;
+    }
+    String message = "metadata " + METADATA_KEY + " is not a JSON array of tensor names";
+    try {
+      JsonNode array = JsonMapper.shared().readTree(text);
+      if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isString)) {
+        throw new InvalidTensorFileException(message);
+      }
+      array.forEach(name -> names.add(name.stringValue()));
+      return names;
+    } catch (JacksonException _) {
+      throw new InvalidTensorFileException(message);
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package org.nareva.tensors;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.nareva.tensors.SafetensorsHeader.Entry;
+import org.nareva.tensors.TensorLayout.Tensor;
+
+/**
+ * Reads and writes the <a href="https://github.com/huggingface/safetensors">safetensors</a> format.
+ *
+ * <p>Readers validate the whole header against the file's size before they allocate a vector, and
+ * throw {@link InvalidTensorFileException} for any malformed file. Writers are deterministic.
+ * Streams are never closed, and need no buffering.
+ */
+public final class Safetensors {
+  private static final int CHUNK_VALUE_COUNT = 16 * 1024;
+
+  /** Copies {@code count} values between a chunk and a vector, starting at the vector's index. */
+  private interface ChunkCopier {
+    void copy(ByteBuffer chunk, int index, int count);
+  }
+
+  private Safetensors() {}
+
+  /** Reads the F16, BF16, F32 and F64 tensors as floats, and skips integer and Boolean ones. */
+  public static FloatTensors readFloats(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return readFloats(input, Files.size(file));
+    }
+  }
+
+  /** As {@link #readFloats(Path)}, from a stream of {@code size} bytes. */
+  public static FloatTensors readFloats(InputStream input, long size) throws IOException {
+    SafetensorsHeader header = SafetensorsHeader.read(input, size);
+    TensorLayout layout = createFloatLayout(header);
+    Map<String, Integer> startsByName = new HashMap<>();
+    int valueCount = 0;
+    for (Tensor tensor : layout.tensors()) {
+      startsByName.put(tensor.name(), valueCount);
+      valueCount += tensor.getValueCount();
+    }
+    float[] values = new float[valueCount];
+    for (Entry entry : header.entries()) {
+      Integer start = startsByName.get(entry.tensor().name());
+      if (start == null) {
+        input.skipNBytes(entry.getSize());
+      } else {
+        readChunks(
+            input,
+            entry,
+            (chunk, index, count) ->
+                decodeFloats(entry.type(), chunk, values, start + index, count));
+      }
+    }
+    return new FloatTensors(layout, values, header.metadata());
+  }
+
+  /** Reads only the names and shapes of the floating-point tensors. */
+  public static TensorLayout readLayout(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return createFloatLayout(SafetensorsHeader.read(input, Files.size(file)));
+    }
+  }
+
+  /**
+   * Returns the size of the largest file with {@code valueCount} values of {@code valueSize} bytes.
+   */
+  public static long computeMaxSize(int valueCount, int valueSize) {
+    return Long.BYTES + SafetensorsHeader.MAX_HEADER_SIZE + (long) valueCount * valueSize;
+  }
+
+  /** Reads the I32 tensor called {@code name}. */
+  public static int[] readInts(Path file, String name) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return readInts(input, Files.size(file), name);
+    }
+  }
+
+  /** As {@link #readInts(Path, String)}, from a stream of {@code size} bytes. */
+  public static int[] readInts(InputStream input, long size, String name) throws IOException {
+    Entry entry =
+        SafetensorsHeader.read(input, size).entries().stream()
+            .filter(candidate -> candidate.type() == DataType.I32)
+            .filter(candidate -> candidate.tensor().name().equals(name))
+            .findFirst()
+            .orElseThrow(() -> new InvalidTensorFileException("no I32 tensor \"" + name + "\""));
+    input.skipNBytes(entry.offset());
+    int[] values = new int[entry.tensor().getValueCount()];
+    readChunks(
+        input, entry, (chunk, index, count) -> chunk.asIntBuffer().get(values, index, count));
+    return values;
+  }
+
+  /** Writes every tensor as F32. */
+  public static void writeFloats(OutputStream output, FloatTensors tensors) throws IOException {
+    SafetensorsHeader.write(output, tensors.layout(), DataType.F32, tensors.metadata());
+    float[] values = tensors.values();
+    writeChunks(
+        output,
+        values.length,
+        (chunk, index, count) -> chunk.asFloatBuffer().put(values, index, count));
+  }
+
+  /** Writes a file with one I32 vector. */
+  public static void writeInts(OutputStream output, String name, int[] values) throws IOException {
+    SafetensorsHeader.write(
+        output, TensorLayout.ofVector(name, values.length), DataType.I32, Map.of());
+    writeChunks(
+        output,
+        values.length,
+        (chunk, index, count) -> chunk.asIntBuffer().put(values, index, count));
+  }
+
+  private static TensorLayout createFloatLayout(SafetensorsHeader header)
+      throws InvalidTensorFileException {
+    try {
+      return new TensorLayout(
+          header.entries().stream()
+              .filter(entry -> entry.type().isFloat())
+              .map(Entry::tensor)
+              .toList());
+    } catch (IllegalArgumentException e) {
+      throw new InvalidTensorFileException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void decodeFloats(
+      DataType type, ByteBuffer chunk, float[] values, int start, int count) {
+    if (type == DataType.F32) {
+      chunk.asFloatBuffer().get(values, start, count);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      values[start + i] =
+          switch (type) {
+            case F16 -> Float.float16ToFloat(chunk.getShort(i * Short.BYTES));
+            case BF16 -> Float.intBitsToFloat(chunk.getShort(i * Short.BYTES) << Short.SIZE);
+            case F64 -> (float) chunk.getDouble(i * Double.BYTES);
+            default -> throw new IllegalArgumentException(type + " is not a float type");
+          };
+    }
+  }
+
+  private static void readChunks(InputStream input, Entry entry, ChunkCopier copier)
+      throws IOException {
+    int valueCount = entry.tensor().getValueCount();
+    int valueSize = entry.type().getByteCount();
+    ByteBuffer chunk = allocateChunk(valueCount, valueSize);
+    for (int index = 0; index < valueCount; ) {
+      int count = Math.min(CHUNK_VALUE_COUNT, valueCount - index);
+      if (input.readNBytes(chunk.array(), chunk.arrayOffset(), count * valueSize)
+          < count * valueSize) {
+        throw new InvalidTensorFileException(
+            "data ends inside tensor \"" + entry.tensor().name() + "\"");
+      }
+      copier.copy(chunk, index, count);
+      index += count;
+    }
+  }
+
+  private static void writeChunks(OutputStream output, int valueCount, ChunkCopier copier)
+      throws IOException {
+    ByteBuffer chunk = allocateChunk(valueCount, Integer.BYTES);
+    for (int index = 0; index < valueCount; ) {
+      int count = Math.min(CHUNK_VALUE_COUNT, valueCount - index);
+      copier.copy(chunk, index, count);
+      output.write(chunk.array(), chunk.arrayOffset(), count * Integer.BYTES);
+      index += count;
+    }
+  }
+
+  private static ByteBuffer allocateChunk(int valueCount, int valueSize) {
+    return ByteBuffer.allocate(Math.min(CHUNK_VALUE_COUNT, valueCount) * valueSize)
+        .order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,78 @@
+package org.nareva.config;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.EnrolmentDocument;
+import org.nareva.protocol.v1.Signed;
+
+/**
+ * A node's verified request to be listed in a roster. It holds public keys only.
+ *
+ * <p>Its signature proves possession of the keys, not who sent it: the consortium must compare
+ * {@code fingerprint} with the sender over another channel.
+ */
+public record EnrolmentRequest(
+    Member member, ByteString rootPublicKey, Instant expiry, String fingerprint) {
+  private static final String DOMAIN = "nareva.enrolment.v1";
+  private static final String PEM_TYPE = "NAREVA ENROLMENT REQUEST";
+
+  public static EnrolmentRequest read(Path file) {
+    try {
+      return PemFiles.read(file, EnrolmentRequest::verify);
+    } catch (ConfigException e) {
+      throw Files.isReadable(file)
+          ? new ConfigException(file + " is not an intact signing request; ask for a new copy", e)
+          : e;
+    }
+  }
+
+  static Path getFile(Path directory, String id) {
+    return directory.resolve(id + ".request");
+  }
+
+  static void write(Path file, Identity identity, Member member, ByteString rootPublicKey)
+      throws IOException {
+    try {
+      EnrolmentDocument document =
+          EnrolmentDocument.newBuilder()
+              .setMember(member.toMessage().toBuilder().clearFormerSigningKeys())
+              .setRootPublicKey(rootPublicKey)
+              .setCertificate(ByteString.copyFrom(identity.getCertificate().getEncoded()))
+              .build();
+      PemFiles.write(file, new PemObject(PEM_TYPE, identity.sign(DOMAIN, document).toByteArray()));
+    } catch (CertificateEncodingException e) {
+      throw new IOException("cannot encode " + file, e);
+    }
+  }
+
+  private static EnrolmentRequest verify(byte[] content)
+      throws IOException, GeneralSecurityException {
+    Signed signed = Signed.parseFrom(content);
+    EnrolmentDocument document = EnrolmentDocument.parseFrom(signed.getBody());
+    Member member = Member.fromMessage(document.getMember());
+    X509Certificate certificate =
+        Identity.parseCertificate(document.getCertificate().toByteArray());
+    certificate.verify(certificate.getPublicKey());
+    if (!member.verify(DOMAIN, signed)
+        || !member.formerSigningKeys().isEmpty()
+        || !member.certificateHash().equals(Member.computeCertificateHash(certificate))
+        || !certificate.getSubjectX500Principal().getName().equals("CN=" + member.id())) {
+      throw new GeneralSecurityException("the signature or certificate is not the member's");
+    }
+    return new EnrolmentRequest(
+        member.withKeyMetadata(
+            KeyMetadata.fromCertificate(
+                certificate, member.keyMetadata().renewedCertificateHash())),
+        document.getRootPublicKey(),
+        certificate.getNotAfter().toInstant(),
+        Hashes.toHex(Hashes.compute(signed.getBody())));
+  }
+}

@@ -1,0 +1,158 @@
+package org.nareva.config;
+
+import org.jspecify.annotations.Nullable;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingSettings;
+import org.nareva.privacy.Budget;
+import org.nareva.records.RecordSchema;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.InvalidTensorFileException;
+
+/** What a roster takes from a federation file besides its members. */
+record FederationTerms(String name, Settings settings, @Nullable InitialModel initialModel) {
+  private record Privacy(
+      Budget budget, int minSites, double floorFraction, PrivacyUnit unit, boolean wideSums) {}
+
+  private record Model(
+      int dimension,
+      double clipNorm,
+      double serverRate,
+      Optimizer optimizer,
+      @Nullable InitialModel initial) {}
+
+  FederationTerms {
+    ConfigException.require(!name.isBlank(), "name must not be blank");
+  }
+
+  /**
+   * {@code siteCount} determines the defaults of min_sites and server_rate.
+   *
+   * @param previous the settings of the current roster; null for a new federation
+   */
+  static FederationTerms read(TomlTable root, int siteCount, @Nullable Settings previous) {
+    Privacy privacy = root.readTable("privacy", table -> readPrivacy(table, siteCount, previous));
+    Optimizer builtInOptimizer =
+        privacy.unit() == PrivacyUnit.PATIENT ? Optimizer.NESTEROV : Optimizer.CALIBRATED;
+    Optimizer defaultOptimizer =
+        root.find("trainer").isPresent() ? Optimizer.AVERAGING : builtInOptimizer;
+    Optimizer optimizer = previous == null ? defaultOptimizer : previous.optimizer();
+    Model model = root.readTable("model", table -> readModel(table, siteCount, privacy, optimizer));
+    String name = root.get("name").asString();
+    FloatTensors initial =
+        previous == null && model.initial() != null ? model.initial().tensors() : null;
+    RecordSchema records;
+    try {
+      records = readRecords(root, previous == null ? findRecords(initial) : previous.records());
+      if (initial != null) {
+        ModelDescription.requirePublishable(initial, records);
+      }
+    } catch (InvalidTensorFileException e) {
+      throw new ConfigException("model.initial: " + e.getMessage(), e);
+    }
+    return new FederationTerms(name, readSettings(root, privacy, model, records), model.initial());
+  }
+
+  private static @Nullable RecordSchema findRecords(@Nullable FloatTensors model)
+      throws InvalidTensorFileException {
+    return model == null
+        ? null
+        : ModelDescription.find(model).map(ModelDescription::records).orElse(null);
+  }
+
+  /** The default encoding is that of the running federation's or the initial model's weights. */
+  private static @Nullable RecordSchema readRecords(
+      TomlTable root, @Nullable RecordSchema trained) {
+    int encoding = trained == null ? RecordSchema.LATEST_ENCODING : trained.encoding();
+    return root.find("records")
+        .map(value -> value.withDefault("encoding", encoding).bind(RecordSchema.class))
+        .orElse(null);
+  }
+
+  private static Settings readSettings(
+      TomlTable root, Privacy privacy, Model model, @Nullable RecordSchema records) {
+    return new Settings(
+        model.dimension(),
+        privacy.budget(),
+        privacy.minSites(),
+        privacy.floorFraction(),
+        model.clipNorm(),
+        model.serverRate(),
+        model.optimizer(),
+        root.get("training", value -> value.bind(TrainingSettings.class), TrainingSettings.DEFAULT),
+        records,
+        root.readTable("schedule", FederationTerms::readSchedule),
+        model.initial() == null ? null : model.initial().sha256(),
+        privacy.unit(),
+        privacy.wideSums());
+  }
+
+  private static Model readModel(
+      TomlTable table, int siteCount, Privacy privacy, Optimizer defaultOptimizer) {
+    double clipNorm = table.get("clip_norm", TomlValue::asDouble, Settings.DEFAULT_CLIP_NORM);
+    ConfigException.require(clipNorm > 0, "clip_norm must be positive, not %s", clipNorm);
+    InitialModel initial =
+        table.find("initial").map(value -> InitialModel.read(value.asPath())).orElse(null);
+    int defaultDimension =
+        initial == null ? ModelFile.DEFAULT_DIMENSION : initial.tensors().values().length;
+    int dimension = table.get("dimension", TomlValue::asInt, defaultDimension);
+    ConfigException.require(
+        initial == null || dimension == defaultDimension,
+        "dimension is %d, but the initial model has %d values; remove dimension",
+        dimension,
+        defaultDimension);
+    boolean keepsDefault =
+        initial == null
+            || (defaultOptimizer == Optimizer.NESTEROV && ModelFile.isBuiltIn(initial.tensors()));
+    Optimizer optimizer =
+        table.get(
+            "optimizer",
+            value -> value.convert(Optimizer::parse),
+            keepsDefault ? defaultOptimizer : Optimizer.AVERAGING);
+    ConfigException.require(
+        privacy.unit() == PrivacyUnit.HOSPITAL
+            || optimizer != Optimizer.AVERAGING
+            || table.find("server_rate").isPresent(),
+        "server_rate is required for an own trainer under privacy.unit \"patient\"; set it to the learning rate divided by an average site's patient count");
+    return new Model(
+        dimension,
+        clipNorm,
+        table.get(
+            "server_rate",
+            TomlValue::asDouble,
+            ServerOptimizer.computeDefaultRate(
+                clipNorm, siteCount, privacy.budget().plannedRounds())),
+        optimizer,
+        initial);
+  }
+
+  /** A running federation keeps its wide_sums by default, because it may have nodes of 0.4.2. */
+  private static Privacy readPrivacy(TomlTable table, int siteCount, @Nullable Settings previous) {
+    PrivacyUnit unit = PrivacyUnit.readFrom(table);
+    boolean defaultWideSums =
+        unit == PrivacyUnit.PATIENT && (previous == null || previous.wideSums());
+    Budget defaults = Settings.DEFAULT_BUDGET;
+    return new Privacy(
+        new Budget(
+            table.get("epsilon", TomlValue::asDouble, defaults.epsilon()),
+            table.get("delta", TomlValue::asDouble, defaults.delta()),
+            table.get("planned_rounds", TomlValue::asLong, defaults.plannedRounds())),
+        table.get("min_sites", TomlValue::asInt, Math.ceilDiv(siteCount, 2)),
+        table.get("floor_fraction", TomlValue::asDouble, Settings.DEFAULT_FLOOR_FRACTION),
+        unit,
+        table.get("wide_sums", TomlValue::asBoolean, defaultWideSums));
+  }
+
+  private static Schedule readSchedule(TomlTable table) {
+    Schedule defaults = Schedule.DEFAULT;
+    return new Schedule(
+        table.get("period", TomlValue::asDuration, defaults.period()),
+        table.get("deadline", TomlValue::asDuration, defaults.deadline()),
+        table.get("grace", TomlValue::asDuration, defaults.grace()),
+        table.find("check_in_window").map(TomlValue::asDuration).orElse(null),
+        table.find("site_timeout").map(TomlValue::asDuration).orElse(null),
+        table.get("max_rounds", TomlValue::asLong, defaults.maxRounds()),
+        table.get("start_paused", TomlValue::asBoolean, defaults.startPaused()));
+  }
+}

@@ -1,0 +1,151 @@
+package org.nareva.config;
+
+import com.google.protobuf.ByteString;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.RosterMember;
+import org.nareva.protocol.v1.Signed;
+
+/**
+ * The public facts about one node.
+ *
+ * @param group the region id of a site or regional replica, {@link Roster#NATIONAL_GROUP} for a
+ *     national replica, otherwise empty
+ * @param weight in (0, 1] for a site, otherwise 0
+ * @param apiAddress present for aggregators and key holders
+ * @param raftAddress present for aggregators
+ * @param formerSigningKeys the keys that a site or a national replica had in earlier rosters
+ */
+public record Member(
+    String id,
+    Role role,
+    String group,
+    double weight,
+    @Nullable Address apiAddress,
+    @Nullable Address raftAddress,
+    ByteString certificateHash,
+    ByteString signingKey,
+    List<ByteString> formerSigningKeys,
+    KeyMetadata keyMetadata) {
+  private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
+
+  public Member {
+    requireId(id);
+    formerSigningKeys = List.copyOf(formerSigningKeys);
+    if (role == Role.SITE || role == Role.REGION) {
+      requireId(group);
+      ConfigException.require(
+          !group.equalsIgnoreCase(Roster.NATIONAL_GROUP), "region id \"%s\" is reserved", group);
+    } else {
+      String expected = role == Role.NATIONAL ? Roster.NATIONAL_GROUP : "";
+      ConfigException.require(group.equals(expected), "group of %s must be \"%s\"", id, expected);
+    }
+    ConfigException.require(
+        role == Role.SITE ? weight > 0 && weight <= 1 : weight == 0,
+        "weight of %s is %s; a site's must be in (0, 1], and any other node's 0",
+        id,
+        weight);
+    ConfigException.require(
+        (apiAddress != null) == role.isServer() && (raftAddress != null) == role.isAggregator(),
+        "addresses of %s do not match role %s",
+        id,
+        role);
+  }
+
+  /** Returns whether this member signed {@code signed} under {@code domain}. */
+  public boolean verify(String domain, Signed signed) {
+    return Signatures.verify(signingKey, domain, signed);
+  }
+
+  /** Like {@link #verify}, but also accepts a key that an earlier roster listed for this site. */
+  public boolean verifyWithAnyKey(String domain, Signed signed) {
+    return verify(domain, signed)
+        || formerSigningKeys.stream().anyMatch(key -> Signatures.verify(key, domain, signed));
+  }
+
+  /** Returns whether the roster lists exactly the keys of {@code identity} for this member. */
+  public boolean hasKeysOf(Identity identity) {
+    return computeCertificateHash(identity.getCertificate()).equals(certificateHash)
+        && identity.getPublicSigningKey().equals(signingKey);
+  }
+
+  Member withKeysOf(Identity identity) {
+    return fromMessage(
+            toMessage().toBuilder()
+                .setCertificateHash(computeCertificateHash(identity.getCertificate()))
+                .setSigningKey(identity.getPublicSigningKey())
+                .build())
+        .withKeyMetadata(KeyMetadata.fromCertificate(identity.getCertificate(), certificateHash));
+  }
+
+  Member withKeyMetadata(KeyMetadata metadata) {
+    return fromMessage(metadata.writeTo(toMessage().toBuilder()).build());
+  }
+
+  /** Returns whether the node that runs as {@code previous} can switch to this entry's keys. */
+  boolean isRenewalOf(Member previous) {
+    return keyMetadata.renewedCertificateHash().equals(previous.certificateHash)
+        && Objects.equals(apiAddress, previous.apiAddress)
+        && Objects.equals(raftAddress, previous.raftAddress);
+  }
+
+  /** Returns whether the root replaced or revoked the keys of {@code previous} with this entry. */
+  boolean isSuccessorOf(Member previous) {
+    return formerSigningKeys.contains(previous.signingKey)
+        && !previous.formerSigningKeys.contains(signingKey);
+  }
+
+  public boolean isRevoked() {
+    return keyMetadata.origin() == KeyOrigin.REVOCATION;
+  }
+
+  /** Returns the hash by which a roster pins {@code certificate}. */
+  public static ByteString computeCertificateHash(X509Certificate certificate) {
+    try {
+      return Hashes.compute(certificate.getEncoded());
+    } catch (CertificateEncodingException e) {
+      throw new IllegalArgumentException("certificate has no DER encoding", e);
+    }
+  }
+
+  /** Ids are also directory names, so they hold no separator or dot. */
+  static String requireId(String id) {
+    ConfigException.require(
+        ID.matcher(id).matches(), "\"%s\" must be 1 to 64 ASCII letters, digits, - or _", id);
+    return id;
+  }
+
+  static Member fromMessage(RosterMember message) {
+    return new Member(
+        message.getId(),
+        Role.valueOf(message.getRole()),
+        message.getGroup(),
+        message.getWeight(),
+        message.getApiAddress().isEmpty() ? null : Address.parse(message.getApiAddress()),
+        message.getRaftAddress().isEmpty() ? null : Address.parse(message.getRaftAddress()),
+        message.getCertificateHash(),
+        message.getSigningKey(),
+        message.getFormerSigningKeysList(),
+        KeyMetadata.fromMessage(message));
+  }
+
+  RosterMember toMessage() {
+    return keyMetadata
+        .writeTo(RosterMember.newBuilder())
+        .setId(id)
+        .setRole(role.name())
+        .setGroup(group)
+        .setWeight(weight)
+        .setApiAddress(Objects.toString(apiAddress, ""))
+        .setRaftAddress(Objects.toString(raftAddress, ""))
+        .setCertificateHash(certificateHash)
+        .setSigningKey(signingKey)
+        .addAllFormerSigningKeys(formerSigningKeys)
+        .build();
+  }
+}

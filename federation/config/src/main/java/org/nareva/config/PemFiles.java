@@ -1,0 +1,99 @@
+package org.nareva.config;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.DEROctetString;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.util.encoders.DecoderException;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** Certificates and PKCS #8 private keys in PEM files of mode 0600. */
+final class PemFiles {
+  /** RFC 8410, section 3. */
+  private static final AlgorithmIdentifier ED25519 =
+      new AlgorithmIdentifier(new ASN1ObjectIdentifier("1.3.101.112"));
+
+  private static final String PRIVATE_KEY_LABEL = "PRIVATE KEY";
+
+  interface Decoder<T> {
+    T decode(byte[] der) throws GeneralSecurityException, IOException;
+  }
+
+  private PemFiles() {}
+
+  static String readText(Path file) {
+    return new String(ConfigFiles.read(file), StandardCharsets.US_ASCII);
+  }
+
+  static <T> T read(Path file, Decoder<T> decoder) {
+    String text = readText(file);
+    try (PemReader reader = new PemReader(new StringReader(text))) {
+      PemObject object = reader.readPemObject();
+      if (object == null) {
+        throw new IOException("no PEM block");
+      }
+      return decoder.decode(object.getContent());
+    } catch (IOException
+        | GeneralSecurityException
+        | IllegalArgumentException
+        | DecoderException e) {
+      throw new ConfigException(file + ": invalid PEM content; restore the file from a backup", e);
+    }
+  }
+
+  static Ed25519PrivateKeyParameters readSigningKey(Path file) {
+    return read(
+        file,
+        der ->
+            new Ed25519PrivateKeyParameters(
+                ASN1OctetString.getInstance(PrivateKeyInfo.getInstance(der).parsePrivateKey())
+                    .getOctets()));
+  }
+
+  static void writeSigningKey(Path file, Ed25519PrivateKeyParameters key) throws IOException {
+    ConfigFiles.createPrivate(file, encodeSigningKey(key));
+  }
+
+  static String encodeSigningKey(Ed25519PrivateKeyParameters key) throws IOException {
+    return encodeBlock(
+        new PemObject(
+            PRIVATE_KEY_LABEL,
+            new PrivateKeyInfo(ED25519, new DEROctetString(key.getEncoded())).getEncoded()));
+  }
+
+  static void writePrivateKey(Path file, byte[] der) throws IOException {
+    write(file, new PemObject(PRIVATE_KEY_LABEL, der));
+  }
+
+  static void writeCertificate(Path file, X509Certificate certificate) throws IOException {
+    try {
+      write(file, new PemObject("CERTIFICATE", certificate.getEncoded()));
+    } catch (CertificateEncodingException e) {
+      throw new IOException("cannot encode " + file, e);
+    }
+  }
+
+  static void write(Path file, PemObject object) throws IOException {
+    ConfigFiles.createPrivate(file, encodeBlock(object));
+  }
+
+  private static String encodeBlock(PemObject object) throws IOException {
+    StringWriter text = new StringWriter();
+    try (PemWriter writer = new PemWriter(text)) {
+      writer.writeObject(object);
+    }
+    return text.toString();
+  }
+}

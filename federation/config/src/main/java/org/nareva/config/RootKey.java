@@ -1,0 +1,88 @@
+package org.nareva.config;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.nareva.protocol.v1.RootKeyRotation;
+import org.nareva.protocol.v1.Signed;
+
+/** The consortium's offline key, which signs only rosters and its successor. */
+public final class RootKey {
+  private final Ed25519PrivateKeyParameters key;
+  private final KeyOrigin origin;
+
+  private RootKey(Ed25519PrivateKeyParameters key, KeyOrigin origin) {
+    this.key = key;
+    this.origin = origin;
+  }
+
+  /** Generates a key into {@code file}, which must not exist. */
+  public static RootKey create(Path file) throws IOException {
+    ConfigException.require(!Files.exists(file), "%s exists; name a new file", file);
+    RootKey root = generate(KeyOrigin.ENROLMENT);
+    root.save(file);
+    return root;
+  }
+
+  static RootKey generate(KeyOrigin origin) {
+    return new RootKey(new Ed25519PrivateKeyParameters(new SecureRandom()), origin);
+  }
+
+  public static RootKey load(Path file) {
+    String text = PemFiles.readText(file);
+    KeyOrigin origin =
+        Stream.of(KeyOrigin.INIT, KeyOrigin.ENROLMENT)
+            .filter(candidate -> text.contains(formatOrigin(candidate)))
+            .findFirst()
+            .orElse(KeyOrigin.UNKNOWN);
+    return new RootKey(PemFiles.readSigningKey(file), origin);
+  }
+
+  public static ByteString parsePublicKey(String hex) {
+    ConfigException.require(
+        hex.strip().matches("\\p{XDigit}{64}"), "a root public key has 64 hexadecimal digits");
+    return ByteString.copyFrom(HexFormat.of().parseHex(hex.strip()));
+  }
+
+  public ByteString getPublicKey() {
+    return Signatures.getPublicKey(key);
+  }
+
+  /** The origin precedes the PEM block, as explanatory text (RFC 7468, section 2). */
+  void save(Path file) throws IOException {
+    ConfigFiles.createPrivate(file, formatOrigin(origin) + "\n" + PemFiles.encodeSigningKey(key));
+  }
+
+  private static String formatOrigin(KeyOrigin origin) {
+    return "Origin: " + origin.toField();
+  }
+
+  /** {@code signer} is this key, or the one that replaces it. */
+  Roster signNextRoster(
+      Roster previous, RootKey signer, String federation, Settings settings, List<Member> members) {
+    if (signer.equals(this)) {
+      return previous.signNext(
+          key, previous.getRootKeyOrigin(), Optional.empty(), federation, settings, members);
+    }
+    RootKeyRotation rotation =
+        RootKeyRotation.newBuilder()
+            .setPreviousPublicKey(getPublicKey())
+            .setNextPublicKey(signer.getPublicKey())
+            .setFirstRosterVersion(previous.getVersion() + 1)
+            .build();
+    Signed document = Signatures.sign(key, RootKeyChain.DOMAIN, rotation.toByteString());
+    return previous.signNext(
+        signer.key, signer.origin, Optional.of(document), federation, settings, members);
+  }
+
+  Roster signRoster(String federation, long version, Settings settings, List<Member> members) {
+    return Roster.sign(key, origin, federation, version, settings, members);
+  }
+}

@@ -1,0 +1,366 @@
+package org.nareva.config;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.RosterDocument;
+import org.nareva.protocol.v1.Signed;
+import tools.jackson.core.JacksonException;
+
+/**
+ * The members and settings of a federation, as signed by its root. Immutable.
+ *
+ * <p>Every list is in roster order. No two members share an id, a certificate or a signing key.
+ */
+public final class Roster {
+  public static final String NATIONAL_GROUP = "national";
+  public static final int KEY_HOLDER_COUNT = 7;
+  public static final int KEY_THRESHOLD = 5;
+  public static final int MIN_REGION_SITES = 8;
+
+  /**
+   * A region's headers must fit one 4 MiB log command, and its shares for one key holder one 64 MiB
+   * request. A site adds under 700 bytes to the first and under 10 KB to the second.
+   */
+  static final int MAX_REGION_SITES = 5_000;
+
+  /** Every header repeats the name. */
+  private static final int MAX_NAME_SIZE = 128;
+
+  private static final int FORMAT_VERSION = 2;
+  private static final String DOMAIN = "nareva.roster.v1";
+
+  private final Signed signed;
+  private final ByteString hash;
+  private final String federation;
+  private final long version;
+  private final Settings settings;
+  private final long highestEarlierCap;
+  private final Set<String> removedSiteIds;
+  private final List<ByteString> ancestorHashes;
+  private final KeyOrigin rootKeyOrigin;
+  private final RootKeyChain rootKeys;
+  private final Signed excerpt;
+  private final List<Member> members;
+  private final Map<String, Member> membersById = new HashMap<>();
+  private final Map<ByteString, Member> membersByCertificate = new HashMap<>();
+
+  /** Saves a hash for each call and frame. Holds only the certificates of members. */
+  private final Map<X509Certificate, Member> certificateOwnerCache = new ConcurrentHashMap<>();
+
+  private final Map<String, List<Member>> sitesByRegion;
+  private final Map<String, List<Member>> replicasByGroup;
+  private final List<String> regionIds;
+  private final List<Member> sites;
+  private final List<Member> keyHolders;
+  private final double totalWeight;
+
+  private Roster(Signed signed, RosterDocument document, RootKeyChain rootKeys) {
+    this.signed = signed;
+    this.rootKeys = rootKeys;
+    hash = Hashes.compute(signed.getBody());
+    federation = document.getFederation();
+    version = document.getVersion();
+    excerpt = document.getExcerpt();
+    highestEarlierCap = document.getHighestEarlierCap();
+    removedSiteIds = Set.copyOf(document.getRemovedSiteIdsList());
+    ancestorHashes = document.getAncestorHashesList();
+    rootKeyOrigin = KeyOrigin.parseField(document.getRootKeyOrigin());
+    settings = Mappers.JSON.readValue(document.getSettingsJson(), Settings.class);
+    members = document.getMembersList().stream().map(Member::fromMessage).toList();
+    Set<ByteString> signingKeys = new HashSet<>();
+    for (Member member : members) {
+      ConfigException.require(
+          membersById.put(member.id(), member) == null
+              && membersByCertificate.put(member.certificateHash(), member) == null
+              && signingKeys.add(member.signingKey()),
+          "%s repeats the id, certificate or signing key of another member",
+          member.id());
+    }
+    sites = members.stream().filter(member -> member.role() == Role.SITE).toList();
+    keyHolders = members.stream().filter(member -> member.role() == Role.KEY_HOLDER).toList();
+    sitesByRegion = indexByGroup(sites);
+    replicasByGroup =
+        indexByGroup(members.stream().filter(member -> member.role().isAggregator()).toList());
+    regionIds = replicasByGroup.keySet().stream().filter(id -> !id.equals(NATIONAL_GROUP)).toList();
+    totalWeight = sites.stream().map(Member::weight).reduce(0.0, Double::sum);
+    validate();
+  }
+
+  private void validate() {
+    int nameSize = ByteString.copyFromUtf8(federation).size();
+    ConfigException.require(
+        nameSize <= MAX_NAME_SIZE, "name has %d bytes; the limit is %d", nameSize, MAX_NAME_SIZE);
+    // Two sets of 5 in 7 share 3 holders, so 2 cheating holders cannot approve two manifests.
+    ConfigException.require(
+        keyHolders.size() == KEY_HOLDER_COUNT,
+        "expected %d key holders, found %d",
+        KEY_HOLDER_COUNT,
+        keyHolders.size());
+    ConfigException.require(replicasByGroup.containsKey(NATIONAL_GROUP), "no national replica");
+    for (String regionId : sitesByRegion.keySet()) {
+      ConfigException.require(
+          replicasByGroup.containsKey(regionId), "region %s has sites but no replica", regionId);
+      int siteCount = getSites(regionId).size();
+      ConfigException.require(
+          siteCount <= MAX_REGION_SITES,
+          "region %s has %d sites; the limit is %d, so split it",
+          regionId,
+          siteCount,
+          MAX_REGION_SITES);
+    }
+    settings.requireCalibration(sites.size());
+  }
+
+  static Roster sign(
+      Ed25519PrivateKeyParameters rootKey,
+      KeyOrigin origin,
+      String federation,
+      long version,
+      Settings settings,
+      List<Member> members) {
+    return sign(
+        rootKey,
+        RosterDocument.newBuilder()
+            .setFederation(federation)
+            .setVersion(version)
+            .setRootKeyOrigin(origin.toField()),
+        settings,
+        members);
+  }
+
+  /** Signs the roster that follows this one. A new {@code rootKey} needs a {@code rotation}. */
+  Roster signNext(
+      Ed25519PrivateKeyParameters rootKey,
+      KeyOrigin origin,
+      Optional<Signed> rotation,
+      String name,
+      Settings nextSettings,
+      List<Member> nextMembers) {
+    Set<String> removedIds = new TreeSet<>(sites.stream().map(Member::id).toList());
+    nextMembers.forEach(member -> removedIds.remove(member.id()));
+    removedIds.addAll(removedSiteIds);
+    RosterDocument.Builder document =
+        RosterDocument.newBuilder()
+            .setFederation(name)
+            .setVersion(version + 1)
+            .setRootKeyOrigin(origin.toField())
+            .addAllRemovedSiteIds(removedIds)
+            .addAllAncestorHashes(ancestorHashes)
+            .addAncestorHashes(hash)
+            .setHighestEarlierCap(getHighestCap())
+            .addAllRootKeyRotations(rootKeys.documents())
+            .addAllRootKeyRotations(rotation.stream().toList());
+    return sign(rootKey, document, nextSettings, nextMembers);
+  }
+
+  private static Roster sign(
+      Ed25519PrivateKeyParameters rootKey,
+      RosterDocument.Builder builder,
+      Settings settings,
+      List<Member> members) {
+    RosterDocument document =
+        builder
+            .setFormatVersion(FORMAT_VERSION)
+            .setSettingsJson(Mappers.JSON.writeValueAsString(settings))
+            .addAllMembers(members.stream().map(Member::toMessage).toList())
+            .build();
+    builder.setExcerpt(RosterExcerpt.signExcerpt(rootKey, document));
+    Signed signed = Signatures.sign(rootKey, DOMAIN, builder.build().toByteString());
+    return verify(signed.toByteString(), Signatures.getPublicKey(rootKey));
+  }
+
+  /** Parses a roster file, which {@code rootPublicKey} or a successor of it must have signed. */
+  public static Roster verify(ByteString content, ByteString rootPublicKey) {
+    try {
+      Signed signed = Signed.parseFrom(content);
+      var rootKeys = RootKeyChain.verify(signed, rootPublicKey);
+      RootKeyChain.requireSigned(Signatures.verify(rootKeys.keys().getLast(), DOMAIN, signed));
+      RosterDocument document = RosterDocument.parseFrom(signed.getBody());
+      ConfigException.require(
+          document.getFormatVersion() >= 1 && document.getFormatVersion() <= FORMAT_VERSION,
+          "roster has format version %d, and this release reads 1 to %d; upgrade Nareva",
+          document.getFormatVersion(),
+          FORMAT_VERSION);
+      return new Roster(signed, document, rootKeys);
+    } catch (InvalidProtocolBufferException | JacksonException e) {
+      throw new ConfigException("not a valid roster file; get a new copy", e);
+    }
+  }
+
+  /** Parses an earlier or a later roster file, which must use the root key of its version. */
+  public Roster verifyOtherVersion(ByteString content) {
+    Roster other = RosterFiles.verifyOnce(content, rootKeys.keys().getFirst());
+    requireRootKeyOf(other);
+    return other;
+  }
+
+  void requireRootKeyOf(Roster other) {
+    rootKeys.requireRotationsIn(other.rootKeys, other.version);
+  }
+
+  /** Returns whether {@code other} uses a root key after a rotation that this roster records. */
+  boolean hasReplacedRootKeyOf(Roster other) {
+    return rootKeys.findOmittedRotation(other.rootKeys, other.version).isPresent();
+  }
+
+  /** Returns whether the files show that neither roster was signed from the other. */
+  public boolean conflictsWith(Roster other) {
+    return version == other.version
+        ? !hash.equals(other.hash)
+        : hasOtherAncestorThan(other) || other.hasOtherAncestorThan(this);
+  }
+
+  /** Returns whether this roster descends from another file with the version of {@code earlier}. */
+  boolean hasOtherAncestorThan(Roster earlier) {
+    long distance = version - earlier.version;
+    return distance >= 1
+        && distance <= ancestorHashes.size()
+        && !ancestorHashes.get(ancestorHashes.size() - (int) distance).equals(earlier.hash);
+  }
+
+  /**
+   * Returns whether each national replica has its keys of {@code other}, or their successors. This
+   * roster then lists no national key that {@code other} has revoked or replaced.
+   */
+  public boolean continuesNationalKeysOf(Roster other) {
+    List<Member> replicas = getReplicas(NATIONAL_GROUP);
+    return replicas.size() == other.getReplicas(NATIONAL_GROUP).size()
+        && replicas.stream()
+            .allMatch(
+                replica ->
+                    other
+                        .findMember(replica.id())
+                        .filter(known -> known.role() == Role.NATIONAL)
+                        .filter(
+                            known ->
+                                replica.signingKey().equals(known.signingKey())
+                                    || replica.isSuccessorOf(known)
+                                    || (!known.isRevoked() && replica.isRenewalOf(known)))
+                        .isPresent());
+  }
+
+  /** Returns the root's public keys, oldest first. The last one signed this roster. */
+  public List<ByteString> getRootPublicKeys() {
+    return List.copyOf(rootKeys.keys());
+  }
+
+  RootKeyChain getRootKeys() {
+    return rootKeys;
+  }
+
+  Signed getExcerpt() {
+    return excerpt;
+  }
+
+  /** Returns the content of the roster file. */
+  public ByteString toBytes() {
+    return signed.toByteString();
+  }
+
+  public String getFederation() {
+    return federation;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  public ByteString getHash() {
+    return hash;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  /** Returns the highest cap of this roster and its predecessors, in units of 1e-12 rho. */
+  public long getHighestCap() {
+    return Math.max(highestEarlierCap, settings.budget().getCap());
+  }
+
+  /** Returns an upper bound on the sites of this or any earlier roster, from format 2. */
+  public int getMaxSiteCount() {
+    return getSites().size() + removedSiteIds.size();
+  }
+
+  /** Returns whether this or an earlier roster removed the site, which may have returned since. */
+  public boolean wasSiteRemoved(String siteId) {
+    return removedSiteIds.contains(siteId);
+  }
+
+  public KeyOrigin getRootKeyOrigin() {
+    return rootKeyOrigin;
+  }
+
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  public Optional<Member> findMember(String id) {
+    return Optional.ofNullable(membersById.get(id));
+  }
+
+  public boolean hasSite(String id) {
+    return findMember(id).filter(member -> member.role() == Role.SITE).isPresent();
+  }
+
+  Member requireMember(String id) {
+    return findMember(id)
+        .orElseThrow(() -> new ConfigException("\"" + id + "\" is not in the roster"));
+  }
+
+  public Optional<Member> findCertificateOwner(X509Certificate certificate) {
+    return Optional.ofNullable(
+        certificateOwnerCache.computeIfAbsent(
+            certificate, key -> membersByCertificate.get(Member.computeCertificateHash(key))));
+  }
+
+  public List<String> getRegionIds() {
+    return regionIds;
+  }
+
+  public List<Member> getSites() {
+    return sites;
+  }
+
+  /** Returns an empty list for an unknown region. */
+  public List<Member> getSites(String regionId) {
+    return sitesByRegion.getOrDefault(regionId, List.of());
+  }
+
+  /** Returns an empty list for an unknown group. */
+  public List<Member> getReplicas(String groupId) {
+    return replicasByGroup.getOrDefault(groupId, List.of());
+  }
+
+  public List<Member> getKeyHolders() {
+    return keyHolders;
+  }
+
+  /** Returns the sum of all sites' weights, added in roster order. */
+  public double getTotalWeight() {
+    return totalWeight;
+  }
+
+  private static Map<String, List<Member>> indexByGroup(List<Member> members) {
+    Map<String, List<Member>> groups = new LinkedHashMap<>();
+    for (Member member : members) {
+      groups.computeIfAbsent(member.group(), _ -> new ArrayList<>()).add(member);
+    }
+    groups.replaceAll((_, group) -> List.copyOf(group));
+    return groups;
+  }
+}

@@ -1,0 +1,89 @@
+package org.nareva.config;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.nareva.protocol.v1.RosterDocument;
+import org.nareva.protocol.v1.Signed;
+
+/**
+ * The root's separate signature on a roster's national replicas. Unlike the roster, it fits in a
+ * TLS handshake, so a key holder with an older roster can authenticate a renewed or replaced
+ * replica before it reads any request.
+ */
+public final class RosterExcerpt {
+  private static final String DOMAIN = "nareva.roster-excerpt.v1";
+
+  /** Derived from a UUID, which needs no registration (ITU-T X.667). */
+  private static final String EXTENSION_OID = "2.25.287886955416853805275582302655881503713";
+
+  private RosterExcerpt() {}
+
+  static Signed signExcerpt(Ed25519PrivateKeyParameters rootKey, RosterDocument roster) {
+    RosterDocument.Builder excerpt =
+        RosterDocument.newBuilder()
+            .setFederation(roster.getFederation())
+            .setVersion(roster.getVersion())
+            .addAllRootKeyRotations(roster.getRootKeyRotationsList());
+    roster.getMembersList().stream()
+        .filter(member -> member.getRole().equals(Role.NATIONAL.name()))
+        .forEach(excerpt::addMembers);
+    return Signatures.sign(rootKey, DOMAIN, excerpt.build().toByteString());
+  }
+
+  /** Returns the certificate of {@code identity}, and a copy with the excerpt as an extension. */
+  public static X509Certificate[] createChain(Roster roster, Identity identity) {
+    X509Certificate leaf = identity.getCertificate();
+    try {
+      byte[] copy =
+          new JcaX509v3CertificateBuilder(
+                  leaf,
+                  leaf.getSerialNumber(),
+                  leaf.getNotBefore(),
+                  leaf.getNotAfter(),
+                  leaf.getSubjectX500Principal(),
+                  leaf.getPublicKey())
+              .addExtension(
+                  new ASN1ObjectIdentifier(EXTENSION_OID), false, roster.getExcerpt().toByteArray())
+              .build(new JcaContentSignerBuilder("SHA256withECDSA").build(identity.getTlsKey()))
+              .getEncoded();
+      return new X509Certificate[] {leaf, Identity.parseCertificate(copy)};
+    } catch (GeneralSecurityException | OperatorCreationException | IOException e) {
+      throw new IllegalStateException("cannot create a certificate for " + identity.getId(), e);
+    }
+  }
+
+  /** Returns the owner of the leaf, if {@code chain} has an excerpt newer than {@code current}. */
+  public static Optional<Member> findLeafOwner(Roster current, X509Certificate[] chain) {
+    byte[] extension = chain.length == 2 ? chain[1].getExtensionValue(EXTENSION_OID) : null;
+    if (extension == null) {
+      return Optional.empty();
+    }
+    try {
+      Signed signed = Signed.parseFrom(ASN1OctetString.getInstance(extension).getOctets());
+      RosterDocument excerpt = RosterDocument.parseFrom(signed.getBody());
+      if (excerpt.getVersion() <= current.getVersion()
+          || !excerpt.getFederation().equals(current.getFederation())) {
+        return Optional.empty();
+      }
+      var rootKeys = RootKeyChain.verify(signed, current.getRootPublicKeys().getLast());
+      current.getRootKeys().requireRotationsIn(rootKeys, excerpt.getVersion());
+      RootKeyChain.requireSigned(Signatures.verify(rootKeys.keys().getLast(), DOMAIN, signed));
+      return excerpt.getMembersList().stream()
+          .map(Member::fromMessage)
+          .filter(
+              member -> member.certificateHash().equals(Member.computeCertificateHash(chain[0])))
+          .findFirst();
+    } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
+      return Optional.empty();
+    }
+  }
+}

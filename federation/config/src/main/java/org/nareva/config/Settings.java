@@ -1,0 +1,210 @@
+package org.nareva.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.model.TrainingSettings;
+import org.nareva.model.hospital.CalibratedOptimizer;
+import org.nareva.model.patient.StatisticsQuery;
+import org.nareva.privacy.Budget;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Query;
+import org.nareva.privacy.SumRange;
+import org.nareva.records.RecordSchema;
+
+/**
+ * The parameters of a federation, signed as part of its roster.
+ *
+ * @param records the columns of sites' CSV files; null if no site trains on one
+ * @param initialModelSha256 in hex, of version 0's weights; null for the built-in model of zeros
+ * @param wideSums whether the patient unit's ranges hold large sites. 0.4.2 refuses a roster with
+ *     this key, so none of its nodes can join such a round, and false is not written.
+ */
+public record Settings(
+    int dimension,
+    Budget budget,
+    int minSites,
+    double floorFraction,
+    double clipNorm,
+    double serverRate,
+    Optimizer optimizer,
+    TrainingSettings training,
+    @Nullable RecordSchema records,
+    Schedule schedule,
+    @Nullable String initialModelSha256,
+    PrivacyUnit unit,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean wideSums) {
+
+  public static final int MAX_DIMENSION = 400_000_000;
+  public static final Budget DEFAULT_BUDGET = new Budget(3, 1e-6, 2160);
+  public static final double DEFAULT_FLOOR_FRACTION = 2.0 / 3;
+  public static final double DEFAULT_CLIP_NORM = 0.3;
+
+  public Settings {
+    ConfigException.require(
+        dimension >= 1 && dimension <= MAX_DIMENSION,
+        "dimension must be 1 to %d, not %d",
+        MAX_DIMENSION,
+        dimension);
+    ConfigException.require(minSites >= 0, "min_sites must be 0 or more, not %d", minSites);
+    ConfigException.require(
+        floorFraction >= 0 && floorFraction <= 1,
+        "floor_fraction must be 0 to 1, not %s",
+        floorFraction);
+    ConfigException.require(
+        clipNorm > 0 && Double.isFinite(clipNorm), "clip_norm must be positive, not %s", clipNorm);
+    ConfigException.require(
+        serverRate > 0 && Double.isFinite(serverRate),
+        "server_rate must be positive, not %s",
+        serverRate);
+    // A format-1 roster has no such key.
+    optimizer = Objects.requireNonNullElse(optimizer, Optimizer.AVERAGING);
+    ConfigException.require(
+        optimizer != Optimizer.CALIBRATED || initialModelSha256 == null,
+        "model.optimizer must be \"averaging\" when model.initial is set");
+    unit = Objects.requireNonNullElse(unit, PrivacyUnit.HOSPITAL);
+    ConfigException.require(
+        !wideSums || unit == PrivacyUnit.PATIENT,
+        "privacy.wide_sums needs privacy.unit \"patient\"");
+    ConfigException.require(
+        optimizer != (unit == PrivacyUnit.PATIENT ? Optimizer.CALIBRATED : Optimizer.NESTEROV),
+        "model.optimizer \"%s\" is not for privacy.unit \"%s\"",
+        optimizer.name().toLowerCase(Locale.ROOT),
+        unit);
+    ConfigException.require(
+        optimizer == Optimizer.NESTEROV || records == null || records.evaluation() == null,
+        "records.evaluation needs privacy.unit \"patient\" and the built-in trainer");
+    if (optimizer == Optimizer.NESTEROV) {
+      requirePatientRecords(dimension, records);
+    }
+  }
+
+  /** Creates settings of the hospital unit. */
+  public Settings(
+      int dimension,
+      Budget budget,
+      int minSites,
+      double floorFraction,
+      double clipNorm,
+      double serverRate,
+      Optimizer optimizer,
+      TrainingSettings training,
+      @Nullable RecordSchema records,
+      Schedule schedule,
+      @Nullable String initialModelSha256) {
+    this(
+        dimension,
+        budget,
+        minSites,
+        floorFraction,
+        clipNorm,
+        serverRate,
+        optimizer,
+        training,
+        records,
+        schedule,
+        initialModelSha256,
+        PrivacyUnit.HOSPITAL,
+        /* wideSums= */ false);
+  }
+
+  private static void requirePatientRecords(int dimension, @Nullable RecordSchema records) {
+    ConfigException.require(
+        records == null || (records.patientId() != null && records.hasIndependentRows()),
+        "privacy.unit \"patient\" needs records.patient_id, and records.encoding 3 or later");
+    try {
+      var _ = new StatisticsQuery(dimension, records);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("model.dimension: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the built-in model's defaults for a roster of twice {@code minSites} sites. */
+  public static Settings create(int dimension, Budget budget, int minSites, Schedule schedule) {
+    return new Settings(
+        dimension,
+        budget,
+        minSites,
+        DEFAULT_FLOOR_FRACTION,
+        DEFAULT_CLIP_NORM,
+        ServerOptimizer.computeDefaultRate(
+            DEFAULT_CLIP_NORM, Math.max(1, 2 * minSites), budget.plannedRounds()),
+        Optimizer.CALIBRATED,
+        TrainingSettings.DEFAULT,
+        /* records= */ null,
+        schedule,
+        /* initialModelSha256= */ null);
+  }
+
+  public Settings withDimension(int newDimension) {
+    return new Settings(
+        newDimension,
+        budget,
+        minSites,
+        floorFraction,
+        clipNorm,
+        serverRate,
+        optimizer,
+        training,
+        records,
+        schedule,
+        initialModelSha256,
+        unit,
+        wideSums);
+  }
+
+  /** Returns version 0 of a federation that has no initial model. */
+  public Checkpoint createBuiltInModel() {
+    return switch (optimizer) {
+      case AVERAGING, NESTEROV -> ServerOptimizer.createInitial(dimension);
+      case CALIBRATED -> CalibratedOptimizer.createInitial(dimension);
+    };
+  }
+
+  public CalibratedOptimizer createCalibratedOptimizer(long plannedRounds) {
+    return new CalibratedOptimizer(dimension, serverRate, clipNorm, plannedRounds, records);
+  }
+
+  /** Returns the number of rounds that the budget and max_rounds allow. */
+  public long countRounds() {
+    long maxRounds = schedule.maxRounds();
+    return maxRounds == 0 ? budget.plannedRounds() : Math.min(maxRounds, budget.plannedRounds());
+  }
+
+  /** Throws IllegalArgumentException if no parameters are within the allowance and the limits. */
+  public Calibration computeCalibration(Query query, int valueCount, int rosterSize, int floor) {
+    return Calibration.compute(
+        query, selectSumRange(), valueCount, rosterSize, floor, budget.getAllowance());
+  }
+
+  public SumRange selectSumRange() {
+    if (!wideSums) {
+      return SumRange.NARROW;
+    }
+    return optimizer == Optimizer.NESTEROV ? SumRange.BUILT_IN_TRAINER : SumRange.OWN_TRAINER;
+  }
+
+  /**
+   * Requires a calibration at the smallest floor, where the noise is largest. A roster below that
+   * floor passes, because none of its rounds gets a spec.
+   */
+  void requireCalibration(int siteCount) {
+    int floor = Calibration.computeFloor(minSites, floorFraction, 0);
+    if (floor > siteCount) {
+      return;
+    }
+    try {
+      for (Query query : unit.listQueries()) {
+        computeCalibration(query, dimension, siteCount, floor);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("privacy: " + e.getMessage(), e);
+    }
+  }
+}

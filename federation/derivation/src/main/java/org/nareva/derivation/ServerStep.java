@@ -1,0 +1,195 @@
+package org.nareva.derivation;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.nareva.config.Optimizer;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
+import org.nareva.documents.RoundSpec;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.model.hospital.CalibratedOptimizer;
+import org.nareva.model.hospital.CalibratedOptimizer.Turnout;
+import org.nareva.model.hospital.RiskCalibration;
+import org.nareva.model.patient.NesterovOptimizer;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
+import org.nareva.protocol.v1.Header;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+
+/**
+ * The step from one version's model to the next. Every input is published, so an auditor obtains
+ * the same bytes as the national tier. Under the hospital unit, the previous optimizer state
+ * selects the optimizer, so a run keeps the one that it started with.
+ */
+public final class ServerStep {
+  private static final double FAILURE_DEVIATIONS = 3;
+  private static final double MIN_TRAINED_FRACTION = 1e-6;
+
+  private final Settings settings;
+  private final ServerOptimizer.Step step;
+  private final Turnout turnout;
+  private final int mechanism;
+  private final Calibration calibration;
+  private final int siteCount;
+
+  private ServerStep(
+      Settings settings,
+      int mechanism,
+      double rosterWeight,
+      Calibration calibration,
+      int[] aggregate,
+      int siteCount,
+      Turnout turnout) {
+    this.settings = settings;
+    this.mechanism = mechanism;
+    this.calibration = calibration;
+    this.siteCount = siteCount;
+    this.turnout =
+        new Turnout(
+            turnout.listedWeight() * estimateTrainedFraction(calibration, aggregate, siteCount),
+            turnout.remainingRounds());
+    step =
+        new ServerOptimizer.Step(
+            aggregate,
+            settings.dimension(),
+            settings.clipNorm() * calibration.getUnit(),
+            rosterWeight,
+            calibration.getStandardDeviation(siteCount));
+  }
+
+  /**
+   * {@code aggregate} is the sum of the releases of {@code headers}. It is not copied or modified.
+   */
+  public static ServerStep create(
+      Roster roster, RoundSpec spec, int[] aggregate, List<Header> headers) {
+    // Sorted, so that the rounding does not depend on the order of the headers.
+    double listedWeight =
+        headers.stream()
+            .mapToDouble(header -> roster.findMember(header.getSiteId()).orElseThrow().weight())
+            .sorted()
+            .reduce(0, Double::sum);
+    Settings settings = roster.getSettings();
+    return new ServerStep(
+        settings,
+        spec.getMessage().getMechanism(),
+        roster.getTotalWeight(),
+        spec.getCalibration(),
+        aggregate,
+        headers.size(),
+        new Turnout(listedWeight, countRemainingRounds(settings, spec, headers)));
+  }
+
+  /** Creates a step without a manifest, as if every site had weight 1. */
+  public static ServerStep createUnweighted(
+      Settings settings,
+      Calibration calibration,
+      int[] aggregate,
+      int siteCount,
+      long remainingRounds) {
+    return createWeighted(
+        settings,
+        calibration,
+        aggregate,
+        siteCount,
+        siteCount,
+        calibration.rosterSize(),
+        remainingRounds);
+  }
+
+  /**
+   * Creates a step without a manifest. The weights are the totals of the listed sites and of all.
+   */
+  public static ServerStep createWeighted(
+      Settings settings,
+      Calibration calibration,
+      int[] aggregate,
+      int siteCount,
+      double listedWeight,
+      double rosterWeight,
+      long remainingRounds) {
+    return new ServerStep(
+        settings,
+        RoundSpec.selectMechanism(settings),
+        rosterWeight,
+        calibration,
+        aggregate,
+        siteCount,
+        new Turnout(listedWeight, remainingRounds));
+  }
+
+  /** Returns the weights and the optimizer state that follow {@code previousState}. */
+  public Checkpoint apply(Path previousState) throws IOException {
+    return apply(Safetensors.readFloats(previousState));
+  }
+
+  /** As {@link #apply(Path)}. Overwrites the values of {@code previousState}. */
+  public Checkpoint apply(FloatTensors previousState) throws IOException {
+    if (settings.optimizer() == Optimizer.NESTEROV) {
+      return NesterovOptimizer.applyStep(
+          previousState,
+          step.aggregate(),
+          calibration,
+          siteCount,
+          turnout.remainingRounds(),
+          settings.records(),
+          mechanism);
+    }
+    if (!CalibratedOptimizer.ownsState(previousState)) {
+      return new ServerOptimizer(settings.serverRate()).applyStep(previousState, step);
+    }
+    Checkpoint next =
+        settings
+            .createCalibratedOptimizer(settings.budget().plannedRounds())
+            .applyStep(previousState, step, turnout);
+    return mechanism == RoundSpec.FORMAT_2_MECHANISM
+        ? RiskCalibration.applyMechanism2Label(next)
+        : next;
+  }
+
+  /**
+   * Returns a lower bound if the failure count is significant, and otherwise 1. A failed site's
+   * zero must not count as evidence that the intercept is right.
+   */
+  private static double estimateTrainedFraction(
+      Calibration calibration, int[] aggregate, int siteCount) {
+    if (aggregate.length <= calibration.dimension()) {
+      return 1; // Format 1 has no failure coordinate.
+    }
+    double failureCount = Release.estimateFailureCount(aggregate, calibration);
+    double margin =
+        FAILURE_DEVIATIONS * calibration.getStandardDeviation(siteCount) * calibration.getUnit();
+    return failureCount <= margin
+        ? 1
+        : Math.max(MIN_TRAINED_FRACTION, 1 - (failureCount + margin) / siteCount);
+  }
+
+  /**
+   * Returns how many more rounds a floor of the listed sites can pay for, within max_rounds. Their
+   * totals include rounds that were refused after the release.
+   */
+  static long countRemainingRounds(Settings settings, RoundSpec spec, List<Header> headers) {
+    long roundCount = countAffordableRounds(settings, spec, headers, spec.getCalibration().floor());
+    if (roundCount > 0 || spec.getMessage().getMechanism() < RoundSpec.EVALUATION_MECHANISM) {
+      return roundCount;
+    }
+    // Sites that missed rounds continue under a lower floor, so the final model is a later one.
+    int minFloor = Calibration.computeFloor(settings.minSites(), settings.floorFraction(), 0);
+    return countAffordableRounds(settings, spec, headers, minFloor);
+  }
+
+  private static long countAffordableRounds(
+      Settings settings, RoundSpec spec, List<Header> headers, int floor) {
+    long totalSpent =
+        headers.stream().mapToLong(Header::getTotalSpent).sorted().limit(floor).max().orElseThrow();
+    long affordableRounds = (settings.budget().getCap() - totalSpent) / spec.getCost();
+    long maxRounds = settings.schedule().maxRounds();
+    return Math.max(
+        0,
+        maxRounds == 0
+            ? affordableRounds
+            : Math.min(affordableRounds, maxRounds - spec.getRound()));
+  }
+}

@@ -1,0 +1,104 @@
+package org.nareva.derivation;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.util.function.Predicate;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.model.hospital.RiskCalibration;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.Version;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+
+/** Recomputes the model files that a record names, for signers and auditors. */
+public final class VersionModels {
+  private VersionModels() {}
+
+  /** Returns whether {@code version} has the initial model that {@code roster} specifies. */
+  public static boolean matchesInitialModel(Version version, Roster roster, Path weightsFile)
+      throws IOException {
+    Settings settings = roster.getSettings();
+    String expectedHash = settings.initialModelSha256();
+    Checkpoint initial =
+        expectedHash == null
+            ? settings.createBuiltInModel()
+            : ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
+    // A roster names an initial model by its hash without a description.
+    return (expectedHash == null
+            || expectedHash.equals(Hashes.toHex(computeHash(initial.weights()))))
+        && matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+  }
+
+  /** Returns whether {@code version}'s optimizer state is the initial state of its weights. */
+  public static boolean matchesSuppliedModel(Version version, Roster roster, Path weightsFile)
+      throws IOException {
+    Checkpoint initial = ServerOptimizer.createInitial(Safetensors.readFloats(weightsFile));
+    return matchesCheckpoint(version, roster, initial, Privacy.PUBLIC);
+  }
+
+  /**
+   * Returns whether {@code version} has no training copy, or the one of its weights and optimizer
+   * state. A record of any format may republish a format-1 copy.
+   */
+  public static boolean matchesTrainingCopy(Version version, Path weightsFile, Path stateFile)
+      throws IOException {
+    return !version.hasTrainingCopy()
+        || matchesTrainingCopy(
+            version,
+            new Checkpoint(Safetensors.readFloats(weightsFile), Safetensors.readFloats(stateFile)));
+  }
+
+  public static boolean matchesTrainingCopy(Version version, Checkpoint checkpoint)
+      throws IOException {
+    Predicate<byte[]> hasRecordedHash =
+        copy -> Hashes.compute(copy).equals(version.getTrainingCopy().getHash());
+    return !version.hasTrainingCopy()
+        || TrainingCopy.encode(checkpoint).filter(hasRecordedHash).isPresent()
+        || TrainingCopy.encodeFormat1(checkpoint.weights()).filter(hasRecordedHash).isPresent();
+  }
+
+  /** The weights have the roster's description, or none, as in format 1. */
+  public static boolean matchesCheckpoint(
+      Version version, Roster roster, Checkpoint checkpoint, Privacy privacy) throws IOException {
+    FloatTensors described =
+        ModelDescriptions.create(roster, privacy).attachTo(checkpoint.weights());
+    ByteString weightsHash = version.getWeights().getHash();
+    return (computeHash(described).equals(weightsHash)
+            || computeHash(checkpoint.weights()).equals(weightsHash))
+        && matchesRiskCalibration(version, checkpoint.weights())
+        && computeHash(checkpoint.optimizerState()).equals(version.getOptimizerState().getHash());
+  }
+
+  /** Format 1 has no risk_calibration, and a RESTORED record copies its original's. */
+  public static boolean matchesRiskCalibration(Version version, FloatTensors weights) {
+    RiskCalibration expected = RiskCalibration.fromWeights(weights);
+    boolean isOptional =
+        expected == RiskCalibration.UNCALIBRATED
+            && (version.getFormatVersion() == 1 || version.getOrigin() == Version.Origin.RESTORED);
+    String label = version.getRiskCalibration();
+    return label.equals(expected.getLabel()) || (isOptional && label.isEmpty());
+  }
+
+  public static boolean matchesAggregate(Version version, int[] aggregate) throws IOException {
+    MessageDigest digest = Hashes.createDigest();
+    Safetensors.writeInts(
+        new DigestOutputStream(OutputStream.nullOutputStream(), digest), "aggregate", aggregate);
+    return ByteString.copyFrom(digest.digest()).equals(version.getAggregate().getHash());
+  }
+
+  private static ByteString computeHash(FloatTensors tensors) throws IOException {
+    MessageDigest digest = Hashes.createDigest();
+    Safetensors.writeFloats(
+        new DigestOutputStream(OutputStream.nullOutputStream(), digest), tensors);
+    return ByteString.copyFrom(digest.digest());
+  }
+}

@@ -1,0 +1,154 @@
+package org.nareva.derivation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedOutputStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.nareva.config.FederationDirectory;
+import org.nareva.config.Optimizer;
+import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
+import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.testing.TestFederation;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.TrainingSettings;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.privacy.Budget;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Version;
+import org.nareva.tensors.Safetensors;
+
+/**
+ * Replicas keep no old weights, so every JVM and every later release must replay the same bytes. A
+ * change to a released step needs a new mechanism version, not a new checksum here.
+ */
+@SuppressWarnings("NullAway.Init")
+class ReplayDeterminismTest {
+  private static final int DIMENSION = 70_001;
+  private static final int ROUND_COUNT = 4;
+  private static final List<String> EXPECTED_CHECKSUMS =
+      List.of("AVERAGING 057718ad", "CALIBRATED 9afacba4", "NESTEROV d1a32d26");
+
+  @TempDir static Path directory;
+
+  @BeforeAll
+  static void writeInputs() throws IOException {
+    for (Optimizer optimizer : Optimizer.values()) {
+      PrivacyUnit unit =
+          optimizer == Optimizer.NESTEROV ? PrivacyUnit.PATIENT : PrivacyUnit.HOSPITAL;
+      var settings =
+          new Settings(
+              DIMENSION,
+              new Budget(8, 1e-6, 20),
+              8,
+              0.5,
+              0.3,
+              0.25,
+              optimizer,
+              TrainingSettings.DEFAULT,
+              null,
+              Schedule.DEFAULT,
+              null,
+              unit,
+              /* wideSums= */ false);
+      Path path = directory.resolve(optimizer.name());
+      var federation = new TestFederation(path, settings, List.of(8));
+      Roster roster = federation.getRoster();
+      var random = new Random(1);
+      for (int round = 1; round <= ROUND_COUNT; round++) {
+        Version.Builder base = Version.newBuilder().setNumber(round - 1L).setRound(round - 1L);
+        base.getWeightsBuilder().setHash(TestFederation.MODEL_HASH);
+        RoundSpec spec =
+            RoundSpec.verify(
+                RoundSpec.create(roster, round, base.build(), 8, federation.createRoundKeys(round)),
+                roster);
+        Files.write(path.resolve("spec-" + round), spec.getBytes().toByteArray());
+        int limit = (int) (1.5 * spec.getCalibration().getStandardDeviation(8));
+        int[] aggregate = new int[spec.getPaddedLength()];
+        Arrays.setAll(
+            aggregate, index -> random.nextInt(2 * limit) + (index % 97 == 0 ? 6 * limit : -limit));
+        try (OutputStream output = Files.newOutputStream(path.resolve("aggregate-" + round))) {
+          PayloadFormat.writeAggregate(output, spec, aggregate);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-Xint",
+        "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=1 -Duser.language=tr",
+        "-Xbatch -XX:UseAVX=0 -XX:MaxVectorSize=16",
+        "-Xbatch -XX:UseAVX=2 -XX:MaxVectorSize=32",
+        "-Xbatch"
+      })
+  void replayHasReleasedBytes(String options) throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "--add-modules=jdk.incubator.vector"));
+    command.addAll(List.of(options.split(" ", -1)));
+    command.addAll(
+        List.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            getClass().getName(),
+            directory.toString()));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8).lines())
+        .containsAll(EXPECTED_CHECKSUMS);
+  }
+
+  /** Prints a checksum of all derived files for each optimizer. */
+  public static void main(String[] arguments) throws IOException {
+    for (Optimizer optimizer : Optimizer.values()) {
+      Path path = Path.of(arguments[0], optimizer.name());
+      Roster roster = new FederationDirectory(path).loadOperator().getRoster();
+      var output = new CheckedOutputStream(OutputStream.nullOutputStream(), new CRC32());
+      Checkpoint checkpoint = roster.getSettings().createBuiltInModel();
+      for (int round = 1; round <= ROUND_COUNT; round++) {
+        RoundSpec spec =
+            RoundSpec.verify(
+                ByteString.copyFrom(Files.readAllBytes(path.resolve("spec-" + round))), roster);
+        int[] aggregate = PayloadFormat.readAggregate(path.resolve("aggregate-" + round), spec);
+        Header.Builder header = Header.newBuilder().setTotalSpent(round * spec.getCost());
+        List<Header> headers =
+            roster.getSites().stream().map(site -> header.setSiteId(site.id()).build()).toList();
+        checkpoint =
+            ServerStep.create(roster, spec, aggregate, headers)
+                .apply(checkpoint.optimizerState())
+                .withDescription(ModelDescriptions.create(roster, Privacy.NOISED));
+        Safetensors.writeInts(output, "aggregate", aggregate);
+        Safetensors.writeFloats(output, checkpoint.weights());
+        Safetensors.writeFloats(output, checkpoint.optimizerState());
+        output.write(TrainingCopy.encode(checkpoint).orElse(new byte[0]));
+        if (optimizer != Optimizer.NESTEROV) {
+          output.write(TrainingCopy.encodeWithStep(checkpoint, null, 0.5));
+        }
+      }
+      System.out.printf("%s %08x%n", optimizer, output.getChecksum().getValue());
+    }
+  }
+}

@@ -1,0 +1,322 @@
+package org.nareva.documents;
+
+import static org.nareva.documents.Documents.require;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.nareva.masking.ExpandedMask;
+import org.nareva.masking.Fingerprint;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Modulus;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Ring;
+import org.nareva.masking.Vectors;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SiteShares;
+import org.nareva.tensors.RiceCode;
+
+/**
+ * The file that a site or a region uploads: the masked vector, packed at the width of its {@link
+ * PayloadKind}, then a serialized {@link ShareBundle}.
+ *
+ * <p>The vector is processed in chunks that fit the L2 cache, through one pair of buffers. Invalid
+ * content throws {@link RefusedException}; only a storage failure throws {@link IOException}.
+ */
+public final class PayloadFormat {
+  /** 128 KiB of values, and at most as much packed. */
+  static final int CHUNK_LENGTH = 2 * Mask.GROUP_LENGTH;
+
+  private PayloadFormat() {}
+
+  private interface ChunkConsumer {
+    /** Receives the elements from {@code offset} in {@code values[0, count)}; may change them. */
+    void accept(int[] values, int offset, int count);
+  }
+
+  /**
+   * Writes a payload, which for {@code SITE} rounds the residues. Does not flush or close {@code
+   * output}.
+   */
+  public static void write(
+      OutputStream output, RoundSpec spec, PayloadKind kind, int[] residues, ShareBundle shares)
+      throws IOException {
+    writeVector(output, spec, kind, residues, (_, _, _) -> {});
+    output.write(shares.toByteArray());
+  }
+
+  /**
+   * As {@link #write}, for the vector that is {@code release} plus {@code mask}. Returns the lifted
+   * vector's fingerprint. Adds the rounding errors of modulus switching to {@code release}, which
+   * then holds the site's contribution.
+   *
+   * <p>A region detects a payload that differs from its fingerprint, but a wrong mask would make
+   * the whole round fail. So this refuses a vector that is not the contribution plus a mask with
+   * the right checksum.
+   */
+  public static int[] writeMasked(
+      OutputStream output, RoundSpec spec, int[] release, ExpandedMask mask, ShareBundle shares)
+      throws IOException {
+    checkLength(release, spec);
+    Packing packing = spec.createPacking(PayloadKind.SITE);
+    Fingerprint fingerprint = spec.createFingerprint();
+    int[] sum = new int[Fingerprint.LENGTH];
+    byte[] bytes = allocateChunk(spec, packing);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int[] values = new int[Mask.GROUP_LENGTH];
+    long maskSum = 0;
+    for (int offset = 0; offset < release.length; offset += values.length) {
+      int count = Math.min(values.length, release.length - offset);
+      System.arraycopy(release, offset, values, 0, count);
+      mask.applyNext(values, count);
+      try {
+        packing.roundResidues(values, count, release, offset);
+      } catch (IllegalStateException e) {
+        throw new RefusedException(
+            Reason.INTEGRITY_FAILURE, "modulus switching failed: " + e.getMessage());
+      }
+      fingerprint.accumulate(sum, values, count, offset / Ring.DEGREE);
+      maskSum += Vectors.computeSum(values, 0, count) - Vectors.computeSum(release, offset, count);
+      packing.pack(values, 0, count, buffer.clear());
+      output.write(bytes, 0, buffer.position());
+    }
+    require(
+        spec.getModulus().reduce(maskSum) == mask.getChecksum(),
+        Reason.INTEGRITY_FAILURE,
+        "the applied mask does not have its checksum");
+    output.write(shares.toByteArray());
+    return sum;
+  }
+
+  /**
+   * Verifies a payload against verified headers: it holds their sealed shares in order, every value
+   * is below the modulus, and its fingerprint is the sum of theirs. The file's hash is not checked.
+   */
+  public static ShareBundle verify(Path file, RoundSpec spec, List<Header> headers)
+      throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ShareBundle bundle = readTrailer(channel, spec, headers.size());
+      verifyShares(bundle, spec, headers);
+      Fingerprint fingerprint = spec.createFingerprint();
+      int[] actual = new int[Fingerprint.LENGTH];
+      readVector(
+          channel,
+          spec,
+          PayloadKind.fromSiteCount(headers.size()),
+          (values, offset, count) ->
+              fingerprint.accumulate(actual, values, count, offset / Ring.DEGREE));
+      require(
+          Arrays.equals(actual, SiteHeader.sumFingerprints(headers, spec)),
+          Reason.FINGERPRINT_MISMATCH,
+          "the vector's fingerprint differs from the sum of the fingerprints in its %d headers",
+          headers.size());
+      return bundle;
+    }
+  }
+
+  /** Adds the payload's vector to {@code sum}. After an exception, {@code sum} is undefined. */
+  public static void addTo(int[] sum, Path file, RoundSpec spec, PayloadKind kind)
+      throws IOException {
+    checkLength(sum, spec);
+    try (FileChannel channel = FileChannel.open(file)) {
+      readVector(
+          channel,
+          spec,
+          kind,
+          (values, offset, count) -> Vectors.add(spec.getModulus(), sum, offset, values, 0, count));
+    }
+  }
+
+  /**
+   * Writes {@code aggregate}, whose values are centered. Format 2 packed its residues as in a
+   * summary.
+   */
+  public static void writeAggregate(OutputStream output, RoundSpec spec, int[] aggregate)
+      throws IOException {
+    if (usesRiceCode(spec)) {
+      RiceCode.writeValues(output, aggregate);
+      return;
+    }
+    int modulus = spec.getModulus().getValue();
+    writeVector(
+        output,
+        spec,
+        PayloadKind.SUMMARY,
+        aggregate,
+        (values, _, count) -> {
+          for (int index = 0; index < count; index++) {
+            values[index] += (values[index] >> 31) & modulus;
+          }
+        });
+  }
+
+  /** Reads a file of {@link #writeAggregate}. */
+  public static int[] readAggregate(Path file, RoundSpec spec) throws IOException {
+    if (usesRiceCode(spec)) {
+      long size = Files.size(file);
+      Documents.requireSize(
+          size, RiceCode.computeMaxSize(spec.getPaddedLength()), "packed aggregate");
+      try (InputStream input = Files.newInputStream(file)) {
+        return RiceCode.readValues(input, Math.toIntExact(size), spec.getPaddedLength());
+      }
+    }
+    Modulus modulus = spec.getModulus();
+    int[] aggregate = new int[spec.getPaddedLength()];
+    try (FileChannel channel = FileChannel.open(file)) {
+      Documents.requireSize(
+          channel.size(), spec.getVectorSize(PayloadKind.SUMMARY), "packed aggregate");
+      readVector(
+          channel,
+          spec,
+          PayloadKind.SUMMARY,
+          (values, offset, count) -> {
+            for (int index = 0; index < count; index++) {
+              aggregate[offset + index] = modulus.center(values[index]);
+            }
+          });
+    }
+    return aggregate;
+  }
+
+  private static boolean usesRiceCode(RoundSpec spec) {
+    return spec.getMessage().getMechanism() > RoundSpec.FORMAT_2_MECHANISM;
+  }
+
+  /** Reads the trailer of a payload of {@code siteCount} sites that was verified earlier. */
+  public static ShareBundle readShares(Path file, RoundSpec spec, int siteCount)
+      throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      return readTrailer(channel, spec, siteCount);
+    }
+  }
+
+  /** Packs a copy of each chunk, after {@code transformer} has seen it. */
+  private static void writeVector(
+      OutputStream output,
+      RoundSpec spec,
+      PayloadKind kind,
+      int[] vector,
+      ChunkConsumer transformer)
+      throws IOException {
+    checkLength(vector, spec);
+    Packing packing = spec.createPacking(kind);
+    byte[] bytes = allocateChunk(spec, packing);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int[] values = new int[Math.min(CHUNK_LENGTH, vector.length)];
+    for (int offset = 0; offset < vector.length; offset += CHUNK_LENGTH) {
+      int count = Math.min(CHUNK_LENGTH, vector.length - offset);
+      System.arraycopy(vector, offset, values, 0, count);
+      transformer.accept(values, offset, count);
+      packing.pack(values, 0, count, buffer.clear());
+      output.write(bytes, 0, buffer.position());
+    }
+  }
+
+  /** Refuses {@code bundle} unless it has exactly the shares that {@code headers} sign. */
+  public static void verifyShares(ShareBundle bundle, RoundSpec spec, List<Header> headers) {
+    require(
+        bundle.getSitesCount() == headers.size(),
+        Reason.INVALID_SHARES,
+        "the payload has the shares of %d sites; expected %d",
+        bundle.getSitesCount(),
+        headers.size());
+    int holderCount = spec.getHolderKeys().size();
+    for (int siteIndex = 0; siteIndex < headers.size(); siteIndex++) {
+      Header header = headers.get(siteIndex);
+      SiteShares shares = bundle.getSites(siteIndex);
+      require(
+          shares.getSiteId().equals(header.getSiteId())
+              && shares.getSealedSharesCount() == holderCount
+              && shares.getSealedSharesList().stream()
+                  .allMatch(share -> ShareSealing.hasValidSize(spec, share))
+              && shares.getUnknownFields().getSerializedSize() == 0,
+          Reason.INVALID_SHARES,
+          "trailer entry %d must hold exactly %d sealed shares of %s, each of a valid size",
+          siteIndex,
+          holderCount,
+          header.getSiteId());
+      for (int holderIndex = 0; holderIndex < holderCount; holderIndex++) {
+        SiteHeader.verifyShare(header, holderIndex, shares.getSealedShares(holderIndex));
+      }
+    }
+    require(
+        bundle.getUnknownFields().getSerializedSize() == 0,
+        Reason.MALFORMED,
+        "the payload's trailer has an unknown field");
+  }
+
+  private static ShareBundle readTrailer(FileChannel channel, RoundSpec spec, int siteCount)
+      throws IOException {
+    long size = channel.size();
+    Documents.requireSize(size, spec.getMaxPayloadSize(siteCount), "payload");
+    long vectorSize = spec.getVectorSize(PayloadKind.fromSiteCount(siteCount));
+    require(
+        size >= vectorSize,
+        Reason.MALFORMED,
+        "the payload has %d bytes; its vector alone requires %d",
+        size,
+        vectorSize);
+    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(size - vectorSize));
+    readFully(channel, buffer, vectorSize);
+    ByteString trailer = UnsafeByteOperations.unsafeWrap(buffer.array());
+    return Documents.parse(ShareBundle.parser(), trailer, trailer.size(), "payload trailer");
+  }
+
+  private static void readVector(
+      FileChannel channel, RoundSpec spec, PayloadKind kind, ChunkConsumer consumer)
+      throws IOException {
+    Packing packing = spec.createPacking(kind);
+    int length = spec.getPaddedLength();
+    ByteBuffer buffer = ByteBuffer.wrap(allocateChunk(spec, packing));
+    int[] values = new int[Math.min(CHUNK_LENGTH, length)];
+    long position = 0;
+    for (int offset = 0; offset < length; offset += CHUNK_LENGTH) {
+      int count = Math.min(CHUNK_LENGTH, length - offset);
+      int size = Math.toIntExact(packing.getPackedSize(count));
+      readFully(channel, buffer.clear().limit(size), position);
+      position += size;
+      try {
+        packing.unpack(buffer.flip(), values, 0, count);
+      } catch (IllegalArgumentException e) {
+        throw new RefusedException(
+            Reason.MALFORMED,
+            "the payload has a value outside the modulus at or after index " + offset);
+      }
+      consumer.accept(values, offset, count);
+    }
+  }
+
+  private static void readFully(FileChannel channel, ByteBuffer buffer, long start)
+      throws IOException {
+    while (buffer.hasRemaining()) {
+      long position = start + buffer.position();
+      if (channel.read(buffer, position) < 0) {
+        throw new RefusedException(
+            Reason.MALFORMED, "the payload is truncated at byte " + position);
+      }
+    }
+  }
+
+  private static byte[] allocateChunk(RoundSpec spec, Packing packing) {
+    int count = Math.min(CHUNK_LENGTH, spec.getPaddedLength());
+    return new byte[Math.toIntExact(packing.getPackedSize(count))];
+  }
+
+  private static void checkLength(int[] vector, RoundSpec spec) {
+    if (vector.length != spec.getPaddedLength()) {
+      throw new IllegalArgumentException(
+          "vector length is " + vector.length + "; expected " + spec.getPaddedLength());
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** The signed roster, a node's configuration and keys, and the provisioning of a federation. */
-@NullMarked
-package org.nareva.protocol.config;
-
-import org.jspecify.annotations.NullMarked;

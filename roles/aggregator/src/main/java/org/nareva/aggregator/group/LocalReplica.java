@@ -1,0 +1,282 @@
+package org.nareva.aggregator.group;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.AggregatorEvent;
+import org.nareva.aggregator.AggregatorOptions;
+import org.nareva.aggregator.recovery.DataLossMarker;
+import org.nareva.aggregator.recovery.TermConfirmation;
+import org.nareva.aggregator.state.RecoveryGrace;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.replication.GroupConfig;
+import org.nareva.replication.NotLeaderException;
+import org.nareva.replication.Payloads;
+import org.nareva.replication.ReplicaGroup;
+import org.nareva.replication.WorkMonitor;
+import org.nareva.storage.BlobId;
+import org.nareva.transport.Channels;
+import org.nareva.transport.Tls;
+
+/** This node's membership of its group: the state, the log and the payloads, in protocol terms. */
+public final class LocalReplica implements AutoCloseable {
+  /** Reads a payload's file, and throws a {@link RefusedException} if its content is wrong. */
+  @FunctionalInterface
+  public interface PayloadReader<T> {
+    T read(Path file) throws IOException;
+  }
+
+  public final NodeConfig config;
+  public final Tier tier;
+  public final AppliedState applied;
+  public final ReplicaGroup group;
+  public final TermConfirmation confirmation;
+  public final WorkMonitor work;
+  public final DataLossMarker dataLossMarker;
+  public final Consumer<AggregatorEvent> listener;
+
+  /**
+   * Whether this leader has found that full or failing disks keep its group from storing a round.
+   */
+  public volatile boolean isStorageUnavailable;
+
+  /** The last term in which this replica, as the leader, finished a check of the group's disks. */
+  public volatile long diskCheckTerm;
+
+  /** The national leader sets it, and its followers inherit it from the heartbeats. */
+  public volatile RecoveryGrace recoveryGrace =
+      new RecoveryGrace(System.nanoTime() - Duration.ofDays(3650).toNanos());
+
+  private final CommandBatcher batcher;
+
+  private volatile @Nullable RoundSpec verifiedSpec;
+
+  public LocalReplica(NodeConfig config, AggregatorOptions options) throws IOException {
+    this.config = config;
+    tier = config.getSelf().role() == Role.NATIONAL ? Tier.NATIONAL : Tier.REGIONAL;
+    listener = options.listener();
+    dataLossMarker = new DataLossMarker(config.getDataDirectory());
+    // The group replays its log before start() returns.
+    AtomicReference<Optional<ReplicaGroup>> started = new AtomicReference<>(Optional.empty());
+    applied =
+        new AppliedState(
+            tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
+    group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
+    started.set(Optional.of(group));
+    work = group.getHealthProbes().work;
+    batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY);
+    confirmation = new TermConfirmation(group::getTerm, applied);
+  }
+
+  /** Returns a new channel to each other replica of this group, by id. The caller closes them. */
+  public Map<String, ManagedChannel> openPeerChannels() {
+    Member self = config.getSelf();
+    return getRoster().getReplicas(self.group()).stream()
+        .filter(peer -> !peer.id().equals(self.id()))
+        .collect(Collectors.toMap(Member::id, peer -> Channels.open(config, peer)));
+  }
+
+  /** Returns whether {@link #isStorageUnavailable} covers the peers' disks in this term. */
+  public boolean hasCheckedDisks() {
+    return diskCheckTerm == group.getTerm();
+  }
+
+  public Roster getRoster() {
+    return config.getRoster();
+  }
+
+  public Schedule getSchedule() {
+    return getRoster().getSettings().schedule();
+  }
+
+  public GroupState getState() {
+    return applied.getCurrent().state();
+  }
+
+  public Round getRound() {
+    return getState().getRound();
+  }
+
+  public Payloads getPayloads() {
+    return group.getPayloads();
+  }
+
+  /** Without {@code rehash}, the caller must check the content; see {@link Payloads#getFile}. */
+  public <T> T readPayload(Child child, boolean rehash, PayloadReader<T> reader)
+      throws IOException {
+    BlobId id = Blobs.toId(child.getOffer().getPayload());
+    Path file = rehash ? getPayloads().getVerified(id) : getPayloads().getFile(id);
+    try (var _ = work.startOperation(id.size())) {
+      return reader.read(file);
+    }
+  }
+
+  /** If {@code reader} fails, runs it again on a file that has just matched the payload's hash. */
+  public <T> T readOrRepairPayload(Child child, PayloadReader<T> reader) throws IOException {
+    try {
+      return readPayload(child, /* rehash= */ false, reader);
+    } catch (RefusedException | IOException _) {
+      return readPayload(child, /* rehash= */ true, reader);
+    }
+  }
+
+  /** Returns the shares of an accepted child, checked against their signed hashes. */
+  public ShareBundle readShares(Child child, RoundSpec spec) throws IOException {
+    List<Header> headers = SiteHeader.parseAll(child.getOffer().getHeadersList());
+    return readOrRepairPayload(
+        child,
+        file -> {
+          ShareBundle shares = PayloadFormat.readShares(file, spec, headers.size());
+          PayloadFormat.verifyShares(shares, spec, headers);
+          return shares;
+        });
+  }
+
+  /** Returns the spec, checked against this node's roster. The last result is cached. */
+  public RoundSpec getSpec(ByteString bytes) {
+    RoundSpec spec = verifiedSpec;
+    if (spec == null || !spec.getBytes().equals(bytes)) {
+      Roster roster = getRoster();
+      if (roster.getVersion() < getRound().getRosterVersion()) {
+        throw new RefusedException(Reason.BUSY, "the round's roster has not arrived yet");
+      }
+      spec = RoundSpec.verify(bytes, roster);
+      verifiedSpec = spec;
+    }
+    return spec;
+  }
+
+  /** A group must not offer its children a spec that its own roster contradicts. */
+  public void verifySpecOf(Command command) {
+    ByteString spec = command.hasOpen() ? command.getOpen().getSpec() : command.getSetSpec();
+    if (!spec.isEmpty()) {
+      getSpec(spec);
+    }
+  }
+
+  public void requireLeader() {
+    if (!group.isLeader()) {
+      throw new RefusedException(Reason.NOT_LEADER, config.getSelf().id() + " is not the leader");
+    }
+  }
+
+  public void requireReady() {
+    if (!group.isReady()) {
+      throw new RefusedException(Reason.BUSY, config.getSelf().id() + " is still catching up");
+    }
+  }
+
+  public void commit(Command command) throws InterruptedException {
+    commit(command, List.of());
+  }
+
+  /**
+   * Commits {@code command} once a majority has fsynced {@code payloads}.
+   *
+   * @throws RefusedException with the state machine's refusal, or with a retryable reason if the
+   *     outcome is unknown
+   */
+  public void commit(Command command, List<BlobId> payloads) throws InterruptedException {
+    Command stamped = command.toBuilder().setProposedAtMillis(System.currentTimeMillis()).build();
+    byte[] result =
+        awaitResult(
+            command.hasRecordHeaders() || !command.getChildId().isEmpty()
+                ? batcher.propose(stamped, payloads)
+                : group.propose(stamped.toByteArray(), payloads));
+    if (result.length > 0) {
+      throw new RefusedException(
+          Rounds.parseCommitted(Refusal.parser(), ByteString.copyFrom(result)));
+    }
+  }
+
+  /** Returns a state that reflects every commit before this call. */
+  public GroupState readLinearizable() throws InterruptedException {
+    awaitResult(group.awaitLinearizable());
+    return getState();
+  }
+
+  /** Returns a national state that has every served version. Only that proves an absence. */
+  public GroupState readConfirmed() throws InterruptedException {
+    while (true) {
+      long term = confirmation.awaitConfirmed();
+      GroupState state = readLinearizable();
+      // An election or a recovery may have begun during the read.
+      if (term == group.getTerm() && !state.getRecovery().getInProgress()) {
+        return state;
+      }
+    }
+  }
+
+  /** Maps a failure of the group or its store to the refusal that tells a client to retry. */
+  public static RefusedException convertToRefusal(Throwable failure) {
+    return switch (failure) {
+      case RefusedException refusal -> refusal;
+      case NotLeaderException e -> new RefusedException(Reason.NOT_LEADER, "" + e.getMessage());
+      default -> new RefusedException(Reason.STORAGE_FAILURE, failure.toString());
+    };
+  }
+
+  @Override
+  public void close() {
+    group.close();
+  }
+
+  public static <T extends @Nullable Object> T awaitResult(CompletableFuture<T> future)
+      throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw convertToRefusal(Objects.requireNonNullElse(e.getCause(), e));
+    }
+  }
+
+  private static GroupConfig createGroupConfig(NodeConfig config, boolean overrideFence) {
+    Member self = config.getSelf();
+    return new GroupConfig(
+        self.group(),
+        self.id(),
+        config.getRoster().getReplicas(self.group()).stream().map(Member::id).toList(),
+        config.getRaftListenAddress().toSocketAddress(),
+        peerId ->
+            config
+                .getRaftDialAddress(config.getRoster().findMember(peerId).orElseThrow())
+                .toSocketAddress(),
+        config.getDataDirectory(),
+        Tls.createKeyManager(config),
+        Tls.createTrustManager(
+            config::getRoster,
+            peer -> peer.role() == self.role() && peer.group().equals(self.group())),
+        overrideFence);
+  }
+}

@@ -1,0 +1,155 @@
+package org.nareva.aggregator.health;
+
+import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.OpeningPolicy;
+import org.nareva.aggregator.state.RoundHistory;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.state.TrainerFailures;
+import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.ExpiringCertificates;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.ReplicaStatus;
+import org.nareva.protocol.v1.StatusDetails;
+import org.nareva.protocol.v1.StatusRequest;
+import org.nareva.transport.Callers;
+
+/** Reports this replica's status. */
+public final class StatusHandlers {
+  private static final List<LeaderStep> LEADER_STEPS =
+      List.of(
+          LeaderStep.UPSTREAM,
+          LeaderStep.WITNESSES,
+          LeaderStep.SIGNERS,
+          LeaderStep.DISK,
+          LeaderStep.WORK);
+
+  private final LocalReplica replica;
+  private final TierRole role;
+  private final ChildMonitor children;
+  private final HealthMonitor health;
+
+  public StatusHandlers(
+      LocalReplica replica, TierRole role, ChildMonitor children, HealthMonitor health) {
+    this.replica = replica;
+    this.role = role;
+    this.children = children;
+    this.health = health;
+  }
+
+  public void bindMethods(MethodBinder binder) {
+    binder.bindUnary(AggregatorGrpc.getGetStatusMethod(), this::getStatus);
+  }
+
+  private ReplicaStatus getStatus(StatusRequest request) {
+    // National replicas show the status on their dashboard. A backup asks its replica's group.
+    Member caller = Callers.getCaller();
+    boolean isMonitor =
+        caller.role() == Role.NATIONAL
+            || caller.role() == Role.OPERATOR
+            || (caller.role() == Role.REGION
+                && caller.group().equals(replica.config.getSelf().group()));
+    if (caller.role() == Role.OPERATOR) {
+      health.refreshSteps(getReportedSteps());
+    }
+    if (!isMonitor) {
+      var _ = role.getChildId(caller);
+      children.recordProbe();
+    }
+    if (isMonitor && request.getIncludeDetails()) {
+      StatusDetails details = DetailsReport.createDetails(replica, role, children);
+      ReplicaStatus.Builder status = createStatus().toBuilder().setDetails(details);
+      if (caller.role() == Role.NATIONAL) {
+        DetailsReport.trimRefusals(status, replica.tier);
+      }
+      return status.build();
+    }
+    return isMonitor ? createStatus() : createLeaderStatus().build();
+  }
+
+  public ReplicaStatus createStatus() {
+    GroupState state = replica.getState();
+    Round round = state.getRound();
+    ReplicaStatus.Builder status = createLeaderStatus();
+    Collection<ChildReport> reports = children.getReports().values();
+    status.setConnectedChildren(reports.size());
+    if (replica.tier == Tier.NATIONAL) {
+      OpeningPolicy.findFinishCause(state, replica.getRoster()).ifPresent(status::setFinishCause);
+      OpeningPolicy.findDelayCause(state).ifPresent(status::setDelayCause);
+      if (replica.isStorageUnavailable) {
+        status.setDelayCause("national disks are full or failing");
+      }
+      replica.getRoster().getRegionIds().stream()
+          .filter(id -> status.getLeader() && replica.confirmation.hasConflict(id))
+          .forEach(status::addConflictingRegions);
+      status.setUnservedPaidRounds(state.getUnservedPaidRounds());
+      boolean hasConfirmedTerm = replica.confirmation.getConfirmedTerm() > 0;
+      status.setReady(status.getReady() && hasConfirmedTerm);
+      if (status.getLeader() && (!hasConfirmedTerm || replica.confirmation.needsRecovery())) {
+        status.setRecoveryProgress(replica.confirmation.getDetail());
+      } else if (status.getLeader() && WitnessPolicy.findLatestServed(state).isEmpty()) {
+        status.setRecoveryProgress(WitnessPolicy.describeWait(state));
+      }
+    }
+    replica
+        .group
+        .findRefusal()
+        .ifPresent(
+            cause -> status.setJoinRefusal(cause).addFailedSteps("join its group: " + cause));
+    for (LeaderStep step : getReportedSteps()) {
+      if (health.hasFailed(step)) {
+        status.addFailedSteps(step.getDescription(replica.tier));
+      }
+    }
+    return status
+        .setDiskFailed(health.hasFailed(LeaderStep.DISK))
+        .setIsolated(replica.group.isIsolated())
+        .setReady(
+            status.getReady()
+                && !status.getDiskFailed()
+                && !status.getIsolated()
+                && !health.hasFailed(LeaderStep.WORK)
+                && replica.group.hasAllPayloads())
+        .setView(Rounds.createView(round))
+        .setCheckedInSites(
+            round.getSpec().isEmpty()
+                ? reports.stream().mapToInt(report -> report.getCheckIn().getSiteCount()).sum()
+                : Rounds.countCheckedInSites(round))
+        .setAcceptedChildren(Rounds.getAcceptedChildren(round).size())
+        .addAllRecentRounds(RoundHistory.listRecentRounds(state))
+        .setLatestVersion(Math.max(0, WitnessPolicy.getServedCount(replica.tier, state) - 1))
+        .setPaused(!state.getPauseCause().isEmpty())
+        .setPauseCause(state.getPauseCause())
+        .setFailureEvidence(TrainerFailures.getEvidence(state))
+        .addAllExpiringCertificates(
+            new ExpiringCertificates(replica.config, Instant.now()).createReport())
+        .build();
+  }
+
+  private List<LeaderStep> getReportedSteps() {
+    return replica.group.isLeader() ? LEADER_STEPS : List.of(LeaderStep.DISK, LeaderStep.WORK);
+  }
+
+  /** Returns the few fields that leader discovery needs, since children ask often. */
+  private ReplicaStatus.Builder createLeaderStatus() {
+    return ReplicaStatus.newBuilder()
+        .setNodeId(replica.config.getSelf().id())
+        .setRosterVersion(replica.getRoster().getVersion())
+        .setTerm(replica.group.getTerm())
+        .setLeaderId(replica.group.findLeaderId().orElse(""))
+        .setLeader(replica.group.isLeader())
+        .setReady(replica.group.isReady())
+        .setAppliedIndex(replica.group.getAppliedIndex());
+  }
+}

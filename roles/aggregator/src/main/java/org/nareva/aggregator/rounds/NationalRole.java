@@ -1,0 +1,360 @@
+package org.nareva.aggregator.rounds;
+
+import com.google.common.collect.Maps;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.nareva.aggregator.group.AppliedState;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.recovery.ContinuityProbe;
+import org.nareva.aggregator.recovery.InvalidVersions;
+import org.nareva.aggregator.recovery.NationalRecovery;
+import org.nareva.aggregator.recovery.RegionClients;
+import org.nareva.aggregator.recovery.RegionSurvey;
+import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.rpc.OperatorHandlers;
+import org.nareva.aggregator.serving.FileSource;
+import org.nareva.aggregator.signing.NationalVersions;
+import org.nareva.aggregator.signing.SignatureCollector;
+import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.signing.VersionSigner;
+import org.nareva.aggregator.spend.SpendRegistry;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.NationalPolicy;
+import org.nareva.aggregator.state.PaidRounds;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.RecoveryGrace;
+import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.WitnessQuorum;
+import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.aggregator.unmasking.ShareRelay;
+import org.nareva.aggregator.unmasking.VersionPublisher;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.Summary;
+import org.nareva.aggregator.versions.DerivationScheduler;
+import org.nareva.aggregator.versions.FileRepair;
+import org.nareva.aggregator.versions.ModelPublisher;
+import org.nareva.aggregator.versions.NationalFileSource;
+import org.nareva.aggregator.versions.VersionDeriver;
+import org.nareva.aggregator.versions.VersionWriter;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.documents.RoundSpec;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBatchReply;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.replication.Futures;
+
+/** The national tier: its children are regions, and it drives the key holders. */
+public final class NationalRole implements TierRole {
+
+  private final LocalReplica replica;
+
+  private final ShareRelay shareRelay;
+  private final VersionPublisher versionPublisher;
+  private final NationalVersions versions;
+  private final KeyHolders keyHolders;
+  private final VersionWriter versionWriter;
+  private final ModelPublisher publisher;
+  private final VersionDeriver deriver;
+  private final DerivationScheduler derivationScheduler;
+  private final FileRepair fileRepair;
+  private final VersionSigner signer;
+  private final SignatureCollector signatures;
+  private final RegionClients regions;
+  private final Witnesses witnesses;
+  private final InvalidVersions invalidVersions;
+  private final ContinuityProbe continuity;
+  private final RoundKeyMonitor keys;
+
+  /** Only the leader loop uses these two. */
+  private boolean wasRecovering;
+
+  private DeliveryOutage deliveryOutage = new DeliveryOutage();
+
+  public NationalRole(LocalReplica replica) throws IOException {
+    this.replica = replica;
+    keyHolders = new KeyHolders(replica.config);
+    keys = new RoundKeyMonitor(replica, keyHolders, this);
+    versionWriter = new VersionWriter(replica);
+    deriver = new VersionDeriver(replica);
+    derivationScheduler = new DerivationScheduler(replica, deriver);
+    signer = new VersionSigner(replica, deriver);
+    signatures = new SignatureCollector(replica, signer);
+    regions = new RegionClients(replica.config);
+    fileRepair = new FileRepair(replica, deriver, regions);
+    witnesses = new Witnesses(replica, regions, signatures);
+    invalidVersions = new InvalidVersions(replica, signatures, deriver);
+    publisher = new ModelPublisher(replica, witnesses, deriver);
+    continuity = new ContinuityProbe(replica, replica.confirmation);
+    shareRelay = new ShareRelay(replica, keyHolders);
+    versionPublisher =
+        new VersionPublisher(replica, keyHolders, shareRelay, versionWriter, deriver);
+    versions = new NationalVersions(replica, signatures, witnesses);
+  }
+
+  @Override
+  public VersionSource getVersionSource() {
+    return versions;
+  }
+
+  @Override
+  public void bindMethods(MethodBinder binder, Authorizer authorizer) {
+    var spends = new SpendRegistry(replica);
+    binder.bindUnary(
+        AggregatorGrpc.getGetSpendMethod(),
+        request -> spends.getSpend(authorizer.requireChildAtLeader(), request.getSiteId()));
+    binder.bindUnary(
+        AggregatorGrpc.getRecordHeadersMethod(),
+        batch -> spends.recordHeaders(authorizer.requireChildAtLeader(), batch));
+
+    binder.bindUnary(
+        AggregatorGrpc.getForwardSharesMethod(),
+        batch -> {
+          shareRelay.relayBatch(authorizer.requireChildAtLeader(), batch);
+          return ShareBatchReply.getDefaultInstance();
+        });
+
+    binder.bindUnary(
+        AggregatorGrpc.getSignVersionMethod(),
+        request -> {
+          authorizer.requirePeer();
+          return signer.signRecord(request.getRecord());
+        });
+
+    OperatorHandlers.bindPublishModel(binder, authorizer, publisher);
+  }
+
+  @Override
+  public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec)
+      throws InterruptedException {
+    shareRelay.checkShares(offer, shares, spec);
+  }
+
+  @Override
+  public List<BindableService> getServices() {
+    return List.of(continuity);
+  }
+
+  @Override
+  public String getChildId(Member caller) {
+    if (caller.role() != Role.REGION) {
+      throw new RefusedException(Reason.UNAUTHORIZED, caller.id() + " is not a regional replica");
+    }
+    return caller.group();
+  }
+
+  @Override
+  public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    Summary summary =
+        Summary.newBuilder()
+            .setRegionId(childId)
+            .setPayload(offer.getPayload())
+            .setSignature(offer.getSignature())
+            .build();
+    SummarySignatures.verifySummary(summary, spec, replica.getRoster());
+    return shareRelay.verifyHeaders(childId, offer.getHeadersList(), spec);
+  }
+
+  @Override
+  public Optional<RoundView> createView(GroupState state) {
+    boolean needsBase =
+        state.getRound().getNumber() > 0
+            && !Rounds.isAtLeast(state.getRound().getPhase(), Phase.PHASE_SEALED);
+    if (!replica.confirmation.isConfirmed()
+        || (needsBase && !PaidRounds.isBaseVersionServed(state))) {
+      return Optional.empty();
+    }
+    SignedVersion base = state.getRecovery().getWitnessed().getHead().getVersion();
+    return Optional.of(
+        Rounds.createView(state.getRound()).toBuilder().setBaseVersion(base).build());
+  }
+
+  @Override
+  public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
+    return keys.confirmsSpec(round, subscribedAtNanos);
+  }
+
+  @Override
+  public boolean isAwaitingProbation(Round round, Liveness liveness) {
+    return NationalPolicy.isAwaitingProbation(round, liveness);
+  }
+
+  @Override
+  public Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+    if (!replica.confirmation.isConfirmed()) {
+      wasRecovering |= replica.confirmation.needsRecovery();
+      return replica.confirmation.needsRecovery()
+          ? Set.of(new Action.Recover(replica.group.getTerm()))
+          : Set.of();
+    }
+    // A recovery may have finished since the caller read its state.
+    AppliedState.TimedState confirmed = replica.applied.getCurrent();
+    invalidVersions.requestRecoveryIfRejected(confirmed.state());
+    Set<Action> actions = witnesses.decideActions(confirmed.state());
+    wasRecovering |=
+        deliveryOutage.recordState(
+            liveness.reports().isEmpty(),
+            replica.isStorageUnavailable || replica.work.hasOverdueOperation(),
+            confirmed,
+            replica.getSchedule(),
+            clock);
+    if (WitnessPolicy.mayExtendChain(confirmed.state())) {
+      if (wasRecovering) {
+        wasRecovering = false;
+        replica.recoveryGrace = new RecoveryGrace(clock.getNowNanos());
+      }
+      actions.addAll(decideRound(confirmed, activeSinceNanos, liveness, clock));
+    }
+    return actions;
+  }
+
+  private Set<Action> decideRound(
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+    if (publisher.isWaiting(clock)
+        && timed.state().getVersionsCount() > 0
+        && !Rounds.isInProgress(timed.state().getRound())) {
+      return Set.of();
+    }
+    // The disks are checked from the first region's report on, without which there is no spec.
+    boolean awaitsDiskCheck = !liveness.reports().isEmpty() && !replica.hasCheckedDisks();
+    if ((awaitsDiskCheck || replica.isStorageUnavailable)
+        && StoragePolicy.isBeforeSpec(timed.state().getRound())) {
+      // Not even a refusal is proposed, since a failed log write stops a replica.
+      return Set.of();
+    }
+    Roster roster = replica.getRoster();
+    Round round = timed.state().getRound();
+    if (Rounds.isInProgress(round) && roster.getVersion() > round.getRosterVersion()) {
+      String detail = "roster " + roster.getVersion() + " was installed during the round";
+      return Set.of(
+          new Action.Propose(
+              Commands.createRefusal(round.getNumber(), Reason.INVALID_SPEC, detail)));
+    }
+    if (roster.getVersion() != Rosters.getActive(timed.state()).getVersion()) {
+      // RosterUpdates is about to adopt the committed roster, or to commit this one.
+      return Set.of();
+    }
+    long inPhaseSinceNanos =
+        activeSinceNanos + Math.max(0, timed.phaseStartedAtNanos() - activeSinceNanos);
+    PaidRounds.KeyReport keyReport = keys.getReport(NationalPolicy.getKeyRound(timed.state()));
+    return NationalPolicy.decide(
+        timed.state(),
+        new NationalPolicy.Inputs(
+            roster,
+            keyReport,
+            keys.reachesWitnesses(),
+            liveness,
+            getOpenedAtNanos(timed),
+            replica.recoveryGrace.adjustPhaseStart(inPhaseSinceNanos),
+            clock));
+  }
+
+  @Override
+  public void perform(Action action) throws IOException, InterruptedException {
+    switch ((Action.National) action) {
+      case Action.Initialize _ -> versionWriter.saveInitial();
+      case Action.Recover recovery ->
+          new NationalRecovery(replica, regions, witnesses, keyHolders, fileRepair, invalidVersions)
+              .recoverGroup(recovery.term());
+      case Action.UpdateWitness update -> witnesses.updateWitness(update.regionId());
+      case Action.CollectKeys collection -> keys.collectKeys(collection.round());
+      case Action.ConfirmKeys _ -> keys.confirmKeys(replica.getSpec(replica.getRound().getSpec()));
+      case Action.Publish publication -> versionPublisher.publishVersion(publication.round());
+    }
+  }
+
+  @Override
+  public FileSource openFileSource() {
+    return new NationalFileSource(replica, deriver);
+  }
+
+  @Override
+  public boolean reachesUpstream(Duration timeout) throws InterruptedException {
+    return keyHolders.reachesThreshold(timeout);
+  }
+
+  @Override
+  public CompletableFuture<List<String>> findUnreachableHolders(Duration timeout) {
+    return replica.group.isLeader()
+        ? keyHolders.findUnreachableIds(timeout)
+        : CompletableFuture.completedFuture(List.of());
+  }
+
+  @Override
+  public boolean reachesWitnesses(boolean recovering, Duration timeout)
+      throws InterruptedException {
+    WitnessQuorum quorum = WitnessQuorum.create(replica.getState(), replica.getRoster());
+    try (var survey =
+        new RegionSurvey<>(
+            replica, "GetStatus", id -> regions.getClient(id).reachesLeader(timeout))) {
+      return survey.waitUntil(
+          replies -> {
+            Set<String> reachedIds = Maps.filterValues(replies, reached -> reached).keySet();
+            return quorum.isWriteQuorum(reachedIds)
+                && (!recovering || quorum.isReadQuorum(reachedIds));
+          },
+          timeout);
+    }
+  }
+
+  @Override
+  public boolean reachesEveryRegion(Duration timeout) throws InterruptedException {
+    var regionIds = replica.getRoster().getRegionIds();
+    return Futures.awaitSuccesses(
+        regionIds, regionIds.size(), id -> regions.getClient(id).reachesLeader(timeout));
+  }
+
+  @Override
+  public void setLeading(boolean leading) {
+    deliveryOutage = new DeliveryOutage();
+  }
+
+  @Override
+  public void recordOutage() {
+    wasRecovering = true;
+  }
+
+  @Override
+  public long getOpenedAtNanos(AppliedState.TimedState timed) {
+    return replica.recoveryGrace.adjustOpening(
+        timed.state().getRound(), replica.getSchedule(), timed.openedAtNanos());
+  }
+
+  @Override
+  public void exchangeRosters(Duration timeout) throws InterruptedException {
+    keyHolders.updateRosters();
+  }
+
+  @Override
+  public void close() {
+    derivationScheduler.close();
+    fileRepair.close();
+    continuity.close();
+    regions.close();
+    signatures.close();
+    keyHolders.close();
+  }
+}

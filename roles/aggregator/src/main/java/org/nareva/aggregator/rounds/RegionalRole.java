@@ -1,0 +1,297 @@
+package org.nareva.aggregator.rounds;
+
+import com.google.common.collect.Sets;
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.nareva.aggregator.group.AppliedState;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.recovery.ContinuityProbe;
+import org.nareva.aggregator.recovery.TermConfirmation;
+import org.nareva.aggregator.recovery.WitnessService;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.serving.FileSource;
+import org.nareva.aggregator.spend.HeaderForwarder;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.LostReceipts;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Probation;
+import org.nareva.aggregator.state.RegionalPolicy;
+import org.nareva.aggregator.state.SpendRecords;
+import org.nareva.aggregator.state.StoragePolicy;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.unmasking.ShareForwarder;
+import org.nareva.aggregator.unmasking.SummarySender;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.versions.RegionalVersions;
+import org.nareva.aggregator.versions.VersionFileCopier;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.client.RoundSubscription;
+import org.nareva.client.UnavailableException;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.SpendRecord;
+import org.nareva.replication.PayloadWriter;
+import org.nareva.storage.BlobId;
+
+/** A region: its children are sites, and it is itself a child of the national tier. */
+public final class RegionalRole implements TierRole {
+  /** How long an acknowledgement proves a connection. An upload can delay the next by seconds. */
+  private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(4);
+
+  /** Below the timeout of the site's own call, which waits for the result. */
+  private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
+
+  /** These attempts take about 10 s, in which a healthy peer takes over the leadership. */
+  private static final int OPENING_FAILURE_LIMIT = 10;
+
+  private final LocalReplica replica;
+
+  private final SummarySender summaries;
+  private final RegionalVersions versions;
+  private final VersionFileCopier copier;
+  private final String regionId;
+  private final GroupClient national;
+  private final HeaderForwarder headers;
+
+  /** Separate from the replica's own, whose failed probe would start a national recovery. */
+  private final TermConfirmation confirmation;
+
+  private final ContinuityProbe continuity;
+  private final AtomicInteger openingFailureCount = new AtomicInteger();
+
+  /** Each term starts with no view, so a restarted region offers no spec on its own authority. */
+  private volatile RoundSubscription subscription;
+
+  private volatile Liveness liveness = new Liveness(Map.of(), Set.of(), Set.of());
+
+  public RegionalRole(LocalReplica replica, RunningSum sum) {
+    this.replica = replica;
+
+    regionId = replica.config.getSelf().group();
+    national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
+    subscription = new RoundSubscription(replica.config, national, () -> {});
+    headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
+    copier = new VersionFileCopier(replica, national, () -> subscription.getView());
+    summaries = new SummarySender(replica, national, sum);
+    versions = new RegionalVersions(replica, national);
+    confirmation = new TermConfirmation(replica.group::getTerm, replica.applied);
+    continuity = new ContinuityProbe(replica, confirmation);
+  }
+
+  @Override
+  public VersionSource getVersionSource() {
+    return versions;
+  }
+
+  @Override
+  public FileSource openFileSource() throws IOException {
+    return versions.openFileSource();
+  }
+
+  @Override
+  public void bindMethods(MethodBinder binder, Authorizer authorizer) {
+    binder.bindUnary(
+        AggregatorGrpc.getGetSpendMethod(), _ -> getSpend(authorizer.requireChildAtLeader()));
+  }
+
+  @Override
+  public String getChildId(Member caller) {
+    if (caller.role() != Role.SITE || !caller.group().equals(regionId)) {
+      throw new RefusedException(
+          Reason.UNAUTHORIZED, caller.id() + " is not a site of region " + regionId);
+    }
+    return caller.id();
+  }
+
+  @Override
+  public List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    if (offer.getHeadersCount() != 1) {
+      throw new RefusedException(
+          Reason.MALFORMED, "a site's offer needs 1 header, but has " + offer.getHeadersCount());
+    }
+    Header header = SiteHeader.verify(offer.getHeaders(0), spec, replica.getRoster());
+    if (!header.getSiteId().equals(childId) || !header.getPayload().equals(offer.getPayload())) {
+      throw new RefusedException(
+          Reason.INVALID_HEADER, "the header does not name " + childId + " and its payload");
+    }
+    return List.of(header);
+  }
+
+  @Override
+  public CompletableFuture<?> recordUpstream(Offer offer) {
+    return headers.forwardHeader(offer);
+  }
+
+  /** Returns what both tiers know of the site's spend. Both reads are linearizable. */
+  private SpendRecord getSpend(String siteId) throws InterruptedException {
+    SpendRecord record = fetchNationalSpend(siteId);
+    return SpendRecords.mergeRegional(replica.readLinearizable(), siteId, record);
+  }
+
+  private void checkReceipts(Action.CheckReceipts check) throws InterruptedException {
+    List<String> siteIds = replica.getRoster().getSites(regionId).stream().map(Member::id).toList();
+    Map<String, SpendRecord> records = new HashMap<>();
+    for (String siteId : check.siteIds()) {
+      records.put(siteId, fetchNationalSpend(siteId));
+    }
+    Optional<Command> command =
+        LostReceipts.createCommand(replica.readLinearizable(), check.round(), records, siteIds);
+    if (command.isPresent()) {
+      replica.commit(command.get());
+    }
+  }
+
+  private SpendRecord fetchNationalSpend(String siteId) throws InterruptedException {
+    try {
+      return national.getSpend(siteId, SPEND_TIMEOUT);
+    } catch (UnavailableException e) {
+      throw new RefusedException(Reason.BUSY, "the national tier did not return the spend");
+    }
+  }
+
+  @Override
+  public void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) {
+    // Their hashes are verified, and only the key holders can open them.
+  }
+
+  /** A region without the round's national view offers no spec, so its own time suffices. */
+  @Override
+  public long getOpenedAtNanos(AppliedState.TimedState timed) {
+    return subscription.getView().getRound() == timed.state().getRound().getNumber()
+        ? subscription.getOpenedAtNanos()
+        : timed.openedAtNanos();
+  }
+
+  @Override
+  public boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos) {
+    return Probation.mayOfferSpec(round, childId, subscription.getView());
+  }
+
+  @Override
+  public void setLeading(boolean leading) {
+    subscription.close();
+    if (leading) {
+      openingFailureCount.set(0);
+      subscription =
+          new RoundSubscription(replica.config, national, replica.applied.stateChanged::raise);
+      subscription.start();
+    }
+  }
+
+  @Override
+  public Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock) {
+    Round round = timed.state().getRound();
+    this.liveness = liveness;
+    RegionalPolicy.Inputs inputs = getInputs();
+    ChildReport fullReport = RegionalPolicy.createReport(round, inputs);
+    ChildReport report =
+        liveness.reports().isEmpty()
+                || replica.hasCheckedDisks()
+                || !StoragePolicy.isBeforeSpec(round)
+            ? fullReport
+            : RegionalPolicy.deferCheckIn(fullReport);
+    boolean hasBlockedDisk = replica.work.hasOverdueOperation() || replica.isStorageUnavailable;
+    boolean canOpen = openingFailureCount.get() < OPENING_FAILURE_LIMIT && !hasBlockedDisk;
+    subscription.updateReport(
+        _ ->
+            (canOpen ? report : RegionalPolicy.withdrawCheckIn(report))
+                .toBuilder().setHasBlockedDisk(hasBlockedDisk));
+    Set<Action> actions =
+        Sets.union(
+            RegionalPolicy.decide(round, inputs),
+            LostReceipts.decideActions(timed.state(), liveness));
+    if (replica.isStorageUnavailable) {
+      // The model may still fit, and the sites would then pay for payloads that do not.
+      actions = Sets.filter(actions, action -> !(action instanceof Action.FetchModelAndOpen));
+    }
+    return Sets.union(actions, Set.of(new Action.CopyVersionFiles()));
+  }
+
+  @Override
+  public List<BindableService> getServices() {
+    return List.of(
+        new WitnessService(replica, national, copier, () -> liveness, confirmation), continuity);
+  }
+
+  @Override
+  public void perform(Action action) throws IOException, InterruptedException {
+    switch ((Action.Regional) action) {
+      case Action.FetchModelAndOpen fetch -> fetchModelAndOpen(fetch);
+      case Action.CheckReceipts check -> checkReceipts(check);
+      case Action.ForwardShares forwarding ->
+          new ShareForwarder(replica, national, forwarding.round()).run();
+      case Action.CopyVersionFiles _ -> copier.copyFiles();
+      case Action.DeliverSummary delivery ->
+          summaries.deliverSummary(delivery.round(), subscription);
+    }
+  }
+
+  @Override
+  public boolean reachesUpstream(Duration timeout) throws InterruptedException {
+    return subscription.isConnected(CONNECTED_TIMEOUT) || national.reachesLeader(timeout);
+  }
+
+  @Override
+  public void exchangeRosters(Duration timeout) throws InterruptedException {
+    national.refreshRoster(timeout);
+  }
+
+  @Override
+  public void close() {
+    continuity.close();
+    national.close();
+  }
+
+  private RegionalPolicy.Inputs getInputs() {
+    return new RegionalPolicy.Inputs(
+        replica.getRoster(), regionId, subscription.getView(), subscription.isLate(), liveness);
+  }
+
+  private void fetchModelAndOpen(Action.FetchModelAndOpen fetch)
+      throws IOException, InterruptedException {
+    BlobRef model = fetch.model();
+    BlobId id = Blobs.toId(model);
+    try (PayloadWriter writer = replica.getPayloads().openWriter(id)) {
+      if (writer.getOffset() < id.size()) {
+        national.download(model, writer.getOffset(), writer::write);
+      }
+      writer.finish();
+      Command open = RegionalPolicy.createOpening(replica.getRound(), getInputs());
+      if (open.getRound() == fetch.round()) {
+        replica.verifySpecOf(open);
+        replica.commit(open, List.of(id));
+      }
+      openingFailureCount.set(0);
+    } catch (IOException e) {
+      openingFailureCount.incrementAndGet();
+      throw e;
+    } finally {
+      replica.applied.stateChanged.raise();
+    }
+  }
+}

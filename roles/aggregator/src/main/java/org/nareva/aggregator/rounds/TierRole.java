@@ -1,0 +1,119 @@
+package org.nareva.aggregator.rounds;
+
+import io.grpc.BindableService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.nareva.aggregator.group.AppliedState;
+import org.nareva.aggregator.http.VersionSource;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.serving.FileSource;
+import org.nareva.aggregator.state.Action;
+import org.nareva.aggregator.state.Liveness;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Member;
+import org.nareva.documents.RoundSpec;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.ShareBundle;
+
+/** Everything in which the two tiers differ. The rest of the aggregator is shared. */
+public interface TierRole extends AutoCloseable {
+  VersionSource getVersionSource();
+
+  /** Binds the methods of the {@code Aggregator} service that differ between the tiers. */
+  void bindMethods(MethodBinder binder, Authorizer authorizer);
+
+  /**
+   * Returns the id of the child that {@code caller} speaks for.
+   *
+   * @throws org.nareva.protocol.RefusedException UNAUTHORIZED if it is no child of this group
+   */
+  String getChildId(Member caller);
+
+  /** Returns the offer's headers, or throws the refusal that names what is wrong with them. */
+  List<Header> verifyOffer(String childId, Offer offer, RoundSpec spec);
+
+  /** Starts recording a verified offer at the tier above. Its reservation's reply waits for it. */
+  default CompletableFuture<?> recordUpstream(Offer offer) {
+    return CompletableFuture.completedFuture(offer);
+  }
+
+  /** Runs between a payload's verification and its acceptance. A refusal rejects the child. */
+  void checkShares(Offer offer, ShareBundle shares, RoundSpec spec) throws InterruptedException;
+
+  /** Reports, on the leader loop's thread, that this replica gained or lost the leadership. */
+  default void setLeading(boolean leading) {}
+
+  /** Reports, on the leader loop's thread, that the group has just had no working leader. */
+  default void recordOutage() {}
+
+  /** Returns what all children see of the round, unless the leader cannot vouch for it yet. */
+  default Optional<RoundView> createView(GroupState state) {
+    return Optional.of(Rounds.createView(state.getRound()));
+  }
+
+  /** Returns the {@link System#nanoTime} from which the national leader measures the deadline. */
+  long getOpenedAtNanos(AppliedState.TimedState timed);
+
+  /** Returns whether the child may get the spec, with keys confirmed since it subscribed. */
+  boolean mayOfferSpec(Round round, String childId, long subscribedAtNanos);
+
+  /** Returns whether the children may pass the spec only to their sites on probation. */
+  default boolean isAwaitingProbation(Round round, Liveness liveness) {
+    return false;
+  }
+
+  /**
+   * Returns the actions that the leader needs now.
+   *
+   * @param activeSinceNanos since when the leader has run, with a quorum and without a stall
+   * @param clock every comparison of times must use it, since it schedules the next call
+   */
+  Set<Action> decide(
+      AppliedState.TimedState timed, long activeSinceNanos, Liveness liveness, PolicyClock clock);
+
+  /** Returns the gRPC services that this tier offers besides {@code Aggregator}. */
+  List<BindableService> getServices();
+
+  /** Performs an action of this tier. */
+  void perform(Action action) throws IOException, InterruptedException;
+
+  /** Returns whether the national leader, or else 5 key holders, answer. Runs on followers too. */
+  boolean reachesUpstream(Duration timeout) throws InterruptedException;
+
+  /**
+   * Returns whether enough regions answer to store a version and, if {@code recovering}, to
+   * recover.
+   */
+  default boolean reachesWitnesses(boolean recovering, Duration timeout)
+      throws InterruptedException {
+    return true;
+  }
+
+  /** Starts finding the key holders that this replica needs, and that exceed {@code timeout}. */
+  default CompletableFuture<List<String>> findUnreachableHolders(Duration timeout) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
+  default boolean reachesEveryRegion(Duration timeout) throws InterruptedException {
+    return true;
+  }
+
+  /** Fetches the national tier's roster, or updates the key holders. Runs on followers too. */
+  void exchangeRosters(Duration timeout) throws InterruptedException;
+
+  /** Opens the source of the files that readers download. The caller closes it. */
+  FileSource openFileSource() throws IOException;
+
+  @Override
+  void close();
+}

@@ -1,0 +1,130 @@
+package org.nareva.aggregator.rpc;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.time.Duration;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.RosterUpdates;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.WitnessPolicy;
+import org.nareva.aggregator.state.WitnessQuorum;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.versions.ModelPublisher;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.ControlReply;
+import org.nareva.protocol.v1.ControlRequest;
+import org.nareva.protocol.v1.PublishChunk;
+import org.nareva.protocol.v1.PublishReply;
+import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RosterRequest;
+import org.nareva.transport.Callers;
+
+/** Answers operators' commands, and requests for the roster. */
+public final class OperatorHandlers {
+  private static final Duration WITNESS_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration ROSTER_TIMEOUT = Duration.ofSeconds(2);
+
+  private final LocalReplica replica;
+  private final Authorizer authorizer;
+  private final RosterUpdates rosters;
+
+  public OperatorHandlers(LocalReplica replica, Authorizer authorizer, RosterUpdates rosters) {
+    this.replica = replica;
+    this.authorizer = authorizer;
+    this.rosters = rosters;
+  }
+
+  public void bindMethods(MethodBinder binder) {
+    binder.bindUnary(AggregatorGrpc.getControlMethod(), this::control);
+    binder.bindUnary(AggregatorGrpc.getGetRosterMethod(), this::getRoster);
+  }
+
+  public static void bindPublishModel(
+      MethodBinder binder, Authorizer authorizer, ModelPublisher publisher) {
+    binder.bindMethod(
+        AggregatorGrpc.getPublishModelMethod(),
+        ServerCalls.asyncClientStreamingCall(
+            response -> publishModel(authorizer, publisher, response)));
+  }
+
+  private ControlReply control(ControlRequest request) throws IOException, InterruptedException {
+    authorizer.requireOperatorAtLeader();
+    if (request.hasPublishRoster()) {
+      rosters.publishRoster(request.getPublishRoster());
+    } else if (request.hasWaiveRegions()) {
+      replica.confirmation.waiveRegions(request.getWaiveRegions());
+    } else {
+      authorizer.requireConfirmedTerm();
+      replica.commit(Commands.forRound(0).setControl(request).build());
+    }
+    return ControlReply.newBuilder()
+        .setIsUnwitnessed(
+            (request.getSetPaused() && !awaitWitnessedControls())
+                || (request.hasPublishRoster() && !awaitWitnessedRoster()))
+        .build();
+  }
+
+  private boolean awaitWitnessedControls() throws InterruptedException {
+    GroupState state = replica.getState();
+    return replica.applied.stateChanged.waitUntil(
+        () ->
+            WitnessPolicy.areControlsWitnessed(
+                state, replica.getRoster(), replica.confirmation.getWitnessStatuses()),
+        WITNESS_TIMEOUT);
+  }
+
+  private boolean awaitWitnessedRoster() throws InterruptedException {
+    GroupState state = replica.getState();
+    long version = Rosters.getLast(state).getVersion();
+    WitnessQuorum quorum = WitnessQuorum.create(state, replica.getRoster());
+    return replica.applied.stateChanged.waitUntil(
+        () -> quorum.isWriteQuorum(replica.confirmation.listRegionsWithRoster(version)),
+        ROSTER_TIMEOUT);
+  }
+
+  private RosterFile getRoster(RosterRequest request) {
+    // A restored national group may need a region's roster before it can authenticate.
+    Member caller = Callers.getCaller();
+    if (!authorizer.isPeer(caller) && caller.role() != Role.NATIONAL) {
+      authorizer.requireReader();
+    }
+    if (authorizer.isPeer(caller)) {
+      rosters.handleKnownVersion(request.getKnownVersion());
+    }
+    Roster roster = replica.getRoster();
+    return roster.getVersion() > request.getKnownVersion()
+            && (authorizer.isPeer(caller) || rosters.maySendOutsideGroup(roster))
+        ? rosters.createFile(roster)
+        : replica.config.createRosterFile(roster).toBuilder().clearContent().build();
+  }
+
+  private static StreamObserver<PublishChunk> publishModel(
+      Authorizer authorizer, ModelPublisher publisher, StreamObserver<PublishReply> response) {
+    authorizer.requireOperatorAtLeader();
+    authorizer.requireConfirmedTerm();
+    ModelPublisher.Call call = publisher.openCall(Callers.getCaller().id());
+    ((ServerCallStreamObserver<PublishReply>) response).setOnCancelHandler(() -> {});
+    return new StreamObserver<>() {
+      @Override
+      public void onNext(PublishChunk chunk) {
+        call.receiveChunk(chunk);
+      }
+
+      @Override
+      public void onCompleted() {
+        MethodBinder.sendReply(response, call::finish);
+      }
+
+      @Override
+      public void onError(Throwable cause) {
+        // Nothing is stored before the stream completes.
+      }
+    };
+  }
+}

@@ -1,0 +1,112 @@
+package org.nareva.aggregator.spend;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.group.RosterUpdates;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.SpendRecords;
+import org.nareva.aggregator.v1.CommittedRoster;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Member;
+import org.nareva.config.Roster;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.HeaderBatch;
+import org.nareva.protocol.v1.HeaderBatchReply;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SpendRecord;
+
+/** The national leader's handlers for recording and reading the sites' spends. */
+public final class SpendRegistry {
+  private record RosterTerms(long version, Set<String> siteIds, long allowance) {}
+
+  private final LocalReplica replica;
+  private final Map<CommittedRoster, RosterTerms> termsCache = new HashMap<>();
+  private final Format1Headers format1Headers = new Format1Headers();
+
+  public SpendRegistry(LocalReplica replica) {
+    this.replica = replica;
+  }
+
+  public HeaderBatchReply recordHeaders(String regionId, HeaderBatch batch)
+      throws InterruptedException {
+    Round round = replica.getRound();
+    Rounds.requireCollecting(round, batch.getRound());
+    if (batch.getHeadersCount() > HeaderForwarder.MAX_BATCH_SIZE) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "the batch has %d headers; the limit is %d"
+              .formatted(batch.getHeadersCount(), HeaderForwarder.MAX_BATCH_SIZE));
+    }
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    for (Signed header : batch.getHeadersList()) {
+      requireSiteOf(regionId, SiteHeader.verify(header, spec, replica.getRoster()).getSiteId());
+    }
+    replica.commit(Commands.forRound(batch.getRound()).setRecordHeaders(batch).build());
+    return SpendRecords.createBatchReply(replica.getState(), batch);
+  }
+
+  public SpendRecord getSpend(String regionId, String siteId)
+      throws IOException, InterruptedException {
+    requireSiteOf(regionId, siteId);
+    GroupState state = replica.readLinearizable();
+    List<RosterTerms> rosters = state.getMissedRoundsCount() == 0 ? List.of() : readTerms(state);
+    boolean mayBeInLostRoster =
+        SpendRecords.lacksRosters(state) && replica.getRoster().wasSiteRemoved(siteId);
+    SpendRecord.Builder record =
+        SpendRecords.createNational(
+            state,
+            siteId,
+            version ->
+                rosters.stream()
+                    .filter(
+                        terms ->
+                            mayBeInLostRoster
+                                || (terms.version() <= version && terms.siteIds().contains(siteId)))
+                    .mapToLong(RosterTerms::allowance)
+                    .max()
+                    .orElse(0))
+            .toBuilder();
+    if (record.getHeadersCount() == 0 && record.getUnrecordedCount() > 0) {
+      format1Headers.findHeader(state, replica.getPayloads(), siteId).ifPresent(record::addHeaders);
+    }
+    return record.build();
+  }
+
+  /** Synchronized, so that sites that start together cause one read of each roster. */
+  private synchronized List<RosterTerms> readTerms(GroupState state) throws IOException {
+    List<RosterTerms> result = new ArrayList<>();
+    for (CommittedRoster entry : state.getRostersList()) {
+      RosterTerms terms = termsCache.get(entry);
+      if (terms == null) {
+        Roster roster = RosterUpdates.readRoster(replica, entry);
+        terms =
+            new RosterTerms(
+                roster.getVersion(),
+                roster.getSites().stream().map(Member::id).collect(Collectors.toUnmodifiableSet()),
+                roster.getSettings().budget().getAllowance());
+        termsCache.put(entry, terms);
+      }
+      result.add(terms);
+    }
+    return result;
+  }
+
+  private void requireSiteOf(String regionId, String siteId) {
+    if (replica.getRoster().getSites(regionId).stream()
+        .noneMatch(site -> site.id().equals(siteId))) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "the site is not in region " + regionId + " in the active roster");
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package org.nareva.aggregator.state;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
+import org.nareva.privacy.Calibration;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.RoundResult;
+
+/** Counts a checked-in site only under a floor that its own policy accepts. */
+final class CheckIns {
+  private CheckIns() {}
+
+  static int countWillingSites(CheckIn checkIn, int floor) {
+    long decliningCount =
+        checkIn.getSiteCountsByMinFloorMap().entrySet().stream()
+            .filter(entry -> entry.getKey() > floor)
+            .mapToLong(entry -> Math.max(0, entry.getValue()))
+            .sum();
+    return (int) Math.max(0, checkIn.getSiteCount() - decliningCount);
+  }
+
+  /**
+   * Returns the regions' reports on which the spec after the {@code last} round may rely. A leader
+   * sends heartbeats even if its group cannot commit, so only an opening shows that a region works.
+   * One that has not opened the last round is dropped. One that this round omitted counts no site
+   * until it has opened the next.
+   */
+  static Liveness dropStaleCheckIns(Liveness regions, RoundResult last) {
+    Map<String, ChildReport> reports = new HashMap<>(regions.reports());
+    regions
+        .reports()
+        .forEach(
+            (id, report) -> {
+              long round = report.getCheckIn().getRound();
+              if (report.hasCheckIn() && round < last.getRound()) {
+                reports.remove(id);
+              } else if (round == last.getRound()
+                  && Rounds.hasOmitted(last, id)
+                  && includeProbation(report).getCheckIn().getSiteCount()
+                      >= Roster.MIN_REGION_SITES) {
+                reports.put(id, report.toBuilder().clearCheckIn().build());
+              }
+            });
+    return new Liveness(reports, regions.silentIds(), regions.absentIds());
+  }
+
+  /** Returns the report of a {@code region} as if it counted its sites on probation. */
+  static ChildReport includeProbation(ChildReport region) {
+    if (!region.getCheckIn().hasWithProbation()) {
+      return region;
+    }
+    CheckIn counts = region.getCheckIn().getWithProbation();
+    ChildReport.Builder report = region.toBuilder();
+    report
+        .getCheckInBuilder()
+        .setSiteCount(counts.getSiteCount())
+        .putAllSiteCountsByMinFloor(counts.getSiteCountsByMinFloorMap());
+    return report.build();
+  }
+
+  /** Adds the check-in of one willing {@code site} to that of its {@code region}. */
+  static void addSite(CheckIn.Builder region, CheckIn site) {
+    region.setSiteCount(region.getSiteCount() + 1);
+    site.getSiteCountsByMinFloorMap().keySet().stream()
+        .max(Integer::compare)
+        .ifPresent(
+            minFloor ->
+                region.putSiteCountsByMinFloor(
+                    minFloor, region.getSiteCountsByMinFloorOrDefault(minFloor, 0) + 1));
+  }
+
+  /**
+   * Returns the highest floor that follows from counting only the sites that accept it.
+   *
+   * @param siteCountByFloor must not decrease as the floor rises
+   */
+  static int selectFloor(Settings settings, IntUnaryOperator siteCountByFloor) {
+    int floor = Integer.MAX_VALUE;
+    while (true) {
+      int nextFloor =
+          Calibration.computeFloor(
+              settings.minSites(), settings.floorFraction(), siteCountByFloor.applyAsInt(floor));
+      if (nextFloor >= floor) {
+        return floor;
+      }
+      floor = nextFloor;
+    }
+  }
+}

@@ -1,0 +1,348 @@
+package org.nareva.aggregator.state;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.aggregator.v1.Silences;
+import org.nareva.config.Schedule;
+import org.nareva.protocol.v1.ChildReport;
+
+/**
+ * Classifies a group's children by the messages that one leader has received from them. It reads no
+ * clock. journal/failure-detection.md derives the timeouts. Not thread-safe.
+ */
+public final class FailureDetector {
+  static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Covers a regional election and the new leader's discovery of the national leader. */
+  private static final Duration REGION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A region's check-in raises the floor by many sites, so it must be recent. */
+  private static final Duration REGION_REPORT_VALIDITY = Duration.ofSeconds(3);
+
+  /**
+   * The leader must itself observe this much of a silence, so a new or stalled leader first reads
+   * the messages that wait for it.
+   */
+  private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * A leader that hears no child at all may be the one that is cut off, and waits this much more.
+   */
+  private static final Duration OUTAGE_MARGIN = Duration.ofSeconds(10);
+
+  /**
+   * After an outage of 2 s, TCP repeats a lost heartbeat only 3 to 4 s after it was sent. Without a
+   * follower as its relay, a site is heard then, or once it has reset the connection.
+   */
+  private static final Duration RETRANSMISSION_MARGIN = Duration.ofSeconds(2);
+
+  private static final long MAX_OWN_MARGIN_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MAX_COMMON_MARGIN_NANOS = Duration.ofSeconds(5).toNanos();
+
+  /** Before the first spec, further children are expected for this long after each new one. */
+  private static final Duration ARRIVAL_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Before the first spec, a child that was never heard is absent this long after the opening. */
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(1);
+
+  /** What an operator sees of a child that this leader or its predecessor has heard. */
+  public record Contact(Duration age, ChildReport report) {
+    /** Returns whether the child was heard recently, but has sent this leader no report yet. */
+    public boolean isReconnecting() {
+      return report.equals(ChildReport.getDefaultInstance()) && age.compareTo(ABSENCE_TIMEOUT) < 0;
+    }
+  }
+
+  private static final class ChildState {
+    boolean wasHeard;
+    long heardAtNanos;
+
+    /** The timeout counts from here. It is later than {@code heardAtNanos} for an idle child. */
+    long silentSinceNanos;
+
+    OptionalLong suspectedAtNanos = OptionalLong.empty();
+
+    /** Present if the leader heard no child for long, and has not heard this one since. */
+    OptionalLong outageEndNanos = OptionalLong.empty();
+
+    /** The largest recent delay of a message. It shrinks by half of the time that is punctual. */
+    long delayNanos;
+
+    ChildReport report = ChildReport.getDefaultInstance();
+    boolean isSubscribed;
+
+    void restartSilence(long sinceNanos) {
+      silentSinceNanos = sinceNanos;
+      suspectedAtNanos = OptionalLong.empty();
+    }
+  }
+
+  private final Tier tier;
+  private final long startNanos;
+  private final boolean hasFollowers;
+  private final Map<String, ChildState> children = new HashMap<>();
+  private Schedule schedule;
+  private long lastMessageNanos;
+  private long lastArrivalNanos;
+  private long roundNumber;
+  private long roundStartNanos;
+
+  /** For a group with followers. */
+  public FailureDetector(Tier tier, Schedule schedule, long nowNanos) {
+    this(tier, schedule, nowNanos, /* hasFollowers= */ true);
+  }
+
+  public FailureDetector(Tier tier, Schedule schedule, long nowNanos, boolean hasFollowers) {
+    this.hasFollowers = hasFollowers;
+    this.tier = tier;
+    this.schedule = schedule;
+    startNanos = nowNanos;
+    lastMessageNanos = nowNanos - ABSENCE_TIMEOUT.toNanos();
+    lastArrivalNanos = nowNanos;
+    roundStartNanos = nowNanos;
+  }
+
+  /** Records any message, and returns whether that may change the classification. */
+  public boolean recordActivity(String childId, long nowNanos) {
+    ChildState child = getChild(childId);
+    long gapStartNanos = startNanos + Math.max(0, lastMessageNanos - startNanos);
+    if (nowNanos - gapStartNanos > OUTAGE_MARGIN.toNanos()) {
+      children.values().forEach(other -> endOutage(other, gapStartNanos, nowNanos));
+    }
+    boolean isNews =
+        !child.wasHeard
+            || child.suspectedAtNanos.isPresent()
+            || nowNanos - lastMessageNanos > getTimeout().toNanos() / 2;
+    long intervalNanos = getInterval().toNanos();
+    long delayNanos = Math.max(0, nowNanos - child.silentSinceNanos - intervalNanos);
+    long punctualNanos = Math.max(0, nowNanos - child.heardAtNanos - delayNanos);
+    child.delayNanos =
+        Math.min(
+            Math.max(delayNanos, child.delayNanos - punctualNanos / 2), MAX_COMMON_MARGIN_NANOS);
+    if (!child.wasHeard) {
+      child.wasHeard = true;
+      lastArrivalNanos = nowNanos;
+    }
+    child.heardAtNanos = nowNanos;
+    child.outageEndNanos = OptionalLong.empty();
+    child.restartSilence(nowNanos + Math.max(0, child.silentSinceNanos - nowNanos));
+    lastMessageNanos = nowNanos;
+    return isNews;
+  }
+
+  /** The children that the leader's own outage cut off have their whole timeout to reconnect. */
+  private static void endOutage(ChildState child, long outageStartNanos, long nowNanos) {
+    if (outageStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
+      child.outageEndNanos = OptionalLong.of(nowNanos);
+      child.restartSilence(nowNanos + Math.max(0, child.silentSinceNanos - nowNanos));
+    }
+  }
+
+  /** Records a heartbeat, and returns whether that may change the classification. */
+  public boolean recordReport(String childId, ChildReport report, long nowNanos) {
+    ChildState child = getChild(childId);
+    boolean isNews =
+        !isConnected(child, nowNanos)
+            || !report.getCheckIn().equals(child.report.getCheckIn())
+            || report.hasCheckIn() != child.report.hasCheckIn()
+            || report.getFinishedRound() != child.report.getFinishedRound();
+    isNews |= recordActivity(childId, nowNanos);
+    Duration interval =
+        Comparators.min(
+            Duration.ofMillis(report.getIntervalMillis()), Schedule.MAX_HEARTBEAT_INTERVAL);
+    child.restartSilence(nowNanos + Math.max(0, interval.minus(getInterval()).toNanos()));
+    child.report = report;
+    child.isSubscribed = true;
+    return isNews;
+  }
+
+  /** Withdraws the child's report. Its timeout stays, since a short outage can close a stream. */
+  public void recordDisconnection(String childId) {
+    getChild(childId).isSubscribed = false;
+  }
+
+  /** Returns the latest report of each connected child. */
+  public Map<String, ChildReport> getReports(long nowNanos) {
+    Map<String, ChildReport> reports = new HashMap<>();
+    children.forEach(
+        (id, child) -> {
+          if (isConnected(child, nowNanos)) {
+            reports.put(id, child.report);
+          }
+        });
+    return reports;
+  }
+
+  public Map<String, Contact> getContacts(long nowNanos) {
+    return Map.copyOf(
+        Maps.transformValues(
+            Maps.filterValues(children, child -> child.wasHeard),
+            child -> new Contact(Duration.ofNanos(nowNanos - child.heardAtNanos), child.report)));
+  }
+
+  /** Returns the silences for a successor, without the time in which no child was heard. */
+  public Silences exportSilences(List<String> childIds, long nowNanos) {
+    long endNanos =
+        nowNanos - Math.max(0, nowNanos - lastMessageNanos - CONFIRMATION_DELAY.toNanos());
+    Silences.Builder silences =
+        Silences.newBuilder().setRound(roundNumber).setChildrenHash(childIds.hashCode());
+    for (String childId : childIds) {
+      ChildState child = getChild(childId);
+      silences.addUnheardMillis(
+          child.wasHeard
+              ? Math.max(0, TimeUnit.NANOSECONDS.toMillis(endNanos - child.heardAtNanos))
+              : -1);
+      silences.addSilenceMillis(
+          Math.max(
+              -Schedule.MAX_HEARTBEAT_INTERVAL.toMillis(),
+              TimeUnit.NANOSECONDS.toMillis(endNanos - child.silentSinceNanos)));
+    }
+    return silences.build();
+  }
+
+  /** Continues a predecessor's silences, so that only the time without a leader is omitted. */
+  public void inheritSilences(List<String> childIds, Silences silences) {
+    if (silences.getChildrenHash() != childIds.hashCode()
+        || silences.getUnheardMillisCount() != childIds.size()
+        || silences.getSilenceMillisCount() != childIds.size()) {
+      return;
+    }
+    roundNumber = silences.getRound();
+    for (int index = 0; index < childIds.size(); index++) {
+      ChildState child = getChild(childIds.get(index));
+      child.wasHeard = silences.getUnheardMillis(index) >= 0;
+      child.silentSinceNanos =
+          startNanos - TimeUnit.MILLISECONDS.toNanos(silences.getSilenceMillis(index));
+      child.heardAtNanos =
+          startNanos
+              - TimeUnit.MILLISECONDS.toNanos(
+                  Math.max(silences.getUnheardMillis(index), silences.getSilenceMillis(index)));
+    }
+  }
+
+  /** Classifies {@code childIds}, and registers their next timeout with {@code clock}. */
+  public Liveness classifyChildren(
+      List<String> childIds, Round round, Schedule currentSchedule, PolicyClock clock) {
+    schedule = currentSchedule;
+    List<ChildState> states = childIds.stream().map(this::getChild).toList();
+    if (roundNumber != round.getNumber()) {
+      roundNumber = round.getNumber();
+      roundStartNanos = clock.getNowNanos();
+      states.forEach(this::startRound);
+    }
+    boolean isDerived = schedule.siteTimeout() == null;
+    boolean isStartingUp = isDerived && round.getNumber() <= 1 && round.getSpec().isEmpty();
+    long commonMarginNanos =
+        computeMarginNanos(computeCommonDelayNanos(states), MAX_COMMON_MARGIN_NANOS);
+    Set<String> silentIds = new HashSet<>();
+    Set<String> absentIds = new HashSet<>();
+    for (int index = 0; index < states.size(); index++) {
+      ChildState child = states.get(index);
+      boolean mayBeStarting = isStartingUp && !child.wasHeard;
+      if (!isSilent(child, commonMarginNanos, clock)
+          || (mayBeStarting && !clock.hasElapsed(lastArrivalNanos, ARRIVAL_TIMEOUT))) {
+        continue;
+      }
+      silentIds.add(childIds.get(index));
+      // No site has paid in a region that fell silent before it opened the round.
+      boolean isUnopened =
+          tier == Tier.NATIONAL
+              && child.report.hasCheckIn()
+              && child.report.getCheckIn().getRound() < roundNumber;
+      if (!isDerived
+          || isUnopened
+          || (clock.hasElapsed(child.outageEndNanos.orElse(child.heardAtNanos), ABSENCE_TIMEOUT)
+              && clock.hasElapsed(
+                  roundStartNanos, mayBeStarting ? STARTUP_TIMEOUT : getTimeout()))) {
+        absentIds.add(childIds.get(index));
+      }
+    }
+    return new Liveness(getReports(clock.getNowNanos()), silentIds, absentIds);
+  }
+
+  /** A child that is cut off from this leader notices that only at its next heartbeat. */
+  private void startRound(ChildState child) {
+    child.delayNanos = 0;
+    if (schedule.siteTimeout() != null
+        || roundStartNanos - child.heardAtNanos < ABSENCE_TIMEOUT.toNanos()) {
+      child.restartSilence(roundStartNanos + Math.max(0, child.silentSinceNanos - roundStartNanos));
+    }
+  }
+
+  private boolean isSilent(ChildState child, long commonMarginNanos, PolicyClock clock) {
+    Duration timeout =
+        getTimeout()
+            .plusNanos(
+                Math.max(
+                    commonMarginNanos, computeMarginNanos(child.delayNanos, MAX_OWN_MARGIN_NANOS)));
+    if (child.suspectedAtNanos.isEmpty()) {
+      if (!clock.hasElapsed(child.silentSinceNanos, timeout.minus(CONFIRMATION_DELAY))) {
+        return false;
+      }
+      child.suspectedAtNanos = OptionalLong.of(clock.getNowNanos());
+    }
+    boolean hearsOthers = lastMessageNanos - child.silentSinceNanos > CONFIRMATION_DELAY.toNanos();
+    return clock.hasElapsed(child.suspectedAtNanos.getAsLong(), CONFIRMATION_DELAY)
+        && clock.hasElapsed(
+            child.silentSinceNanos, hearsOthers ? timeout : timeout.plus(OUTAGE_MARGIN));
+  }
+
+  /** Returns twice the part of a delay that exceeds one heartbeat interval, up to a limit. */
+  private long computeMarginNanos(long delayNanos, long limitNanos) {
+    return Math.clamp(2 * (delayNanos - getInterval().toNanos()), 0, limitNanos);
+  }
+
+  /** Returns the upper quartile, so that a few slow children extend only their own timeouts. */
+  private static long computeCommonDelayNanos(List<ChildState> states) {
+    long[] delays =
+        states.stream()
+            .filter(child -> child.isSubscribed)
+            .mapToLong(child -> child.delayNanos)
+            .sorted()
+            .toArray();
+    return delays.length == 0 ? 0 : delays[delays.length * 3 / 4];
+  }
+
+  private boolean isConnected(ChildState child, long nowNanos) {
+    Duration validity = tier == Tier.NATIONAL ? REGION_REPORT_VALIDITY : ABSENCE_TIMEOUT;
+    return child.isSubscribed && nowNanos - child.heardAtNanos < validity.toNanos();
+  }
+
+  /**
+   * A child of which nothing is known may be idle, and notice this leader at its next heartbeat.
+   */
+  private ChildState getChild(String childId) {
+    return children.computeIfAbsent(
+        childId,
+        _ -> {
+          var child = new ChildState();
+          child.heardAtNanos = startNanos;
+          child.silentSinceNanos =
+              startNanos + (tier == Tier.REGIONAL ? Schedule.IDLE_HEARTBEAT_INTERVAL.toNanos() : 0);
+          return child;
+        });
+  }
+
+  private Duration getTimeout() {
+    if (tier == Tier.NATIONAL) {
+      return REGION_TIMEOUT;
+    }
+    boolean needsMargin = !hasFollowers && schedule.siteTimeout() == null;
+    return schedule.getMinSiteTimeout().plus(needsMargin ? RETRANSMISSION_MARGIN : Duration.ZERO);
+  }
+
+  private Duration getInterval() {
+    return tier == Tier.NATIONAL
+        ? Schedule.STANDBY_HEARTBEAT_INTERVAL
+        : schedule.getHeartbeatInterval();
+  }
+}

@@ -1,0 +1,82 @@
+package org.nareva.aggregator.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.config.Roster;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.Spec;
+
+/** The rules that keep sites from paying for rounds that cannot produce a served version. */
+public final class PaidRounds {
+  /** From this many paid rounds in a row without a served version, the openings slow down. */
+  static final int UNSERVED_ROUND_LIMIT = 3;
+
+  /**
+   * What the key holders have just answered for the round in progress, or else for the next.
+   *
+   * @param keys the keys that they hold, in roster order
+   * @param lostCount the keys of the round's spec that their holders no longer have
+   */
+  public record KeyReport(List<Signed> keys, int lostCount) {}
+
+  private PaidRounds() {}
+
+  /**
+   * Returns whether the latest version is signed under the active roster, on a national majority,
+   * and witnessed.
+   */
+  public static boolean isBaseVersionServed(GroupState state) {
+    return WitnessPolicy.isWitnessed(state, state.getVersionsCount() - 1L)
+        && state.getRecovery().getWitnessed().getRosterVersion()
+            >= Rosters.getActive(state).getVersion();
+  }
+
+  /** Returns whether {@code report} confirms enough keys of the spec of {@code round} to unmask. */
+  public static boolean confirmsSpec(Round round, @Nullable KeyReport report) {
+    return report != null
+        && Rounds.parseSpec(round).getRoundKeysList().stream()
+                .filter(report.keys()::contains)
+                .count()
+            >= Roster.KEY_THRESHOLD;
+  }
+
+  /** Returns the number of periods from one opening to the next: 1, 2 or 4. */
+  public static int getPeriodCount(GroupState state) {
+    return 1 << Math.clamp(state.getUnservedPaidRounds() - UNSERVED_ROUND_LIMIT + 1L, 0, 2);
+  }
+
+  /** Returns {@code after} with its count of paid rounds that produced no served version. */
+  static GroupState updateCount(GroupState before, GroupState after) {
+    int count = after.getUnservedPaidRounds();
+    Round round = after.getRound();
+    if (after.getRecovery().getWitnessed().getCount()
+        > before.getRecovery().getWitnessed().getCount()) {
+      count = 0;
+    } else if (after.getFormatVersion() >= 3
+        && Rounds.isInProgress(before.getRound())
+        && round.hasRefusal()
+        && round.getRefusal().getReason() != Reason.INTEGRITY_FAILURE // These have their own limit.
+        && !round.getSpec().isEmpty()
+        && !isUnpaidProbation(after)) {
+      count++;
+    }
+    return count == after.getUnservedPaidRounds()
+        ? after
+        : after.toBuilder().setUnservedPaidRounds(count).build();
+  }
+
+  /** Returns whether the spec counts on sites on {@link Probation}, and no header was recorded. */
+  private static boolean isUnpaidProbation(GroupState state) {
+    Round round = state.getRound();
+    Spec spec = Rounds.parseSpec(round);
+    int countedSiteCount = Rounds.sumChildren(round, Child::getCheckedInSiteCount);
+    return countedSiteCount < Math.min(spec.getCheckedIn(), spec.getFloor())
+        && state.getHighestHeadersMap().values().stream()
+            .noneMatch(header -> SiteHeader.parse(header).getRound() == round.getNumber());
+  }
+}

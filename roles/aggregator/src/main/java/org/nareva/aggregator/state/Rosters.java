@@ -1,0 +1,119 @@
+package org.nareva.aggregator.state;
+
+import com.google.protobuf.ByteString;
+import java.time.Instant;
+import java.util.List;
+import org.nareva.aggregator.v1.ChildAnswer;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.CommittedRoster;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.config.Member;
+import org.nareva.config.Roster;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Reason;
+
+/**
+ * The rosters that the national group has committed.
+ *
+ * <p>A round must open with the last one, and that roster stays active until the round ends. So a
+ * node needs only the highest active roster: every round that named a lower one has ended.
+ */
+public final class Rosters {
+  private Rosters() {}
+
+  /** Returns the last roster, which has version 0 if none is committed. */
+  public static CommittedRoster getLast(GroupState state) {
+    return state.getRostersCount() == 0
+        ? CommittedRoster.getDefaultInstance()
+        : state.getRostersList().getLast();
+  }
+
+  /** Returns the roster of the round in progress, or else the last one. */
+  public static CommittedRoster getActive(GroupState state) {
+    if (!Rounds.isInProgress(state.getRound())) {
+      return getLast(state);
+    }
+    return state.getRostersList().reversed().stream()
+        .filter(roster -> roster.getVersion() == state.getRound().getRosterVersion())
+        .findFirst()
+        .orElse(CommittedRoster.getDefaultInstance());
+  }
+
+  public static boolean isCommitted(GroupState state, Roster roster) {
+    ByteString fileHash = Hashes.compute(roster.toBytes());
+    return state.getRostersList().stream()
+        .anyMatch(committed -> committed.getFile().getHash().equals(fileHash));
+  }
+
+  public static boolean hasPendingRoster(GroupState state) {
+    return getLast(state).getVersion() > getActive(state).getVersion();
+  }
+
+  /**
+   * Returns the commands that end the round's wait for each region that has no majority of valid
+   * certificates. Such a region cannot deliver, since a renewal takes effect only after the round.
+   */
+  public static List<Command> declineExpiredRegions(GroupState state, Roster active, Instant now) {
+    return state.getRound().getChildrenList().stream()
+        .filter(region -> hasPendingRoster(state) && Rounds.isUndecided(region))
+        .filter(region -> !hasValidMajority(active.getReplicas(region.getId()), now))
+        .map(
+            region ->
+                Commands.forChild(state.getRound().getNumber(), region.getId())
+                    .setAnswer(
+                        ChildAnswer.newBuilder()
+                            .setRefusal(
+                                RefusedException.createRefusal(
+                                    Reason.UNAUTHORIZED,
+                                    "its replicas' certificates have expired")))
+                    .build())
+        .toList();
+  }
+
+  private static boolean hasValidMajority(List<Member> replicas, Instant now) {
+    return replicas.stream()
+            .filter(
+                replica -> {
+                  Instant expiry = replica.keyMetadata().expiry();
+                  return expiry == null || !now.isAfter(expiry);
+                })
+            .count()
+        > replicas.size() / 2;
+  }
+
+  static boolean isActiveOrNewer(GroupState state, BlobRef file) {
+    long activeVersion = getActive(state).getVersion();
+    return state.getRostersList().stream()
+        .anyMatch(roster -> roster.getFile().equals(file) && roster.getVersion() >= activeVersion);
+  }
+
+  static GroupState addRoster(GroupState state, CommittedRoster roster) {
+    CommittedRoster last = getLast(state);
+    if (last.getFile().equals(roster.getFile())) {
+      return state;
+    }
+    if (roster.getPreviousVersion() != last.getVersion()
+        || roster.getVersion() <= last.getVersion()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "roster " + last.getVersion() + " was committed first");
+    }
+    return state.toBuilder().addRosters(roster).build();
+  }
+
+  /** The leader's first or installed roster is the predecessor of the next published one. */
+  public static void requireCommitted(GroupState state, long ownVersion) {
+    if (ownVersion > getLast(state).getVersion()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "roster " + ownVersion + " is not committed yet");
+    }
+  }
+
+  static void requireLast(GroupState state, long version) {
+    if (state.getRostersCount() > 0 && version != getLast(state).getVersion()) {
+      throw new RefusedException(
+          Reason.ROUND_NOT_READY, "roster " + version + " is not the last committed roster");
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package org.nareva.aggregator.transfers;
+
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.ServerCalls;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.ChildMonitor;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.rpc.Authorizer;
+import org.nareva.aggregator.rpc.MethodBinder;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.config.Member;
+import org.nareva.config.Role;
+import org.nareva.protocol.v1.AggregatorGrpc;
+import org.nareva.protocol.v1.DownloadChunk;
+import org.nareva.protocol.v1.DownloadRequest;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.transport.Callers;
+
+/** Authorizes reservations, uploads and downloads. */
+public final class TransferHandlers {
+  private final LocalReplica replica;
+  private final Authorizer authorizer;
+  private final ChildMonitor children;
+  private final UploadValidator validator;
+  private final Uploads uploads;
+  private final Downloads downloads;
+
+  public TransferHandlers(
+      LocalReplica replica,
+      Authorizer authorizer,
+      ChildMonitor children,
+      TierRole role,
+      Downloads downloads) {
+    this.replica = replica;
+    this.authorizer = authorizer;
+    this.children = children;
+    validator = new UploadValidator(replica, role);
+    uploads = new Uploads(replica, validator, children::recordActivity);
+    this.downloads = downloads;
+  }
+
+  public void bindMethods(MethodBinder binder, UploadChunkMarshaller marshaller) {
+    binder.bindUnary(
+        AggregatorGrpc.getReserveMethod(),
+        offer -> validator.reserveOffer(authorizer.requireChildAtLeader(), offer));
+    binder.bindMethod(
+        marshaller.attachTo(AggregatorGrpc.getUploadMethod()),
+        ServerCalls.asyncClientStreamingCall(
+            response ->
+                uploads.openStream(
+                    authorizer.requireChildAtLeader(), response, /* isCopy= */ false)));
+    if (replica.tier == Tier.NATIONAL) {
+      binder.bindMethod(
+          marshaller.attachTo(AggregatorGrpc.getUploadCopyMethod()),
+          ServerCalls.asyncClientStreamingCall(this::receiveCopy));
+    }
+    binder.bindMethod(
+        AggregatorGrpc.getDownloadMethod(), ServerCalls.asyncServerStreamingCall(this::download));
+  }
+
+  private StreamObserver<UploadChunk> receiveCopy(StreamObserver<Receipt> response) {
+    String regionId = Callers.require(caller -> caller.role() == Role.REGION).group();
+    return uploads.openStream(regionId, response, /* isCopy= */ true);
+  }
+
+  private void download(DownloadRequest request, StreamObserver<DownloadChunk> response) {
+    // A restored national group fetches the files that a region has copied.
+    Member caller = Callers.getCaller();
+    if (caller.role() == Role.NATIONAL && replica.tier == Tier.REGIONAL) {
+      request = request.toBuilder().setForRound(true).build();
+    } else {
+      authorizer.requireReader();
+    }
+    Runnable onProgress =
+        caller.role() == Role.SITE ? () -> children.recordActivity(caller.id()) : () -> {};
+    try {
+      downloads.start(
+          caller.id(), request, (ServerCallStreamObserver<DownloadChunk>) response, onProgress);
+    } catch (IOException | InterruptedException e) {
+      throw LocalReplica.convertToRefusal(e);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package org.nareva.aggregator.transfers;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.rounds.TierRole;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.GroupTransitions;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.Tier;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PayloadKind;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Reservation;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.replication.PayloadWriter;
+import org.nareva.storage.BlobId;
+
+/** Checks a child's offer and payload, and commits the reservation, acceptance or rejection. */
+final class UploadValidator {
+  private static final int NATIONAL_PERMIT_COUNT = 32;
+
+  /** Leaves one of four carrier threads to the running sum, calls and chunks. */
+  private static final int REGIONAL_PERMIT_COUNT = 3;
+
+  /** Bounds the buffers in memory, whatever the number of children. */
+  private final Semaphore verificationPermits;
+
+  /** Limits each child to one share bundle in memory, since superseded uploads continue. */
+  private final Map<String, Semaphore> childPermits = new ConcurrentHashMap<>();
+
+  private final LocalReplica replica;
+  private final TierRole role;
+
+  UploadValidator(LocalReplica replica, TierRole role) {
+    this.replica = replica;
+    this.role = role;
+    verificationPermits =
+        new Semaphore(
+            replica.tier == Tier.NATIONAL ? NATIONAL_PERMIT_COUNT : REGIONAL_PERMIT_COUNT);
+  }
+
+  Reservation reserveOffer(String childId, Offer offer) throws IOException, InterruptedException {
+    Round round = replica.getRound();
+    Optional<Receipt> receipt =
+        findReceipt(round, offer.getRound(), childId)
+            .filter(_ -> Rounds.hasReserved(Rounds.getChild(round, childId), offer));
+    if (receipt.isPresent()) {
+      return Reservation.newBuilder()
+          .setOffset(offer.getPayload().getSize())
+          .setReceipt(receipt.get())
+          .build();
+    }
+    Rounds.requireCollecting(round, offer.getRound());
+    Child child = Rounds.getChild(round, childId);
+    boolean repeated = Rounds.hasReserved(child, offer) && !child.hasRefusal();
+    // Only a repeated reservation can have bytes; the upload's first chunk corrects a wrong guess.
+    long offset = repeated ? replica.getPayloads().fetchLongestPrefix(getPayloadId(offer)) : 0;
+    if (!repeated) {
+      commitOffer(round, child, offer);
+    } else if (offset == 0) {
+      // The call that reserved the offer may have failed before the tier above recorded it.
+      LocalReplica.awaitResult(role.recordUpstream(offer));
+    }
+    return Reservation.newBuilder().setOffset(offset).build();
+  }
+
+  /** Commits the offer in this group and at the tier above, in parallel. */
+  private void commitOffer(Round round, Child child, Offer offer) throws InterruptedException {
+    Command command = Commands.forChild(round.getNumber(), child.getId()).setReserve(offer).build();
+    try {
+      verifyOffer(child.getId(), offer, replica.getSpec(round.getSpec()));
+      // An offer that this group would refuse must not be recorded in place of the reserved one.
+      var _ = GroupTransitions.apply(replica.tier, replica.getState(), command);
+      CompletableFuture<?> upstreamCommit = role.recordUpstream(offer);
+      replica.commit(command);
+      LocalReplica.awaitResult(upstreamCommit);
+    } catch (RefusedException e) {
+      // A second, different offer must not cancel the reserved one.
+      boolean keepsChild = child.hasOffer() || e.getReason() == Reason.CONFLICTING_HEADER;
+      throw keepsChild ? e : rejectChild(round.getNumber(), child.getId(), e);
+    }
+  }
+
+  /** Finishes and verifies an upload, and commits its acceptance. */
+  Receipt acceptPayload(Round round, Child child, PayloadWriter writer)
+      throws IOException, InterruptedException {
+    writer.finish();
+    Offer offer = child.getOffer();
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    List<Header> headers = SiteHeader.parseAll(offer.getHeadersList());
+    Semaphore childPermit = childPermits.computeIfAbsent(child.getId(), _ -> new Semaphore(1));
+    childPermit.acquire();
+    try {
+      role.checkShares(offer, verifyPayload(child, spec, headers), spec);
+    } catch (RefusedException e) {
+      throw rejectChild(round.getNumber(), child.getId(), e);
+    } finally {
+      childPermit.release();
+    }
+    writer.awaitMajority(); // Here, so that the other commands of a batch do not wait for it.
+    replica.commit(
+        Commands.forChild(round.getNumber(), child.getId()).setAccept(offer.getPayload()).build(),
+        List.of(getPayloadId(offer)));
+    return createReceipt(round, child);
+  }
+
+  private ShareBundle verifyPayload(Child child, RoundSpec spec, List<Header> headers)
+      throws IOException, InterruptedException {
+    verificationPermits.acquire();
+    try {
+      // The child is at fault only if the bytes that fail are the bytes that it sent.
+      return replica.readOrRepairPayload(child, file -> PayloadFormat.verify(file, spec, headers));
+    } finally {
+      verificationPermits.release();
+    }
+  }
+
+  /** Commits a final refusal of the child, so that the round stops waiting, and returns it. */
+  RefusedException rejectChild(long round, String childId, RefusedException refusal)
+      throws InterruptedException {
+    if (!refusal.isRetryable() && refusal.getReason() != Reason.ROUND_CLOSED) {
+      replica.commit(Commands.forChild(round, childId).setReject(refusal.getRefusal()).build());
+    }
+    return refusal;
+  }
+
+  /** Returns the child's receipt if {@code round} is round {@code number} and has accepted it. */
+  static Optional<Receipt> findReceipt(Round round, long number, String childId) {
+    return round.getNumber() == number && number > 0
+        ? Optional.of(Rounds.getChild(round, childId))
+            .filter(Child::getAccepted)
+            .map(child -> createReceipt(round, child))
+        : Optional.empty();
+  }
+
+  private void verifyOffer(String childId, Offer offer, RoundSpec spec) {
+    int siteCount = role.verifyOffer(childId, offer, spec).size();
+    long size = getPayloadId(offer).size();
+    long vectorSize = spec.getVectorSize(PayloadKind.fromSiteCount(siteCount));
+    if (size <= vectorSize || size > spec.getMaxPayloadSize(siteCount)) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "payload size %d is outside (%d, %d]"
+              .formatted(size, vectorSize, spec.getMaxPayloadSize(siteCount)));
+    }
+  }
+
+  private static BlobId getPayloadId(Offer offer) {
+    return Blobs.toId(offer.getPayload());
+  }
+
+  private static Receipt createReceipt(Round round, Child child) {
+    return Receipt.newBuilder()
+        .setRound(round.getNumber())
+        .setChildId(child.getId())
+        .setPayload(child.getOffer().getPayload())
+        .build();
+  }
+}

@@ -1,0 +1,352 @@
+package org.nareva.aggregator.unmasking;
+
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.nareva.aggregator.state.ShareVerdict;
+import org.nareva.client.RosterRecovery;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Roster;
+import org.nareva.documents.RoundKeys;
+import org.nareva.documents.RoundSpec;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.KeyHolderStatus;
+import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.RosterFile;
+import org.nareva.protocol.v1.RoundKeyRequest;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.ShareDelivery;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.transport.Channels;
+import org.nareva.transport.Refusals;
+
+/** The national tier's connections to the key holders. */
+public final class KeyHolders implements AutoCloseable {
+  /** The deadline of a call that makes a holder verify or add the shares of many sites. */
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
+
+  public static final Duration KEY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STATUS_LINGER = Duration.ofMillis(500);
+
+  /** How long a summary's acceptance waits for the slowest holders once 5 have answered. */
+  private static final Duration RELAY_LINGER = Duration.ofMillis(100);
+
+  /** By holder id and site id, the last header whose share that holder has opened. */
+  private final Map<String, Map<String, Signed>> openedHeaders = new ConcurrentHashMap<>();
+
+  private final NodeConfig config;
+  private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
+
+  public KeyHolders(NodeConfig config) {
+    this.config = config;
+  }
+
+  /**
+   * Returns the valid keys of the holders that answer within {@code linger} of the fifth, in roster
+   * order.
+   */
+  public List<Signed> fetchRoundKeys(long round, Duration linger) throws InterruptedException {
+    Roster roster = config.getRoster();
+    List<Member> holders = roster.getKeyHolders();
+    RoundKeyRequest request =
+        RoundKeyRequest.newBuilder().setRound(round).setRosterVersion(roster.getVersion()).build();
+    return callAll(
+        holders.size(),
+        linger,
+        index -> {
+          Member holder = holders.get(index);
+          Signed key = fetchRoundKey(holder, request, roster);
+          if (!RoundKeys.verify(key, roster, round).getHolderId().equals(holder.id())) {
+            throw new RefusedException(Reason.INVALID_SPEC, holder.id() + " sent another's key");
+          }
+          return key;
+        });
+  }
+
+  /**
+   * Returns, for each key of {@code spec} whose holder answers, whether it still has that key. It
+   * waits for every holder unless 5 have theirs.
+   */
+  public Map<Signed, Boolean> checkRoundKeys(RoundSpec spec) throws InterruptedException {
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    List<Map.Entry<Signed, Boolean>> answers =
+        callAll(
+            spec.getHolderKeys().size(),
+            replies -> replies.stream().filter(Map.Entry::getValue).count() >= Roster.KEY_THRESHOLD,
+            RELAY_LINGER,
+            index -> {
+              Signed key = spec.getMessage().getRoundKeys(index);
+              Member holder = spec.getHolderKeys().get(index).holder();
+              ByteString hash =
+                  call(holder, KEY_TIMEOUT, stub -> stub.getStatus(request)).getKeyHash();
+              return Map.entry(key, hash.equals(Hashes.compute(key.getBody())));
+            });
+    return ImmutableMap.copyOf(answers);
+  }
+
+  /** Sends the roster to each holder that has a lower one, and drops removed holders' channels. */
+  public void updateRosters() throws InterruptedException {
+    Roster roster = config.getRoster();
+    channels.forEach(
+        (id, channel) -> {
+          if (roster.findMember(id).isEmpty() && channels.remove(id, channel)) {
+            channel.shutdownNow();
+          }
+        });
+    if (roster.getVersion() == 1 || !config.maySendToKeyHolders(roster)) {
+      return;
+    }
+    List<Member> holders = roster.getKeyHolders();
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    callAll(
+        holders.size(),
+        KEY_TIMEOUT,
+        index -> {
+          Member holder = holders.get(index);
+          KeyHolderStatus status = call(holder, KEY_TIMEOUT, stub -> stub.getStatus(request));
+          return status.getRosterVersion() < roster.getVersion()
+              ? sendRoster(holder, roster)
+              : status;
+        });
+  }
+
+  /** Returns whether 5 holders answer within {@code timeout}. */
+  public boolean reachesThreshold(Duration timeout) throws InterruptedException {
+    return fetchStatuses(holder -> fetchStatus(holder, timeout), Duration.ZERO).size()
+        >= Roster.KEY_THRESHOLD;
+  }
+
+  /** Starts a call to each holder. The result lists those that fail or exceed {@code timeout}. */
+  public CompletableFuture<List<String>> findUnreachableIds(Duration timeout) {
+    Map<String, CompletableFuture<KeyHolderStatus>> calls = new TreeMap<>();
+    KeyHolderStatusRequest request = KeyHolderStatusRequest.getDefaultInstance();
+    for (Member holder : config.getRoster().getKeyHolders()) {
+      calls.put(
+          holder.id(),
+          CompletableFuture.supplyAsync(
+              () -> call(holder, timeout, stub -> stub.getStatus(request)),
+              Thread::startVirtualThread));
+    }
+    return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
+        .handle(
+            (_, _) ->
+                List.copyOf(
+                    Maps.filterValues(calls, CompletableFuture::isCompletedExceptionally)
+                        .keySet()));
+  }
+
+  /** Returns the last round that each holder knows to have opened. A key precedes its opening. */
+  public List<Long> fetchRounds() throws InterruptedException {
+    return fetchStatuses(this::fetchStatusAfterRenewal, STATUS_LINGER).stream()
+        .map(status -> Math.max(0, status.getRound() - (status.getHasSpec() ? 0 : 1)))
+        .toList();
+  }
+
+  private List<KeyHolderStatus> fetchStatuses(
+      Function<Member, KeyHolderStatus> fetch, Duration linger) throws InterruptedException {
+    List<Member> holders = config.getRoster().getKeyHolders();
+    return callAll(holders.size(), linger, index -> fetch.apply(holders.get(index)));
+  }
+
+  private KeyHolderStatus fetchStatus(Member holder, Duration timeout) {
+    return call(holder, timeout, KeyHolders::requestStatus);
+  }
+
+  /**
+   * Also reaches a holder that refuses this node, or is refused, until it has this node's roster.
+   */
+  private KeyHolderStatus fetchStatusAfterRenewal(Member holder) {
+    try {
+      return fetchStatus(holder, KEY_TIMEOUT);
+    } catch (RefusedException e) {
+      if (config.getRoster().getVersion() == 1
+          || !new RosterRecovery(config, KEY_TIMEOUT).updateKeyHolder(holder)) {
+        throw e;
+      }
+    }
+    // The shared channel fails each call until its next connection attempt.
+    ManagedChannel channel = Channels.open(config, holder);
+    try {
+      return callOnChannel(channel, KEY_TIMEOUT, KeyHolders::requestStatus);
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  private static KeyHolderStatus requestStatus(KeyHolderGrpc.KeyHolderBlockingStub stub) {
+    return stub.getStatus(KeyHolderStatusRequest.getDefaultInstance());
+  }
+
+  private Signed fetchRoundKey(Member holder, RoundKeyRequest request, Roster roster) {
+    try {
+      return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.ROUND_NOT_READY) {
+        throw e;
+      }
+      sendRoster(holder, roster);
+      return call(holder, KEY_TIMEOUT, stub -> stub.getRoundKey(request));
+    }
+  }
+
+  private KeyHolderStatus sendRoster(Member holder, Roster roster) {
+    RosterFile file = config.createRosterFile(roster);
+    return call(holder, CALL_TIMEOUT, stub -> stub.setRoster(file));
+  }
+
+  /**
+   * Gives each holder its shares of a summary, and returns the sites that each reports as
+   * unopenable, by holder id. It waits for every holder unless 5 have opened all shares. One that
+   * does not answer gets the shares again before it approves.
+   */
+  Map<String, Set<String>> relayShares(RoundSpec spec, List<Signed> headers, ShareBundle shares)
+      throws InterruptedException {
+    List<Map.Entry<String, Set<String>>> reports =
+        callAll(
+            spec.getHolderKeys().size(),
+            replies ->
+                ShareVerdict.hasCleanQuorum(replies.stream().map(Map.Entry::getValue).toList()),
+            RELAY_LINGER,
+            index ->
+                Map.entry(
+                    spec.getHolderKeys().get(index).holder().id(),
+                    deliverShares(spec, index, headers, shares)));
+    return ImmutableMap.copyOf(reports);
+  }
+
+  /**
+   * Sends the holder at {@code keyIndex} of the spec the shares that it has not opened yet, and
+   * returns the sites whose shares it cannot open.
+   */
+  Set<String> deliverShares(
+      RoundSpec spec, int keyIndex, List<Signed> headers, ShareBundle shares) {
+    Member holder = spec.getHolderKeys().get(keyIndex).holder();
+    Map<String, Signed> opened =
+        openedHeaders.computeIfAbsent(holder.id(), _ -> new ConcurrentHashMap<>());
+    Map<String, Signed> sent = new HashMap<>();
+    ShareDelivery.Builder delivery = ShareDelivery.newBuilder().setSpec(spec.getBytes());
+    for (int index = 0; index < headers.size(); index++) {
+      String siteId = shares.getSites(index).getSiteId();
+      // A header names its spec, and thereby the holder's key, and has the hash of the share.
+      if (!headers.get(index).equals(opened.get(siteId))) {
+        sent.put(siteId, headers.get(index));
+        delivery
+            .addHeaders(headers.get(index))
+            .addSealedShares(shares.getSites(index).getSealedShares(keyIndex));
+      }
+    }
+    if (sent.isEmpty()) {
+      return Set.of();
+    }
+    Set<String> reported =
+        new TreeSet<>(
+            call(holder, CALL_TIMEOUT, stub -> stub.deliverShares(delivery.build()))
+                .getUnopenableSitesList());
+    reported.retainAll(sent.keySet());
+    sent.keySet().removeAll(reported);
+    opened.putAll(sent);
+    return reported;
+  }
+
+  /**
+   * Makes one call.
+   *
+   * @throws RefusedException with the holder's refusal, or BUSY if it cannot be reached
+   */
+  <T> T call(
+      Member holder, Duration timeout, Function<KeyHolderGrpc.KeyHolderBlockingStub, T> method) {
+    ManagedChannel channel =
+        channels.computeIfAbsent(holder.id(), _ -> Channels.open(config, holder));
+    return callOnChannel(channel, timeout, method);
+  }
+
+  private static <T> T callOnChannel(
+      ManagedChannel channel,
+      Duration timeout,
+      Function<KeyHolderGrpc.KeyHolderBlockingStub, T> method) {
+    try {
+      return method.apply(KeyHolderGrpc.newBlockingStub(channel).withDeadlineAfter(timeout));
+    } catch (StatusRuntimeException e) {
+      throw Refusals.find(e)
+          .orElseGet(() -> new RefusedException(Reason.BUSY, e.getStatus().getCode().name()));
+    }
+  }
+
+  @Override
+  public void close() {
+    channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  private static <T> List<T> callAll(int count, Duration linger, IntFunction<T> call)
+      throws InterruptedException {
+    return callAll(count, results -> results.size() >= Roster.KEY_THRESHOLD, linger, call);
+  }
+
+  /**
+   * Runs {@code count} calls at once and returns the successful results in index order. Once they
+   * satisfy {@code isQuorum} it waits at most {@code linger} for the others, which then continue
+   * unobserved.
+   */
+  private static <T> List<T> callAll(
+      int count, Predicate<Collection<T>> isQuorum, Duration linger, IntFunction<T> call)
+      throws InterruptedException {
+    record Reply<R>(int index, Optional<R> result) {}
+    BlockingQueue<Reply<T>> queue = new LinkedBlockingQueue<>();
+    IntStream.range(0, count)
+        .forEach(
+            index ->
+                Thread.startVirtualThread(
+                    () -> {
+                      Optional<T> result = Optional.empty();
+                      try {
+                        result = Optional.of(call.apply(index));
+                      } catch (RefusedException e) {
+                        // A holder that is down or refuses is left out; the caller counts the rest.
+                      } finally {
+                        queue.add(new Reply<>(index, result));
+                      }
+                    }));
+    Map<Integer, T> results = new TreeMap<>();
+    long lingerEndNanos = 0;
+    for (int received = 0; received < count; received++) {
+      boolean hasQuorum = isQuorum.test(results.values());
+      Reply<T> reply =
+          hasQuorum
+              ? queue.poll(lingerEndNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+              : queue.take();
+      if (reply == null) {
+        break;
+      }
+      reply.result().ifPresent(result -> results.put(reply.index(), result));
+      if (!hasQuorum) {
+        lingerEndNanos = System.nanoTime() + linger.toNanos();
+      }
+    }
+    return new ArrayList<>(results.values());
+  }
+}

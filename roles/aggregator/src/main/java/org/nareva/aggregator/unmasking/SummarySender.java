@@ -1,0 +1,156 @@
+package org.nareva.aggregator.unmasking;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Optional;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.SummarySignatures;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.RegionalPolicy;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.transfers.RunningSum;
+import org.nareva.aggregator.v1.Child;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.client.GroupClient;
+import org.nareva.client.RoundSubscription;
+import org.nareva.documents.RoundSpec;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaSignature;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.storage.BlobId;
+
+/** Writes a sealed region's summary and delivers it to the national tier. */
+public final class SummarySender {
+  /** It is not fsynced, since any leader can write it again. */
+  private static final String FILE_NAME = "summary.tmp";
+
+  /** The view that says why a round closed can arrive after the upload's refusal. */
+  private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(2);
+
+  private final LocalReplica replica;
+  private final GroupClient national;
+  private final RunningSum sum;
+
+  public SummarySender(LocalReplica replica, GroupClient national, RunningSum sum) {
+    this.replica = replica;
+    this.national = national;
+    this.sum = sum;
+  }
+
+  public void deliverSummary(long number, RoundSubscription subscription)
+      throws IOException, InterruptedException {
+    Round round = replica.getRound();
+    Rounds.requireSealed(round, number);
+    Path file = replica.config.getDataDirectory().resolve(FILE_NAME);
+    BlobId summary;
+    try {
+      summary = writeSummary(round, file);
+    } catch (NoSuchFileException e) {
+      String siteId = findSiteWithLostPayload(round).orElseThrow(() -> e);
+      replica.commit(
+          Commands.createRefusal(
+              number, Reason.PAYLOAD_LOST, "no replica has an intact payload of " + siteId));
+      return;
+    }
+    ReplicaSignature signature =
+        SummarySignatures.signSummary(
+            replica.config.getIdentity(), Blobs.toRef(summary), replica.getSpec(round.getSpec()));
+    Command.Builder outcome = Commands.forRound(number);
+    try {
+      national.deliver(
+          Offer.newBuilder()
+              .setRound(number)
+              .setPayload(Blobs.toRef(summary))
+              .setSignature(signature)
+              .addAllHeaders(Rounds.getAcceptedHeaders(round))
+              .build(),
+          file);
+      outcome.setConfirmDelivery(Commands.MARKER);
+    } catch (RefusedException e) {
+      RoundView view =
+          subscription.awaitView(
+              next ->
+                  e.getReason() != Reason.ROUND_CLOSED
+                      || next.getRound() > number
+                      || (next.getRound() == number
+                          && next.getPhaseValue() >= Phase.PHASE_SEALED_VALUE),
+              VIEW_TIMEOUT);
+      outcome.setRefuse(RegionalPolicy.selectSummaryRefusal(number, e.getRefusal(), view));
+    } finally {
+      deleteFile(file);
+    }
+    replica.commit(outcome.build());
+  }
+
+  /** The national tier awaits a region that has paid, unless it says that it cannot deliver. */
+  private Optional<String> findSiteWithLostPayload(Round round)
+      throws IOException, InterruptedException {
+    for (Child site : Rounds.getAcceptedChildren(round)) {
+      BlobId id = Blobs.toId(site.getOffer().getPayload());
+      try {
+        var _ = replica.getPayloads().getFile(id);
+      } catch (NoSuchFileException _) {
+        if (replica.getPayloads().findPossibleHolders(id).isEmpty()) {
+          return Optional.of(site.getId());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Every leader writes the same bytes, so a successor resumes its predecessor's upload. */
+  private BlobId writeSummary(Round round, Path file) throws IOException, InterruptedException {
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    MessageDigest digest = BlobId.createDigest();
+    deleteFile(file); // An earlier attempt's copies may still be reading it.
+    try (var output = new DigestOutputStream(createFile(file), digest)) {
+      sum.writeTotal(round, output);
+      // Concatenated bundles are one bundle, so only one site's shares are in memory.
+      for (Child site : Rounds.getAcceptedChildren(round)) {
+        output.write(replica.readShares(site, spec).toByteArray());
+      }
+    }
+    // The national tier rejects a region whose bytes twice differ from their hash.
+    try (var _ =
+        replica.work.startOperation(spec.getMaxPayloadSize(Rounds.countAcceptedSites(round)))) {
+      BlobId stored = BlobId.compute(file);
+      if (!stored.equals(BlobId.of(digest.digest(), stored.size()))) {
+        throw new IOException(file + " differs from the bytes that were written");
+      }
+      return stored;
+    }
+  }
+
+  /** Times each call alone, since the caller may fetch a payload from a peer between two. */
+  private OutputStream createFile(Path file) throws IOException {
+    try (var _ = replica.work.startOperation(0)) {
+      return new FilterOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)) {
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+          try (var _ = replica.work.startOperation(length)) {
+            out.write(bytes, offset, length);
+          }
+        }
+      };
+    }
+  }
+
+  private void deleteFile(Path file) throws IOException {
+    try (var _ = replica.work.startOperation(0)) {
+      Files.deleteIfExists(file);
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package org.nareva.aggregator.unmasking;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.derivation.ServerStep;
+import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.PayloadKind;
+import org.nareva.documents.RoundSpec;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Packing;
+import org.nareva.masking.Ring;
+import org.nareva.masking.Vectors;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.tensors.FloatTensors;
+
+/**
+ * Runs the loops that follow a seal once on random values, while the leader waits for uploads.
+ * Before the JIT has compiled them they take 15 times as long: journal/round-time.md.
+ */
+public final class WarmUp {
+  private final LocalReplica replica;
+  private final AtomicBoolean started = new AtomicBoolean();
+
+  public WarmUp(LocalReplica replica) {
+    this.replica = replica;
+  }
+
+  /** Returns at once. Only the first call in a round that has a spec has an effect. */
+  public void startOnce() {
+    startOnce(null);
+  }
+
+  /** Also runs a server step, which overwrites the result of {@code optimizerState}. */
+  public void startOnce(@Nullable Callable<FloatTensors> optimizerState) {
+    GroupState state = replica.getState();
+    if (!state.getRound().getSpec().isEmpty() && started.compareAndSet(false, true)) {
+      // A virtual thread is not preempted, and would hold one of few carriers.
+      Thread.ofPlatform().daemon().name("warm-up").start(() -> runLoops(state, optimizerState));
+    }
+  }
+
+  private void runLoops(GroupState state, @Nullable Callable<FloatTensors> optimizerState) {
+    try {
+      RoundSpec spec = replica.getSpec(state.getRound().getSpec());
+      runSummation(spec);
+      if (optimizerState != null) {
+        runPublication(spec, optimizerState.call());
+      }
+    } catch (Exception _) {
+      // The round's own steps fail with the same cause, and report it.
+    }
+  }
+
+  private static void runSummation(RoundSpec spec) {
+    int length = Mask.GROUP_LENGTH;
+    int[] sum = sampleResidues(spec, length);
+    int[] values = new int[length];
+    Packing packing = spec.createPacking(PayloadKind.SUMMARY);
+    ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(packing.getPackedSize(length)));
+    for (int offset = 0; offset < spec.getPaddedLength(); offset += length) {
+      packing.pack(sum, 0, length, buffer.clear());
+      packing.unpack(buffer.flip(), values, 0, length);
+      Vectors.add(spec.getModulus(), sum, 0, values, 0, length);
+    }
+  }
+
+  private void runPublication(RoundSpec spec, FloatTensors previousState) throws IOException {
+    int[] total = sampleResidues(spec, spec.getPaddedLength());
+    var _ = spec.createFingerprint().compute(total);
+    spec.createMask().remove(total, Arrays.copyOf(total, Ring.DEGREE));
+    int siteCount = spec.getCalibration().floor();
+    var _ = spec.getCalibration().isWithinNormBound(total, siteCount);
+    PayloadFormat.writeAggregate(OutputStream.nullOutputStream(), spec, total);
+    Arrays.fill(total, 0); // The weights stay sparse, so they have a training copy.
+    var step =
+        ServerStep.createUnweighted(
+            replica.getRoster().getSettings(),
+            spec.getCalibration(),
+            total,
+            siteCount,
+            /* remainingRounds= */ 0);
+    var _ = TrainingCopy.encode(step.apply(previousState));
+  }
+
+  private static int[] sampleResidues(RoundSpec spec, int length) {
+    return new SplittableRandom().ints(length, 0, spec.getModulus().getValue()).toArray();
+  }
+}

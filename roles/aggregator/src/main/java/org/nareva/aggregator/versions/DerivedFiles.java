@@ -1,0 +1,167 @@
+package org.nareva.aggregator.versions;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.serving.CachedFiles;
+import org.nareva.aggregator.serving.FileLease;
+import org.nareva.aggregator.state.RecoveryTransitions;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+
+/**
+ * The derived files of saved versions. They are cached, and otherwise replayed from the nearest
+ * optimizer state and the aggregates since. Thread-safe.
+ */
+final class DerivedFiles {
+  /** Enough for a reader of consecutive versions to find the previous optimizer state. */
+  private static final int MAX_IDLE_FILE_COUNT = 3;
+
+  /** Reading and decoding a version's inputs takes longer than its step. */
+  private static final int READ_AHEAD_COUNT = 2;
+
+  final CachedFiles cache;
+  private final LocalReplica replica;
+
+  /** The rest of the heap is for the round and for repairs. */
+  private final ReplayBudget readerBudget = new ReplayBudget(Runtime.getRuntime().maxMemory() / 3);
+
+  DerivedFiles(LocalReplica replica) throws IOException {
+    this.replica = replica;
+    cache =
+        new CachedFiles(
+            replica.config.getDataDirectory().resolve("cache/files"),
+            CachedFiles.DEFAULT_CAPACITY,
+            MAX_IDLE_FILE_COUNT,
+            this::copyForReader);
+  }
+
+  /** Writes {@code file} on the caller's thread. The caller checks the hash. */
+  void copyFile(BlobRef file, OutputStream output) throws IOException {
+    Optional<FileLease> copy = findLocalCopy(file);
+    if (copy.isPresent()) {
+      try (FileLease lease = copy.get()) {
+        Files.copy(lease.path(), output);
+        return;
+      }
+    }
+    GroupState state = replica.getState();
+    Version version = getDerivingVersion(state, file);
+    RoundInputs inputs = RoundInputs.readFiles(replica, version);
+    if (file.equals(version.getAggregate())) {
+      inputs.writeAggregate(output);
+      return;
+    }
+    Checkpoint checkpoint = inputs.applyStep(readState(state, (int) version.getNumber() - 1));
+    if (file.equals(version.getOptimizerState())) {
+      Safetensors.writeFloats(output, checkpoint.optimizerState());
+      return;
+    }
+    if (file.equals(version.getWeights())) {
+      Safetensors.writeFloats(output, checkpoint.weights());
+    } else {
+      output.write(TrainingCopy.encode(checkpoint).orElseThrow());
+    }
+    // A reader of consecutive versions then needs one step for each.
+    cache.startStore(
+        version.getOptimizerState(),
+        stream -> Safetensors.writeFloats(stream, checkpoint.optimizerState()),
+        Runnable::run); // Another thread would hold the state beyond the reservation.
+  }
+
+  private void copyForReader(BlobRef file, OutputStream output)
+      throws IOException, InterruptedException {
+    try (var _ = readerBudget.reserveMemory(getDerivingVersion(replica.getState(), file))) {
+      copyFile(file, output);
+    }
+  }
+
+  private Version getDerivingVersion(GroupState state, BlobRef file) throws NoSuchFileException {
+    return replica
+        .applied
+        .files
+        .findDerivingVersion(Blobs.toId(file))
+        .filter(number -> number < state.getVersionsCount())
+        .map(number -> Rounds.parseVersion(state.getVersions(number)))
+        .orElseThrow(() -> new NoSuchFileException(Hashes.toHex(file.getHash())));
+  }
+
+  /** Returns the optimizer state of version {@code number}, in a new array. */
+  FloatTensors readState(GroupState state, int number) throws IOException {
+    Deque<Version> steps = new ArrayDeque<>();
+    FloatTensors optimizerState;
+    try (FileLease base = findBase(state, number, steps)) {
+      optimizerState = Safetensors.readFloats(base.path());
+    }
+    Iterator<Version> unread = steps.iterator();
+    Queue<Future<RoundInputs>> reads = new ArrayDeque<>();
+    while (unread.hasNext() || !reads.isEmpty()) {
+      while (unread.hasNext() && reads.size() <= READ_AHEAD_COUNT) {
+        Version step = unread.next();
+        reads.add(VersionFiles.THREADS.submit(() -> RoundInputs.readFiles(replica, step)));
+      }
+      optimizerState = awaitInputs(reads.remove()).applyStep(optimizerState).optimizerState();
+    }
+    FloatTensors result = optimizerState;
+    if (!steps.isEmpty()
+        && !VersionFiles.computeReference(output -> Safetensors.writeFloats(output, result))
+            .equals(steps.getLast().getOptimizerState())) {
+      throw new IOException(
+          "the replayed optimizer state of version " + number + " differs from its record");
+    }
+    return result;
+  }
+
+  private static RoundInputs awaitInputs(Future<RoundInputs> read) throws IOException {
+    try {
+      return TaskFailures.awaitResult(read);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the replay was interrupted");
+    }
+  }
+
+  /** Returns the nearest optimizer state, and adds the versions after it to {@code steps}. */
+  private FileLease findBase(GroupState state, int lastNumber, Deque<Version> steps)
+      throws IOException {
+    for (int number = lastNumber; ; number--) {
+      Version version = Rounds.parseVersion(state.getVersions(number));
+      Optional<FileLease> copy = findLocalCopy(version.getOptimizerState());
+      if (copy.isPresent()) {
+        return copy.get();
+      } else if (!RecoveryTransitions.hasFiles(state, number)) {
+        throw new NoSuchFileException("the optimizer state of lost version " + number);
+      } else if (!version.hasPackedAggregate()) {
+        return new FileLease(
+            replica.getPayloads().getVerified(Blobs.toId(version.getOptimizerState())));
+      }
+      steps.push(version);
+    }
+  }
+
+  private Optional<FileLease> findLocalCopy(BlobRef file) throws IOException {
+    BlobId id = Blobs.toId(file);
+    return replica.getPayloads().contains(id)
+        ? Optional.of(new FileLease(replica.getPayloads().getVerified(id)))
+        : cache.findFile(file);
+  }
+}

@@ -1,0 +1,278 @@
+package org.nareva.aggregator.versions;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.recovery.Witnesses;
+import org.nareva.aggregator.state.PolicyClock;
+import org.nareva.aggregator.state.RecoveryTransitions;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.client.Blobs;
+import org.nareva.documents.OperatorApprovals;
+import org.nareva.documents.Versions;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelFile;
+import org.nareva.model.hospital.RiskCalibration;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.PublishChunk;
+import org.nareva.protocol.v1.PublishReply;
+import org.nareva.protocol.v1.PublishRequest;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.Safetensors;
+import org.nareva.tensors.TensorLayout;
+import org.nareva.tensors.TensorNames;
+
+/**
+ * Saves an operator's supplied or republished model as the next version, between two rounds.
+ *
+ * <p>A request that arrives during a round is refused and retried. Each attempt renews a lease
+ * during which the leader opens no round, so the request succeeds even if rounds run back to back,
+ * and an abandoned one leaves nothing behind. The lease lasts while a version is being saved, and
+ * affects progress only.
+ */
+public final class ModelPublisher {
+  private static final Duration LEASE = Duration.ofSeconds(5);
+
+  private final LocalReplica replica;
+  private final Witnesses witnesses;
+  private final VersionWriter versionWriter;
+  private final VersionDeriver deriver;
+  private final AtomicInteger runningSaveCount = new AtomicInteger();
+  private volatile long leaseEndNanos = System.nanoTime();
+
+  public ModelPublisher(LocalReplica replica, Witnesses witnesses, VersionDeriver deriver) {
+    this.replica = replica;
+    this.witnesses = witnesses;
+    this.deriver = deriver;
+    versionWriter = new VersionWriter(replica);
+  }
+
+  /** Returns whether an operator is waiting for the interval between two rounds. */
+  public boolean isWaiting(PolicyClock clock) {
+    return runningSaveCount.get() > 0 || !clock.hasElapsed(leaseEndNanos, Duration.ZERO);
+  }
+
+  public Call openCall(String operatorId) {
+    return new Call(operatorId);
+  }
+
+  /** One attempt. It holds at most one model's file in memory. */
+  public final class Call {
+    private final String operatorId;
+    private @Nullable PublishRequest request;
+    private ByteString file = ByteString.EMPTY;
+
+    private Call(String operatorId) {
+      this.operatorId = operatorId;
+    }
+
+    public void receiveChunk(PublishChunk chunk) {
+      if (request == null) {
+        request = validateRequest(chunk.getRequest());
+      } else if (!chunk.getData().isEmpty()
+          && chunk.getData().size() <= request.getFile().getSize() - file.size()) {
+        file = file.concat(chunk.getData());
+      } else {
+        throw new RefusedException(Reason.MALFORMED, "a chunk is empty or exceeds the file's size");
+      }
+      leaseEndNanos = System.nanoTime() + LEASE.toNanos();
+    }
+
+    public PublishReply finish() throws IOException, InterruptedException {
+      if (request == null) {
+        throw new RefusedException(Reason.MALFORMED, "the call has no request");
+      }
+      GroupState state = replica.getState();
+      if (Rounds.findPublished(state, request.getRequestId()).isEmpty()) {
+        Rounds.requireBetweenRounds(state);
+        witnesses.requireAvailable(state);
+        validateApprovedVersion(state, request);
+        ByteString previousHash = Hashes.compute(state.getVersionsList().getLast());
+        if ((request.hasFile() && file.isEmpty())
+            || !OperatorApprovals.getPreviousHash(request.getApproval()).equals(previousHash)) {
+          return PublishReply.newBuilder().setPreviousHash(previousHash).build();
+        }
+        saveVersion(state, request);
+      }
+      leaseEndNanos = System.nanoTime();
+      replica.applied.stateChanged.raise();
+      ByteString record =
+          Rounds.findPublished(replica.getState(), request.getRequestId()).orElseThrow();
+      if (!witnesses.awaitWitnessed(Rounds.parseVersion(record).getNumber()).equals(record)) {
+        throw new RefusedException(Reason.BUSY, "a recovery has replaced the version");
+      }
+      return PublishReply.newBuilder().setVersion(record).build();
+    }
+
+    private void saveVersion(GroupState state, PublishRequest request)
+        throws IOException, InterruptedException {
+      runningSaveCount.incrementAndGet();
+      try {
+        Version.Builder version =
+            request.hasFile()
+                ? prepareSupplied(state, request, file)
+                : prepareRepublished(state, request);
+        versionWriter.savePublished(
+            state,
+            version
+                .setOperatorId(operatorId)
+                .setApprovedVersion(request.getApprovedVersion())
+                .setRequestId(request.getRequestId())
+                .setOperatorApproval(request.getApproval()));
+      } finally {
+        leaseEndNanos = System.nanoTime() + LEASE.toNanos(); // For the retry of a failed attempt.
+        runningSaveCount.decrementAndGet();
+        replica.applied.stateChanged.raise();
+      }
+    }
+  }
+
+  private PublishRequest validateRequest(PublishRequest request) {
+    if (request.getRequestId().size() != Versions.REQUEST_ID_SIZE
+        || !(request.hasFile() || request.hasRepublishedVersion())) {
+      throw new RefusedException(
+          Reason.MALFORMED,
+          "the request needs a source and a request_id of " + Versions.REQUEST_ID_SIZE + " bytes");
+    }
+    long size = request.getFile().getSize();
+    long maxSize = Safetensors.computeMaxSize(getDimension(), Float.BYTES);
+    if (request.hasFile() && (size < 1 || size > maxSize)) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the file has %d bytes, expected 1 to %d".formatted(size, maxSize));
+    }
+    int versionCount = replica.getState().getVersionsCount();
+    long number = request.getRepublishedVersion();
+    if (number < 0 || number >= Math.max(1, versionCount)) {
+      throw new RefusedException(Reason.NOT_FOUND, "version " + number + " does not exist");
+    }
+    if (request.hasRepublishedVersion()
+        && !RecoveryTransitions.hasFiles(replica.getState(), number)) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "the files of version " + number + " were lost in a restore");
+    }
+    return request;
+  }
+
+  private static void validateApprovedVersion(GroupState state, PublishRequest request) {
+    long number = request.getApprovedVersion();
+    if (number == 0) {
+      return;
+    }
+    if (number < 0
+        || number >= state.getVersionsCount()
+        || !RecoveryTransitions.hasFiles(state, number)) {
+      throw new RefusedException(
+          Reason.NOT_FOUND, "version " + number + " does not exist, or has lost its files");
+    }
+    if (request.getRepublishedVersion() != state.getVersionsCount() - 1L) {
+      throw new RefusedException(
+          Reason.ROUND_CLOSED, "an approval must republish the latest version");
+    }
+  }
+
+  private Version.Builder prepareSupplied(GroupState state, PublishRequest request, ByteString file)
+      throws IOException, InterruptedException {
+    if (!Hashes.compute(file).equals(request.getFile().getHash())) {
+      throw new RefusedException(Reason.HASH_MISMATCH, "the file does not have the request's hash");
+    }
+    FloatTensors model;
+    try {
+      model = ModelFile.requireFinite(Safetensors.readFloats(file.newInput(), file.size()));
+      ModelDescription.requirePublishable(model, replica.getRoster().getSettings().records());
+    } catch (InvalidTensorFileException e) {
+      throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
+    }
+    checkLayout(state, request, model);
+    return versionWriter.putSupplied(model).setOrigin(Version.Origin.SUPPLIED);
+  }
+
+  private Version.Builder prepareRepublished(GroupState state, PublishRequest request)
+      throws IOException, InterruptedException {
+    Version earlier = Rounds.parseVersion(state.getVersions((int) request.getRepublishedVersion()));
+    FloatTensors weights = Safetensors.readFloats(obtainFile(earlier.getWeights()));
+    checkLayout(state, request, weights);
+    // Repairs this replica's copy, from which the others get theirs if they lack one.
+    var _ = obtainFile(earlier.getOptimizerState());
+    Version.Builder version = versionWriter.createVersion();
+    if (earlier.hasTrainingCopy()) {
+      var _ = obtainFile(earlier.getTrainingCopy());
+      version.setTrainingCopy(earlier.getTrainingCopy());
+    }
+    return version
+        .setWeights(earlier.getWeights())
+        .setRiskCalibration(RiskCalibration.fromWeights(weights).getLabel())
+        .setOptimizerState(earlier.getOptimizerState())
+        .setOrigin(Version.Origin.REPUBLISHED)
+        .setRepublishedVersion(earlier.getNumber());
+  }
+
+  /** Sites decline a layout that their trainers do not expect, which stops training. */
+  private void checkLayout(GroupState state, PublishRequest request, FloatTensors model)
+      throws IOException, InterruptedException {
+    TensorLayout layout = model.layout();
+    if (layout.getValueCount() != getDimension()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "the model has %d values, but the federation's dimension is %d"
+              .formatted(layout.getValueCount(), getDimension()));
+    }
+    if (request.getAllowNewLayout()) {
+      return;
+    }
+    Optional<String> difference =
+        findLayoutChange(obtainFile(Rounds.getLatestVersion(state).getWeights()), model);
+    if (difference.isPresent()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "unlike the latest version, the model has "
+              + difference.get()
+              + "; add --new-layout once every site's trainer expects the new tensors");
+    }
+  }
+
+  private static Optional<String> findLayoutChange(Path previous, FloatTensors model)
+      throws IOException {
+    try {
+      TensorNames previousNames = TensorNames.readFile(previous);
+      TensorNames names = TensorNames.parseMetadata(model.metadata());
+      return model
+          .layout()
+          .findMissing(Safetensors.readLayout(previous))
+          .or(() -> names.findDifference(previousNames))
+          .or(() -> previousNames.findDifference(names));
+    } catch (InvalidTensorFileException e) {
+      throw new RefusedException(Reason.INVALID_MODEL, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Peers rarely store a derived file, and asking a silent one first would take seconds. */
+  private Path obtainFile(BlobRef file) throws IOException, InterruptedException {
+    BlobId id = Blobs.toId(file);
+    if (!replica.getPayloads().contains(id)
+        && replica.applied.files.findDerivingVersion(id).isPresent()) {
+      try {
+        deriver.storeFile(file);
+      } catch (NoSuchFileException _) {
+        // An input is lost, but a peer or a region may have the file itself.
+      }
+    }
+    return replica.getPayloads().getVerified(id);
+  }
+
+  private int getDimension() {
+    return replica.getRoster().getSettings().dimension();
+  }
+}

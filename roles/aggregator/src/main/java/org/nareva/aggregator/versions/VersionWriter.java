@@ -1,0 +1,161 @@
+package org.nareva.aggregator.versions;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Future;
+import org.nareva.aggregator.group.LocalReplica;
+import org.nareva.aggregator.signing.RecordValidator;
+import org.nareva.aggregator.state.Commands;
+import org.nareva.aggregator.state.Derivations;
+import org.nareva.aggregator.state.Rosters;
+import org.nareva.aggregator.state.Rounds;
+import org.nareva.aggregator.state.TrainerFailures;
+import org.nareva.aggregator.unmasking.ManifestUnmasking;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.GroupState;
+import org.nareva.aggregator.v1.Initialize;
+import org.nareva.aggregator.v1.KeySum;
+import org.nareva.aggregator.v1.Round;
+import org.nareva.client.Blobs;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
+import org.nareva.derivation.ModelDescriptions;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.Versions;
+import org.nareva.model.Checkpoint;
+import org.nareva.model.ModelDescription;
+import org.nareva.model.ModelDescription.Privacy;
+import org.nareva.model.ServerOptimizer;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Version;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.TaskFailures;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.Safetensors;
+
+/** Writes a version's files, and commits the version once a majority holds or can derive them. */
+public final class VersionWriter {
+
+  private final LocalReplica replica;
+
+  public VersionWriter(LocalReplica replica) {
+    this.replica = replica;
+  }
+
+  /** Stores the model files of version 0 again, as a record of {@code formatVersion} has them. */
+  Version putInitial(int formatVersion) throws IOException, InterruptedException {
+    Settings settings = replica.getRoster().getSettings();
+    Checkpoint initial =
+        replica
+            .config
+            .readInitialModel()
+            .map(ServerOptimizer::createInitial)
+            .orElseGet(settings::createBuiltInModel);
+    return putModel(formatVersion == 1 ? initial : describeAsPublic(initial)).build();
+  }
+
+  public void saveInitial() throws IOException, InterruptedException {
+    Version version = putInitial(Versions.FORMAT_VERSION);
+    Initialize.Builder initialize =
+        Initialize.newBuilder()
+            .setVersion(version.toByteString())
+            .setPaused(replica.getSchedule().startPaused());
+    commitVersion(Commands.forRound(0).setInitialize(initialize).build(), version);
+  }
+
+  /** Saves the version of the sealed round of {@code state}. Only its key sum is replicated. */
+  public void saveNext(GroupState state, ManifestUnmasking.Outcome outcome, VersionDeriver deriver)
+      throws IOException, InterruptedException {
+    Round round = state.getRound();
+    Roster roster = replica.getRoster();
+    if (!Hashes.compute(roster.toBytes()).equals(Rosters.getActive(state).getFile().getHash())) {
+      throw new IOException("roster " + roster.getVersion() + " is not the round's committed one");
+    }
+    RoundSpec spec = replica.getSpec(round.getSpec());
+    KeySum keySum = createKeySum(outcome);
+    Future<Version> derivation =
+        VersionFiles.THREADS.submit(
+            () -> deriver.deriveVersion(state, keySum, outcome.result().aggregate()));
+    // Followers start to derive on this entry. Without it, they start on the next one.
+    var _ =
+        replica.group.propose(
+            Commands.forRound(round.getNumber()).setAnnounceKeySum(keySum).build().toByteArray(),
+            List.of());
+    // A committed record that no majority signs would block every later one.
+    try {
+      VersionDeriver.verifySummaries(Derivations.getAcceptedSummaries(round), spec, roster);
+    } catch (RefusedException e) {
+      replica.commit(Commands.forRound(round.getNumber()).setRefuse(e.getRefusal()).build());
+      return;
+    }
+    Version version = TaskFailures.awaitResult(derivation);
+    Command.Builder save =
+        Commands.forRound(round.getNumber()).setSave(version.toByteString()).setKeySum(keySum);
+    if (spec.hasFailureCoordinate()) {
+      save.setFailureCount(
+          TrainerFailures.readCount(
+              outcome.result().aggregate(),
+              version.getSiteCount(),
+              spec.getCalibration(),
+              roster.getSettings().budget()));
+    }
+    replica.commit(save.build());
+  }
+
+  public static KeySum createKeySum(ManifestUnmasking.Outcome outcome) throws IOException {
+    ByteString.Output file = ByteString.newOutput();
+    Safetensors.writeInts(file, "key_sum", outcome.result().keySum());
+    return KeySum.newBuilder()
+        .setFile(file.toByteString())
+        .setApprovals(outcome.approvals().toByteString())
+        .build();
+  }
+
+  /** Commits an operator's version after the latest version of {@code state}. */
+  public void savePublished(GroupState state, Version.Builder model)
+      throws IOException, InterruptedException {
+    Version version =
+        model
+            .setNumber(state.getVersionsCount())
+            .setPreviousHash(Hashes.compute(state.getVersionsList().getLast()))
+            .build();
+    // A committed record that no majority signs would make the latest version unreadable.
+    RecordValidator.create(replica).validateRecord(state, version);
+    commitVersion(Commands.forRound(0).setPublishModel(version.toByteString()).build(), version);
+  }
+
+  /** Stores the weights and the optimizer state of a run that starts from {@code model}. */
+  public Version.Builder putSupplied(FloatTensors model) throws IOException, InterruptedException {
+    Checkpoint initial = ServerOptimizer.createInitial(model);
+    return putModel(ModelDescription.isAttached(model) ? describeAsPublic(initial) : initial);
+  }
+
+  private Checkpoint describeAsPublic(Checkpoint initial) {
+    return initial.withDescription(ModelDescriptions.create(replica.getRoster(), Privacy.PUBLIC));
+  }
+
+  Version.Builder createVersion() {
+    return Version.newBuilder()
+        .setFormatVersion(Versions.FORMAT_VERSION)
+        .setFederation(replica.getRoster().getFederation())
+        .setRoster(Rosters.getActive(replica.getState()).getFile());
+  }
+
+  private Version.Builder putModel(Checkpoint checkpoint) throws IOException, InterruptedException {
+    Version.Builder version = createVersion();
+    var files = new VersionFiles();
+    files.addModel(checkpoint, version);
+    for (Future<BlobId> write : files.startWrites(replica.getPayloads())) {
+      var _ = TaskFailures.awaitResult(write);
+    }
+    var _ = files.awaitHashes(version);
+    return version;
+  }
+
+  private void commitVersion(Command command, Version version) throws InterruptedException {
+    replica.commit(
+        command, Rounds.getArtifacts(version).stream().map(Blobs::toId).distinct().toList());
+  }
+}

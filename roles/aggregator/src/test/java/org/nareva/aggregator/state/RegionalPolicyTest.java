@@ -1,0 +1,336 @@
+package org.nareva.aggregator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.nareva.aggregator.state.TestRoster.assertProposesRefusal;
+import static org.nareva.aggregator.state.TestRoster.getProposals;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.nareva.aggregator.v1.ChildAnswer;
+import org.nareva.aggregator.v1.Command;
+import org.nareva.aggregator.v1.Open;
+import org.nareva.config.FederationFile;
+import org.nareva.config.Provisioner;
+import org.nareva.config.Roster;
+import org.nareva.config.Schedule;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Spec;
+import org.opentest4j.MultipleFailuresError;
+
+class RegionalPolicyTest {
+  private static final ByteString SPEC = TestGroup.createSpec(8);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  static final Schedule SHORT_SCHEDULE =
+      new Schedule(Duration.ofSeconds(30), TIMEOUT, TIMEOUT, TIMEOUT, TIMEOUT, 0, false);
+  private static Roster roster;
+
+  private final TestGroup region = new TestGroup(Tier.REGIONAL);
+  private final Map<String, ChildReport> reports = new HashMap<>();
+
+  @BeforeAll
+  static void createRoster(@TempDir Path directory) {
+    roster = new TestRoster(directory, Schedule.DEFAULT).roster;
+  }
+
+  @Test
+  void idleRegionWaitsForANationalRound() {
+    assertThat(decideActions(RoundView.newBuilder())).isEmpty();
+  }
+
+  @Test
+  void laterNationalRoundReplacesAllOtherWork() {
+    region.openWithSpec(1, 9, 8);
+    RoundView.Builder view = createView(Phase.PHASE_OPEN).setRound(3).addBarredSites("barred");
+
+    assertThat(decideActions(view))
+        .containsExactly(new Action.FetchModelAndOpen(3, view.getModel()));
+    Open open = RegionalPolicy.createOpening(region.getRound(), createInputs(view)).getOpen();
+    assertThat(open.getBarredSitesList()).containsExactly("barred");
+    assertThat(open.getChildrenList())
+        .hasSize(10)
+        .allMatch(site -> site.getId().startsWith("region-0-site-"));
+  }
+
+  @Test
+  void openingHasTheSpecOnlyIfEightSitesThatAreNotBarredAreWilling() {
+    IntStream.range(0, 8).forEach(index -> checkIn("region-0-site-" + index, 1));
+    RoundView.Builder view = createView(Phase.PHASE_COLLECTING);
+
+    region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs(view)).toBuilder());
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_COLLECTING);
+    assertThat(Rounds.countCheckedInSites(region.getRound())).isEqualTo(8);
+
+    view.setRound(2).addBarredSites("region-0-site-0");
+    region.apply(RegionalPolicy.createOpening(region.getRound(), createInputs(view)).toBuilder());
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+  }
+
+  @Test
+  void siteThatCannotReadARosterWithWideSumsIsNotCounted(@TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("f.toml"),
+            "name = 'test'\nprivacy.unit = 'patient'\nregions = [{ id = 'region-0', sites = 8 }]");
+    Roster wideRoster =
+        Provisioner.create(FederationFile.load(file), directory.resolve("federation"))
+            .loadOperator()
+            .getRoster();
+    IntStream.range(0, 7).forEach(index -> checkIn("region-0-site-" + index, 1));
+    reports.replaceAll((_, report) -> report.toBuilder().setSupportsWideSums(true).build());
+    checkIn("region-0-site-7", 1);
+    var liveness = new Liveness(reports, Set.of(), Set.of());
+    RoundView view = createView(Phase.PHASE_COLLECTING).build();
+    var inputs = new RegionalPolicy.Inputs(wideRoster, "region-0", view, false, liveness);
+
+    region.apply(RegionalPolicy.createOpening(region.getRound(), inputs).toBuilder());
+
+    assertThat(region.getRound().getPhase()).isEqualTo(Phase.PHASE_OPEN);
+    assertThat(RegionalPolicy.createReport(region.getRound(), inputs).getCheckIn().getSiteCount())
+        .isEqualTo(7);
+  }
+
+  @Test
+  void siteWhoseAcceptanceWasLostInARestoreIsNotAwaited() {
+    deliverEightOfNine();
+    reports.put("c0", ChildReport.newBuilder().setFinishedRound(1).build());
+    reports.put("c8", ChildReport.newBuilder().setFinishedRound(1).build());
+
+    assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING))))
+        .extracting(
+            command -> command.getChildId() + " " + command.getAnswer().getRefusal().getReason())
+        .containsExactly("c8 PAYLOAD_LOST");
+  }
+
+  @Test
+  void viewOfAnEarlierRoundDoesNotEndTheCurrentOne() {
+    region.openWithSpec(2, 9, 8);
+
+    assertThat(decideActions(createView(Phase.PHASE_ENDED)))
+        .containsExactly(new Action.Accumulate(2));
+  }
+
+  @Test
+  void reportIsFinalOnceEverySiteHasAnsweredOrIsSilent() {
+    IntStream.range(0, 9).forEach(index -> checkIn("region-0-site-" + index, index < 8 ? 1 : 0));
+    RoundView.Builder view = RoundView.newBuilder();
+    CheckIn.Builder expected = CheckIn.newBuilder().setSiteCount(8);
+
+    assertThat(RegionalPolicy.createReport(region.getRound(), createInputs(view)).getCheckIn())
+        .isEqualTo(expected.build());
+    assertThat(
+            RegionalPolicy.createReport(region.getRound(), createInputs(view, "region-0-site-9"))
+                .getCheckIn())
+        .isEqualTo(expected.setIsComplete(true).build());
+  }
+
+  @Test
+  void specIsWithheldUntilEightSitesHaveCheckedIn() {
+    openAndCheckIn(9, 7);
+    assertThat(decideActions(createView(Phase.PHASE_COLLECTING))).isEmpty();
+
+    checkIn("c7", 1);
+
+    assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING))))
+        .extracting(Command::getSetSpec)
+        .containsExactly(SPEC);
+  }
+
+  @Test
+  void specIsNotOfferedAfterTheDeadline() {
+    openAndCheckIn(9, 9);
+
+    assertProposesRefusal(
+        decideActions(createView(Phase.PHASE_DEADLINE_PASSED)), Reason.DEADLINE_MISSED);
+  }
+
+  @Test
+  void roundIsRefusedOnceFewerThanEightSitesCanDeliver() {
+    region.openWithSpec(1, 9, 8);
+    region.recordAnswer(0, createDecline(Reason.PAYLOAD_LOST));
+    RoundView.Builder view = createView(Phase.PHASE_COLLECTING);
+
+    assertThat(getProposals(decideActions(view))).isEmpty();
+    assertProposesRefusal(decideActions(view, "c1"), Reason.REGION_TOO_SMALL);
+  }
+
+  @Test
+  void sealWaitsForAPendingSiteUntilItIsSilentOrTheDeadlinePasses() {
+    deliverEightOfNine();
+    RoundView.Builder collecting = createView(Phase.PHASE_COLLECTING);
+
+    assertThat(decideActions(collecting))
+        .containsExactly(new Action.Accumulate(1), new Action.ForwardShares(1));
+    assertThat(getProposals(decideActions(collecting, "c8")))
+        .containsExactly(Commands.createSeal(1));
+    assertThat(getProposals(decideActions(createView(Phase.PHASE_DEADLINE_PASSED))))
+        .containsExactly(Commands.createSeal(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"34, 23, 0", "34, 25, 1", "100, 70, 1"})
+  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutAnotherRegion(
+      int checkedInCount, int floor, int expectedSealCount, @TempDir Path directory) {
+    Roster shortPeriod = new TestRoster(directory, SHORT_SCHEDULE).roster;
+
+    assertThat(decideWithSilentSite(shortPeriod, checkedInCount, floor)).hasSize(expectedSealCount);
+  }
+
+  @Test
+  void acceptedSiteStillCountsWhenSilent() {
+    deliverEightOfNine();
+
+    assertThat(getProposals(decideActions(createView(Phase.PHASE_COLLECTING), "c0", "c1", "c8")))
+        .containsExactly(Commands.createSeal(1));
+  }
+
+  @Test
+  void unsealedRoundEndsWithTheNationalRound() {
+    deliverEightOfNine();
+    Refusal refusal = RefusedException.createRefusal(Reason.BELOW_FLOOR, "");
+
+    assertProposesRefusal(decideActions(createView(Phase.PHASE_SEALED)), Reason.DEADLINE_MISSED);
+    assertProposesRefusal(
+        decideActions(createView(Phase.PHASE_ENDED).setRefusal(refusal)), Reason.BELOW_FLOOR);
+  }
+
+  @Test
+  void sealedRoundIsDeliveredUntilConfirmedEvenAfterTheNationalSeal() {
+    deliverEightOfNine();
+    region.apply(Commands.createSeal(1).toBuilder());
+    RoundView.Builder view = createView(Phase.PHASE_SEALED);
+    assertThat(decideActions(view))
+        .containsExactlyInAnyOrder(
+            new Action.Accumulate(1), new Action.ForwardShares(1), new Action.DeliverSummary(1));
+
+    region.apply(Commands.forRound(1).setConfirmDelivery(Commands.MARKER));
+
+    assertThat(decideActions(view)).isEmpty();
+  }
+
+  @Test
+  void refusalIsReported() {
+    region.openWithSpec(1, 9, 8);
+    region.apply(Commands.createRefusal(1, Reason.REGION_TOO_SMALL, "").toBuilder());
+
+    ChildReport report =
+        RegionalPolicy.createReport(
+            region.getRound(), createInputs(createView(Phase.PHASE_COLLECTING)));
+
+    assertThat(report.getFinishedRound()).isOne();
+    assertThat(report.getRefusal().getReason()).isEqualTo(Reason.REGION_TOO_SMALL);
+  }
+
+  @Test
+  void silentSiteIsAwaitedForTheFloorUnderAShortPeriod(@TempDir Path directory) {
+    List<Command> proposals =
+        decideWithSilentSite(new TestRoster(directory, SHORT_SCHEDULE).roster, 34, 23);
+
+    assertThat(proposals).doesNotContain(Commands.createSeal(1));
+  }
+
+  /** This region's 8 delivered sites and one other region's 10 would miss the floor of 19. */
+  @Test
+  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutTwoRegions(@TempDir Path directory) {
+    Roster fourRegions = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 10, 10, 10)).roster;
+
+    List<Command> proposals = decideWithSilentSite(fourRegions, 39, 19);
+
+    assertThat(proposals).doesNotContain(Commands.createSeal(1));
+  }
+
+  /** The other region can lose nine sites, although the floor cannot spare all of it. */
+  @Test
+  void silentSiteIsAwaitedIfTheFloorWouldNeedItWithoutSomeSitesOfAnotherRegion(
+      @TempDir Path directory) {
+    Roster twoRegions = new TestRoster(directory, Schedule.DEFAULT, List.of(9, 20)).roster;
+
+    assertThat(decideWithSilentSite(twoRegions, 29, 20)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under a short period, a region's share allows for the loss of only one other region",
+      withExceptions = MultipleFailuresError.class)
+  void silentSiteIsAwaitedForTwoRegionsUnderAShortPeriod(@TempDir Path directory) {
+    Roster fourRegions = new TestRoster(directory, SHORT_SCHEDULE, List.of(9, 10, 10, 10)).roster;
+
+    List<Command> proposals = decideWithSilentSite(fourRegions, 39, 19);
+
+    assertSoftly(softly -> softly.assertThat(proposals).doesNotContain(Commands.createSeal(1)));
+  }
+
+  private List<Command> decideWithSilentSite(Roster currentRoster, int checkedInCount, int floor) {
+    region.apply(region.createOpen(1, 9));
+    Spec spec = Spec.newBuilder().setCheckedIn(checkedInCount).setFloor(floor).build();
+    region.apply(Commands.createSpec(1, spec.toByteString()).toBuilder());
+    IntStream.range(0, 8).forEach(index -> region.deliver(index, 1));
+    var liveness = new Liveness(reports, Set.of("c8"), Set.of());
+    RoundView view = createView(Phase.PHASE_COLLECTING).build();
+    var inputs = new RegionalPolicy.Inputs(currentRoster, "region-0", view, false, liveness);
+    return getProposals(RegionalPolicy.decide(region.getRound(), inputs));
+  }
+
+  private void openAndCheckIn(int siteCount, int checkedInCount) {
+    region.apply(region.createOpen(1, siteCount));
+    for (int index = 0; index < checkedInCount; index++) {
+      checkIn("c" + index, 1);
+    }
+  }
+
+  private void deliverEightOfNine() {
+    region.openWithSpec(1, 9, 8);
+    for (int index = 0; index < 8; index++) {
+      region.deliver(index, 1);
+    }
+  }
+
+  private Set<Action> decideActions(RoundView.Builder nationalView, String... silentSites) {
+    return RegionalPolicy.decide(region.getRound(), createInputs(nationalView, silentSites));
+  }
+
+  private RegionalPolicy.Inputs createInputs(
+      RoundView.Builder nationalView, String... silentSites) {
+    var liveness = new Liveness(reports, Set.of(silentSites), Set.of(silentSites));
+    return new RegionalPolicy.Inputs(roster, "region-0", nationalView.build(), false, liveness);
+  }
+
+  private void checkIn(String siteId, int siteCount) {
+    reports.put(
+        siteId,
+        ChildReport.newBuilder().setCheckIn(CheckIn.newBuilder().setSiteCount(siteCount)).build());
+  }
+
+  private static RoundView.Builder createView(Phase phase) {
+    return RoundView.newBuilder()
+        .setRound(1)
+        .setPhase(phase)
+        .setSpec(SPEC)
+        .setRosterVersion(roster.getVersion());
+  }
+
+  private static ChildAnswer.Builder createDecline(Reason reason) {
+    return ChildAnswer.newBuilder().setRefusal(RefusedException.createRefusal(reason, ""));
+  }
+}

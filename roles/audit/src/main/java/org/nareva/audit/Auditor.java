@@ -1,0 +1,278 @@
+package org.nareva.audit;
+
+import static org.nareva.audit.ViolationException.require;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.nareva.audit.PublishedHistory.DownloadedVersion;
+import org.nareva.audit.ViolationException.Rule;
+import org.nareva.client.ModelReader;
+import org.nareva.client.ModelReader.PublishedVersion;
+import org.nareva.config.Optimizer;
+import org.nareva.config.Roster;
+import org.nareva.config.Settings;
+import org.nareva.protocol.Hashes;
+import org.nareva.storage.TaskFailures;
+
+/**
+ * One audit, from the version after the last verified one to the latest.
+ *
+ * <p>A bounded window of versions is downloaded and verified in parallel. Results are applied in
+ * order, so the reported violation is the earliest, and the state file holds a verified prefix.
+ */
+public final class Auditor {
+  private static final int MAX_WINDOW_SIZE = 8;
+  private static final int VERSIONS_PER_CHECKPOINT = 32;
+
+  /**
+   * The inputs of an audit.
+   *
+   * @param roster verified with {@code rootPublicKey}
+   * @param temporaryDirectory an empty directory for downloads, which the caller deletes
+   * @param capOverride replaces the rosters' cap on each site's spend, in units of 1e-12 rho
+   */
+  public record Options(
+      Roster roster,
+      ByteString rootPublicKey,
+      Path stateFile,
+      Path temporaryDirectory,
+      OptionalLong capOverride) {}
+
+  /** {@code newVersionCount} excludes the versions that earlier audits verified. */
+  public record Result(AuditState state, int newVersionCount) {}
+
+  private final Options options;
+  private final PublishedHistory history;
+  private final TrustedRosters rosters;
+  private final StateFile stateFile;
+  private final AuditState state;
+
+  private Auditor(ModelReader reader, Options options) {
+    this.options = options;
+    Roster roster = options.roster();
+    history =
+        new PublishedHistory(
+            reader, options.temporaryDirectory(), roster.getSettings().dimension());
+    rosters = new TrustedRosters(roster, history);
+    stateFile =
+        new StateFile(
+            options.stateFile(), roster.getFederation(), Hashes.toHex(options.rootPublicKey()));
+    state = stateFile.read();
+  }
+
+  /**
+   * Verifies the history. Progress is saved also after a failure, so a retry continues.
+   *
+   * @throws ViolationException if the history breaks a rule; any other exception is no verdict
+   */
+  public static Result verifyHistory(ModelReader reader, Options options)
+      throws IOException, InterruptedException {
+    Auditor auditor = new Auditor(reader, options);
+    // The stored roster comes first, so that its revocations and root key rotations stay in force.
+    if (!auditor.state.getSigningRoster().isEmpty()) {
+      reader.adoptRoster(auditor.state.getSigningRoster());
+    }
+    reader.adoptRoster(options.roster().toBytes());
+    PublishedVersion latest = auditor.history.getLatestVersion();
+    if (auditor.state.raiseSigningRoster(auditor.history.getNewestRoster())
+        && !auditor.state.getVersions().isEmpty()) {
+      auditor.stateFile.write(auditor.state);
+    }
+    return auditor.verifyUpTo(latest);
+  }
+
+  private Result verifyUpTo(PublishedVersion latest) throws IOException, InterruptedException {
+    int firstNumber = state.getVersions().size();
+    long lastNumber = latest.version().getNumber();
+    require(
+        lastNumber >= Math.max(0, firstNumber - 1),
+        lastNumber,
+        Rule.HISTORY,
+        "it is served as the latest, but %d versions were verified earlier",
+        firstNumber);
+    DownloadedVersion previous = null;
+    if (firstNumber > 0) {
+      PublishedVersion lastVerified = history.getVersion(firstNumber - 1);
+      requireVerified(state, lastVerified);
+      verifyStoredSpend(lastVerified);
+      if (lastNumber >= firstNumber) {
+        previous = history.downloadOptimizerState(lastVerified);
+      }
+    }
+    try {
+      verifyRange(state, previous, lastNumber);
+    } finally {
+      if (state.getVersions().size() > firstNumber) {
+        stateFile.write(state);
+      }
+    }
+    requireVerified(state, latest);
+    verifyReturnedVersions(firstNumber, latest);
+    return new Result(state, state.getVersions().size() - firstNumber);
+  }
+
+  /**
+   * Verifies the history again if the files of a lost version below {@code endNumber} have
+   * returned, since the checks of its spends and its server step involve other versions.
+   */
+  private void verifyReturnedVersions(long endNumber, PublishedVersion latest)
+      throws IOException, InterruptedException {
+    for (long number : state.getLostVersions().headSet(endNumber, false)) {
+      if (history.hasReturned(number, state.getLostVersions().contains(number - 1))) {
+        repeatAudit(latest);
+        return;
+      }
+    }
+  }
+
+  /**
+   * An earlier audit may have had a higher cap. Only a whole audit finds the earliest violation.
+   */
+  private void verifyStoredSpend(PublishedVersion lastVerified)
+      throws IOException, InterruptedException {
+    OptionalLong capOverride = options.capOverride();
+    long cap = capOverride.orElse(history.getNewestRoster().getHighestCap());
+    if (state.getSites().values().stream().allMatch(site -> site.totalSpent() <= cap)) {
+      return;
+    }
+    repeatAudit(lastVerified);
+    // That audit omits lost versions. Without an override, an earlier roster may allow more.
+    state
+        .getSites()
+        .forEach(
+            (id, site) ->
+                require(
+                    capOverride.isEmpty() || site.totalSpent() <= cap,
+                    site.versions().length() - 1L,
+                    Rule.SPEND,
+                    "total_spent %d of %s exceeds the cap %d",
+                    site.totalSpent(),
+                    id,
+                    cap));
+  }
+
+  /** Verifies the state's versions again, from version 0 to {@code last}. */
+  private void repeatAudit(PublishedVersion last) throws IOException, InterruptedException {
+    AuditState repeated = AuditState.createEmpty();
+    verifyRange(repeated, null, last.version().getNumber());
+    requireVerified(repeated, last);
+    state.mergeAudit(repeated);
+    stateFile.write(state);
+  }
+
+  /** Appends the versions up to {@code lastNumber} to {@code target}. */
+  private void verifyRange(
+      AuditState target, @Nullable DownloadedVersion lastVerified, long lastNumber)
+      throws IOException, InterruptedException {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        verifyRange(executor, target, lastVerified, lastNumber);
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
+  private void verifyRange(
+      ExecutorService executor,
+      AuditState target,
+      @Nullable DownloadedVersion lastVerified,
+      long lastNumber)
+      throws IOException, InterruptedException {
+    int firstNumber = target.getVersions().size();
+    var spendCap = new SpendCap(options.roster(), rosters);
+    int windowSize = computeWindowSize();
+    Queue<Future<VerifiedVersion>> window = new ArrayDeque<>();
+    Future<DownloadedVersion> previous =
+        lastVerified == null ? null : CompletableFuture.completedFuture(lastVerified);
+    for (long number = firstNumber; number <= lastNumber; number++) {
+      if (window.size() == windowSize) {
+        applyResult(window.remove(), target, spendCap, firstNumber);
+      }
+      long currentNumber = number;
+      Future<DownloadedVersion> predecessor = previous;
+      Future<DownloadedVersion> download =
+          executor.submit(() -> history.downloadVersion(currentNumber));
+      window.add(executor.submit(() -> verifyVersion(download, predecessor)));
+      previous = download;
+    }
+    while (!window.isEmpty()) {
+      applyResult(window.remove(), target, spendCap, firstNumber);
+    }
+  }
+
+  private VerifiedVersion verifyVersion(
+      Future<DownloadedVersion> download, @Nullable Future<DownloadedVersion> predecessor)
+      throws IOException, InterruptedException {
+    DownloadedVersion version = TaskFailures.awaitResult(download);
+    var verifier = new VersionVerifier(history, options.roster(), version);
+    try {
+      return predecessor == null
+          ? verifier.verifyInitial()
+          : verifier.verifyNext(TaskFailures.awaitResult(predecessor), rosters);
+    } finally {
+      version.recomputedState().complete(Optional.empty());
+    }
+  }
+
+  private void applyResult(
+      Future<VerifiedVersion> pending, AuditState target, SpendCap spendCap, int firstNumber)
+      throws IOException, InterruptedException {
+    VerifiedVersion verified = TaskFailures.awaitResult(pending);
+    OptionalLong capOverride = options.capOverride();
+    target.appendVersion(
+        verified,
+        capOverride.isPresent()
+            ? capOverride.getAsLong()
+            : spendCap.getCap(target.getVersions(), verified),
+        firstNumber);
+    history.deleteFiles(verified.record().getNumber() - 1);
+    if (target.equals(state) && state.getVersions().size() % VERSIONS_PER_CHECKPOINT == 0) {
+      stateFile.write(state);
+    }
+  }
+
+  private static void requireVerified(AuditState state, PublishedVersion published) {
+    int number = Math.toIntExact(published.version().getNumber());
+    String servedHash = Hashes.toHex(published.hash());
+    String verifiedHash = state.getVersions().get(number).hash();
+    require(
+        servedHash.equals(verifiedHash),
+        number,
+        Rule.HISTORY,
+        "the history has forked: it was verified with hash %s, and is now served with hash %s",
+        verifiedHash,
+        servedHash);
+  }
+
+  /**
+   * A verification holds two vectors, or six with a Nesterov state; the window uses at most half of
+   * the heap.
+   */
+  private int computeWindowSize() {
+    Runtime runtime = Runtime.getRuntime();
+    Settings settings = options.roster().getSettings();
+    long vectorSize =
+        (long) Integer.BYTES
+            * settings.dimension()
+            * (settings.optimizer() == Optimizer.NESTEROV ? 3 : 1);
+    long affordableCount = runtime.maxMemory() / (5 * vectorSize);
+    if (affordableCount < 1) {
+      throw new IllegalArgumentException(
+          "this model needs a larger heap; set NAREVA_JAVA_OPTS=-Xmx%dg"
+              .formatted(Math.ceilDiv(5 * vectorSize, 1L << 30)));
+    }
+    return (int)
+        Math.min(affordableCount, Math.min(runtime.availableProcessors() + 1, MAX_WINDOW_SIZE));
+  }
+}

@@ -1,0 +1,36 @@
+package org.nareva.audit;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.nareva.config.Roster;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Version;
+
+/**
+ * A version that has passed every check that needs only itself and its predecessor.
+ *
+ * @param roster the roster of its round or its operator's signature; otherwise the auditor's own
+ * @param headers empty unless {@code kind} is {@code TRAINED}
+ */
+record VerifiedVersion(
+    Version record, ByteString hash, Kind kind, Roster roster, List<Header> headers) {
+  boolean hasOperatorSignature() {
+    return (kind == Kind.SUPPLIED || kind == Kind.REPUBLISHED) && record.getFormatVersion() > 1;
+  }
+
+  /** Where a version's model comes from. */
+  enum Kind {
+    /** Version 0, as the signed roster specifies it. */
+    INITIAL,
+    /** An operator's file, with a fresh optimizer state. */
+    SUPPLIED,
+    /** The server step of a round. */
+    TRAINED,
+    /** Must be a copy of an earlier version's model, which {@link AuditState} checks. */
+    REPUBLISHED,
+    /** Likewise a copy, made by a national group that was restored from a backup. */
+    RESTORED,
+    /** Its files were lost in a restore, so only its record is verified. */
+    LOST
+  }
+}

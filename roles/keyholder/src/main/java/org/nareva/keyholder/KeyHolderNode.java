@@ -1,0 +1,51 @@
+package org.nareva.keyholder;
+
+import io.grpc.ServerInterceptor;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+import org.nareva.transport.RpcServer;
+
+/** A running key holder. It stores only the roster; closing it loses the round in progress. */
+public final class KeyHolderNode implements AutoCloseable {
+  private final RpcServer server;
+  private final RoundTracker rounds;
+
+  private KeyHolderNode(RpcServer server, RoundTracker rounds) {
+    this.server = server;
+    this.rounds = rounds;
+  }
+
+  /** Starts serving at the node's API address. {@code listener} must be thread-safe. */
+  public static KeyHolderNode start(
+      NodeConfig config, List<ServerInterceptor> interceptors, Consumer<KeyHolderEvent> listener)
+      throws IOException {
+    if (config.getSelf().role() != Role.KEY_HOLDER) {
+      throw new IllegalArgumentException(
+          "node %s has role %s; expected KEY_HOLDER"
+              .formatted(config.getSelf().id(), config.getSelf().role()));
+    }
+    var state = new KeyHolderState(config::getMembership, new SecureRandom());
+    var rounds = new RoundTracker();
+    Consumer<KeyHolderEvent> roundListener =
+        event ->
+            rounds.applyEvent(
+                event, config.getRoster().getSettings().schedule(), System.nanoTime());
+    var service = new KeyHolderService(config, state, roundListener.andThen(listener));
+    return new KeyHolderNode(RpcServer.start(config, List.of(service), interceptors), rounds);
+  }
+
+  /** Returns the round since which a leader has needed this holder without a gap. */
+  public OptionalLong findRoundInProgress() {
+    return rounds.findRoundInProgress(System.nanoTime());
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}

@@ -1,0 +1,45 @@
+package org.nareva.site;
+
+import org.jspecify.annotations.Nullable;
+import org.nareva.config.ConfigException;
+import org.nareva.config.FileStamp;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.SitePolicy;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the policy that a site started with to its file, which {@code privacy report} describes.
+ * Thread-safe.
+ */
+final class PolicyMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PolicyMonitor.class);
+
+  private final NodeConfig config;
+  private @Nullable FileStamp checkedStamp;
+  private boolean isPermitted;
+
+  PolicyMonitor(NodeConfig config) {
+    this.config = config;
+  }
+
+  /** Returns whether the file still permits every release that the running site would make. */
+  synchronized boolean isPolicyPermitted() {
+    FileStamp stamp = FileStamp.read(config.getPolicyFile());
+    boolean hasChanged = !stamp.equals(checkedStamp);
+    if (hasChanged || !isPermitted) {
+      checkedStamp = stamp;
+      String cause = "policy.toml has become stricter; restart the site to apply it";
+      try {
+        isPermitted = SitePolicy.load(config.getPolicyFile()).permitsPolicy(config.getPolicy());
+      } catch (ConfigException failure) {
+        isPermitted = false;
+        cause = String.valueOf(failure.getMessage());
+      }
+      if (hasChanged && !isPermitted) {
+        LOGGER.error("{} declines rounds at no cost: {}", config.getSelf().id(), cause);
+      }
+    }
+    return isPermitted;
+  }
+}

@@ -1,0 +1,347 @@
+package org.nareva.site;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.nareva.client.RoundSubscription;
+import org.nareva.config.FileStamp;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Settings;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SiteBudget;
+import org.nareva.site.ledger.Ledger;
+import org.nareva.site.ledger.LedgerEntry;
+import org.nareva.site.ledger.LedgerNote;
+import org.nareva.site.ledger.ReleaseTerms;
+import org.nareva.site.ledger.TrainingOutcome;
+import org.nareva.site.records.RecordsState;
+import org.nareva.site.release.Outbox;
+import org.nareva.site.release.ReleaseSchedule;
+import org.nareva.site.storage.PlatformTask;
+import org.nareva.site.training.Training;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Performs the actions of {@link SiteStateMachine} for one round, until it finishes or its thread
+ * is interrupted. Any failure ends in a decline, whose text is never that of a local exception.
+ */
+final class RoundWorker implements Runnable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoundWorker.class);
+
+  private final SiteContext site;
+  private final Member self;
+  private final Settings settings;
+  private final SiteStateMachine stateMachine;
+  private final long round;
+  private final long firstRound;
+  private final Set<LedgerNote.Kind> notes = EnumSet.noneOf(LedgerNote.Kind.class);
+  private RoundProgress progress;
+  private boolean payloadVerified;
+  private boolean outcomeReported;
+  private volatile boolean delivering;
+
+  /** {@code firstRound} is the first round that this process saw. */
+  RoundWorker(SiteContext site, long round, long firstRound) {
+    this.firstRound = firstRound;
+    this.site = site;
+    NodeConfig config = site.config();
+    this.self = config.getSelf();
+    this.settings = config.getRoster().getSettings();
+    this.stateMachine = site.createStateMachine();
+    this.round = round;
+    this.progress = site.createProgress(round);
+  }
+
+  /** Returns whether a receipt may be in transit. */
+  boolean isDelivering() {
+    return delivering;
+  }
+
+  @Override
+  public void run() {
+    try {
+      try {
+        performActions();
+      } catch (RefusedException refusal) {
+        declineRound(refusal.getRefusal());
+      } catch (IOException failure) {
+        handleFailure(failure, Reason.STORAGE_FAILURE, "the site cannot use its data directory");
+      } catch (RuntimeException failure) {
+        handleFailure(failure, Reason.REASON_UNSPECIFIED, "the site had an internal error");
+      }
+    } catch (InterruptedException _) {
+      // The round has closed or the node is stopping. This thread ends in either case.
+    }
+    notes.forEach(this::recordNote);
+    RoundView view = site.subscription().getView();
+    if (!outcomeReported && SiteStateMachine.isClosed(round, view)) {
+      reportRefusal(
+          view.getRound() == round && view.hasRefusal()
+              ? view.getRefusal()
+              : RefusedException.createRefusal(
+                  Reason.ROUND_CLOSED, "round " + round + " closed before a receipt arrived"));
+    }
+  }
+
+  private void performActions() throws IOException, InterruptedException {
+    if (site.standby().findRunningThread().isPresent()) {
+      outcomeReported = true;
+      return;
+    }
+    emitEvent(new SiteEvent.RoundOpened(round));
+    if (site.storageMonitor().hasFailed()) {
+      site.storageMonitor().probeStorage(); // A repaired site joins this round.
+    }
+    SpendRecovery.reconcileLedger(site, round);
+    site.updateCheckIn();
+    while (true) {
+      checkInterrupt();
+      RoundView view = site.subscription().getView();
+      SpendRecovery.reconcileLedger(site, round);
+      if (stateMachine.showsOtherProcess(
+          site.ledger().getState(),
+          view,
+          Math.max(firstRound, site.standby().getLastForeignRound()))) {
+        disconnectDuplicate(view.getHighestHeader());
+        return;
+      }
+      progress = progress.withCondition(site.getRecordsState(), site.getReadiness());
+      switch (stateMachine.decideAction(site.ledger().getState(), view, progress)) {
+        case SiteAction.Adopt adopt -> adoptHeader(adopt.header());
+        case SiteAction.Download download -> downloadModel(download.model());
+        case SiteAction.AwaitSpec _ -> {
+          site.updateCheckIn();
+          site.subscription().awaitView(next -> RoundSubscription.isLater(next, view));
+        }
+        case SiteAction.Draw draw -> {
+          try {
+            drawRelease(draw);
+          } finally {
+            site.storageMonitor().suspendProbes(Duration.ZERO);
+          }
+        }
+        case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
+        case SiteAction.Decline decline -> throw new RefusedException(decline.refusal());
+        case SiteAction.Finish _ -> {
+          if (!SiteStateMachine.isClosed(round, view)) {
+            outcomeReported = true;
+            site.subscription()
+                .updateReport(report -> report.setFinishedRound(round).clearRefusal());
+            site.updateCheckIn();
+          }
+          return;
+        }
+      }
+    }
+  }
+
+  /** A decline would also cancel the other process's release, so this one falls silent. */
+  private void disconnectDuplicate(Signed header) throws IOException {
+    outcomeReported = true;
+    site.standby().disconnectSite(site, SiteHeader.parse(header).getRound());
+    if (site.ledger().getState().isBehind(SiteHeader.parse(header))) {
+      PlatformTask.run(() -> site.ledger().adoptHeader(header));
+    }
+  }
+
+  private void adoptHeader(Signed header) throws IOException, InterruptedException {
+    PlatformTask.run(() -> site.ledger().adoptHeader(header));
+    emitEvent(new SiteEvent.TotalAdopted(round, site.ledger().getState().totalSpent(), header));
+    SpendRecovery.reconcileLedger(site, round);
+  }
+
+  private void downloadModel(BlobRef model) throws IOException, InterruptedException {
+    site.models().fetchModel(model, site.upstream());
+    if (progress.checksModelFirst()) {
+      try (var workspace = site.workspaces().acquire(settings.dimension())) {
+        site.readModel(model, workspace);
+      }
+    }
+    progress = progress.withModel(model);
+    emitEvent(new SiteEvent.ModelDownloaded(round));
+  }
+
+  /**
+   * Once training has started, returns or fails only at the end of the training duration, unless it
+   * is interrupted.
+   */
+  private void drawRelease(SiteAction.Draw draw) throws IOException, InterruptedException {
+    Optional<FileStamp> recordsStamp = site.getRecordsStamp();
+    var schedule = ReleaseSchedule.create(site.training().getDuration(), settings.dimension());
+    var release = new ScheduledRelease(site, draw, schedule);
+    try {
+      Signed header = release.buildPayload();
+      if (site.getRecordsState() != RecordsState.CURRENT
+          || !site.getRecordsStamp().equals(recordsStamp)) {
+        throw new RefusedException(
+            Reason.RECORDS_UNAVAILABLE, "the site's records changed during its training");
+      }
+      recordRelease(header, release.getOutcome(), ReleaseTerms.create(site.config(), draw.spec()));
+    } catch (IOException | RuntimeException failure) {
+      release.awaitEnd();
+      throw failure;
+    } finally {
+      if (release.getOutcome() == TrainingOutcome.LATE && !payloadVerified) {
+        notes.add(LedgerNote.Kind.TRAINING_FAILED);
+        LOGGER.error(
+            "{} overran its training duration and sent nothing in round {}, which is outside the privacy guarantee",
+            getSiteId(),
+            round);
+      }
+      if (release.hasUnfinishedOverrun()) {
+        startRetrial();
+      }
+    }
+    release.awaitEnd();
+    // An earlier report would reveal when the payload was complete.
+    SiteBudget budget = site.createBudgetReport();
+    site.subscription().updateReport(report -> report.setBudget(budget));
+  }
+
+  private void recordRelease(Signed header, TrainingOutcome outcome, ReleaseTerms terms)
+      throws IOException, InterruptedException {
+    PlatformTask.run(() -> site.outbox().syncPayload(round));
+    checkInterrupt();
+    if (isRoundClosed()) {
+      return;
+    }
+    if (!site.policyMonitor().isPolicyPermitted()) {
+      throw new RefusedException(SiteStateMachine.POLICY_OUTDATED_REFUSAL);
+    }
+    if (!site.config().getSelf().equals(self)) {
+      throw new RefusedException(
+          Reason.INVALID_SPEC, "a new roster changed the site's keys or region during the round");
+    }
+    if (!site.isLedgerReconciled()) {
+      throw new RefusedException(
+          Reason.SPEND_IN_DOUBT, "the aggregators have lost rounds that the ledger may lack");
+    }
+    PlatformTask.run(
+        () -> site.ledger().recordRelease(header, stateMachine.getCap(), outcome, terms));
+    site.unpaidTrainingLimit().recordPayment();
+    payloadVerified = true;
+    emitEvent(new SiteEvent.Recorded(round, header));
+  }
+
+  private void deliverRelease(LedgerEntry entry) throws IOException, InterruptedException {
+    if (!payloadVerified) {
+      PlatformTask.run(() -> site.outbox().deleteIfCorrupt(entry.getHeader()));
+    }
+    Receipt receipt;
+    delivering = true;
+    try {
+      receipt = site.upstream().deliver(entry.createOffer(), site.outbox().getPath(round));
+    } catch (RefusedException refusal) {
+      reportRefusal(refusal.getRefusal());
+      throw refusal;
+    } catch (IOException failure) {
+      checkInterrupt();
+      LOGGER.warn("{} lost its payload of round {}: {}", getSiteId(), round, failure.toString());
+      throw new RefusedException(
+          Reason.PAYLOAD_LOST, "the payload of round " + round + " is missing or corrupt");
+    } finally {
+      delivering = false;
+    }
+    outcomeReported = true;
+    recordDelivery(entry, receipt, site.ledger(), site.outbox(), site.listener());
+  }
+
+  static void recordDelivery(
+      LedgerEntry entry,
+      Receipt receipt,
+      Ledger ledger,
+      Outbox outbox,
+      Consumer<SiteEvent> listener)
+      throws IOException {
+    try {
+      // First the event: after a crash between the two, it is repeated instead of lost.
+      listener.accept(new SiteEvent.Delivered(receipt));
+    } finally {
+      PlatformTask.run(
+          () -> {
+            ledger.recordReceipt(entry, receipt);
+            outbox.deletePayloads(entry.getHeader().getRound());
+          });
+    }
+  }
+
+  private void handleFailure(Exception failure, Reason reason, String detail)
+      throws InterruptedException {
+    checkInterrupt(); // An interrupt closes file channels, which is no storage failure.
+    LOGGER.error("{} failed in round {}", getSiteId(), round, failure);
+    if (reason == Reason.STORAGE_FAILURE) {
+      site.storageMonitor().recordFailure(failure);
+    }
+    if (!outcomeReported) {
+      declineRound(RefusedException.createRefusal(reason, detail));
+    }
+  }
+
+  private void declineRound(Refusal refusal) {
+    if (refusal.getReason() == Reason.ROUND_CLOSED || isRoundClosed()) {
+      return;
+    }
+    outcomeReported = true;
+    if (refusal.getReason() == Reason.RECORDS_UNAVAILABLE) {
+      notes.add(LedgerNote.Kind.RECORDS_INVALID);
+    } else if (refusal.equals(Training.LAYOUT_REFUSAL)) {
+      notes.add(LedgerNote.Kind.LAYOUT_MISMATCH);
+    } else if (refusal.equals(Training.FAILURE_REFUSAL)) {
+      notes.add(LedgerNote.Kind.TRAINING_FAILED);
+      // Not before the decline: a round that closes early must not show whether training had
+      // failed.
+      startRetrial();
+    }
+    emitEvent(new SiteEvent.Declined(round, refusal));
+    site.subscription().updateReport(report -> report.setFinishedRound(round).setRefusal(refusal));
+  }
+
+  private void startRetrial() {
+    site.retrial().startTrials();
+    SiteContext.withdrawCheckIn(site.subscription());
+  }
+
+  /** Follows the round's last message, whose time must not depend on the note's fsync. */
+  private void recordNote(LedgerNote.Kind kind) {
+    try {
+      PlatformTask.run(() -> site.ledger().recordNote(round, kind));
+    } catch (IOException failure) {
+      LOGGER.warn("{} cannot record {} for round {}", getSiteId(), kind, round, failure);
+    }
+  }
+
+  private void reportRefusal(Refusal refusal) {
+    outcomeReported = true;
+    emitEvent(new SiteEvent.Refused(round, refusal));
+  }
+
+  private boolean isRoundClosed() {
+    return SiteStateMachine.isClosed(round, site.subscription().getView());
+  }
+
+  private void emitEvent(SiteEvent event) {
+    site.listener().accept(event);
+  }
+
+  private String getSiteId() {
+    return site.config().getSelf().id();
+  }
+
+  private static void checkInterrupt() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+  }
+}

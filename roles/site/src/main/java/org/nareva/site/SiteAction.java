@@ -1,0 +1,38 @@
+package org.nareva.site;
+
+import org.nareva.documents.RoundSpec;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.site.ledger.LedgerEntry;
+
+/** The next step of a site's round, as {@link SiteStateMachine} decides it. */
+public sealed interface SiteAction {
+
+  /** Commit the site's own earlier {@code header} to the ledger. */
+  record Adopt(Signed header) implements SiteAction {}
+
+  /** Fetch {@code model}, then continue with {@link RoundProgress#withModel}. */
+  record Download(BlobRef model) implements SiteAction {}
+
+  /** Wait for a later view. */
+  record AwaitSpec() implements SiteAction {}
+
+  /**
+   * Train from {@code model}, draw a release whether or not that succeeds, and commit its header
+   * with {@code totalSpent} to the ledger.
+   */
+  record Draw(RoundSpec spec, BlobRef model, long totalSpent) implements SiteAction {}
+
+  /**
+   * Offer the recorded release, and commit the receipt to the ledger. Without its payload, this
+   * succeeds only if the region has already accepted it; otherwise the site declines.
+   */
+  record Deliver(LedgerEntry entry) implements SiteAction {}
+
+  /** Tell the region not to wait for this site. Ends the round. */
+  record Decline(Refusal refusal) implements SiteAction {}
+
+  /** The site holds a receipt, or the round has closed. */
+  record Finish() implements SiteAction {}
+}

@@ -1,0 +1,134 @@
+package org.nareva.site;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.nareva.client.RoundSubscription;
+import org.nareva.client.Upstream;
+import org.nareva.config.FileStamp;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Settings;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.SiteBudget;
+import org.nareva.site.ledger.BudgetStatus;
+import org.nareva.site.ledger.Ledger;
+import org.nareva.site.ledger.LedgerState;
+import org.nareva.site.records.RecordsMonitor;
+import org.nareva.site.records.RecordsState;
+import org.nareva.site.release.Outbox;
+import org.nareva.site.release.ReleaseSchedule;
+import org.nareva.site.release.Workspace;
+import org.nareva.site.release.WorkspacePool;
+import org.nareva.site.storage.PlatformTask;
+import org.nareva.site.storage.SiteStorage;
+import org.nareva.site.storage.StorageMonitor;
+import org.nareva.site.training.TrainerRetrial;
+import org.nareva.site.training.Training;
+import org.nareva.site.training.UnpaidTrainingLimit;
+import org.nareva.tensors.FloatTensors;
+
+/** The parts of a site that outlive a round. */
+record SiteContext(
+    NodeConfig config,
+    PolicyMonitor policyMonitor,
+    Ledger ledger,
+    SiteStorage storage,
+    StorageMonitor storageMonitor,
+    Outbox outbox,
+    ModelCache models,
+    Training training,
+    TrainerRetrial retrial,
+    WorkspacePool workspaces,
+    Standby standby,
+    Optional<RecordsMonitor> recordsMonitor,
+    UnpaidTrainingLimit unpaidTrainingLimit,
+    Upstream upstream,
+    RoundSubscription subscription,
+    Consumer<SiteEvent> listener) {
+  SiteStateMachine createStateMachine() {
+    return new SiteStateMachine(config.getSelf().id(), config.getRoster(), config.getPolicy());
+  }
+
+  /** Returns the site's present condition, as at the start of {@code round}. */
+  RoundProgress createProgress(long round) {
+    return new RoundProgress(
+        round,
+        getRecordsState(),
+        getReadiness(),
+        unpaidTrainingLimit.allowsTraining(System.nanoTime()),
+        training.isLastModelRefused(),
+        null);
+  }
+
+  /** Tells the region whether the site would draw a release for the next spec. */
+  void updateCheckIn() throws IOException {
+    CheckIn checkIn =
+        isLedgerReconciled()
+            ? createStateMachine().createCheckIn(ledger.getState(), createProgress(Long.MAX_VALUE))
+            : CheckIn.getDefaultInstance();
+    long deliveredRound = ledger.getDeliveredRound();
+    SiteBudget budget = createBudgetReport();
+    // Read under the report's lock, so that this update cannot undo a concurrent withdrawal.
+    subscription.updateReport(
+        report ->
+            report
+                .setCheckIn(storageMonitor.hasFailed() ? CheckIn.getDefaultInstance() : checkIn)
+                .setDeliveredRound(deliveredRound)
+                .setBudget(budget));
+  }
+
+  static void withdrawCheckIn(RoundSubscription subscription) {
+    subscription.updateReport(report -> report.setCheckIn(CheckIn.getDefaultInstance()));
+  }
+
+  SiteBudget createBudgetReport() throws IOException {
+    LedgerState state = ledger.getState();
+    long totalSpent = state.totalSpent();
+    return SiteBudget.newBuilder()
+        .setTotalSpent(totalSpent)
+        .setMaxTotalSpent(state.getOpenDoubt() == null ? 0 : state.getMaxTotal())
+        .setDelta(config.getPolicy().budget().delta())
+        .setRemainingReleases(
+            BudgetStatus.countRemainingReleases(
+                config.getPolicy().budget(), config.getRoster().getSettings(), totalSpent))
+        .build();
+  }
+
+  boolean isLedgerReconciled() {
+    return ledger.isReconciled(subscription.getView().getLastLostRound());
+  }
+
+  Readiness getReadiness() {
+    if (!policyMonitor.isPolicyPermitted()) {
+      return Readiness.POLICY_OUTDATED;
+    }
+    if (storageMonitor.hasFailed() || !storage.canStoreRound()) {
+      return Readiness.STORAGE_UNAVAILABLE;
+    }
+    if (retrial.findRunningThread().isPresent()) {
+      return Readiness.TRAINER_FAILED;
+    }
+    Settings settings = config.getRoster().getSettings();
+    return ReleaseSchedule.create(training.getDuration(), settings.dimension())
+            .fitsRound(Duration.ZERO, settings.schedule().deadline())
+        ? Readiness.READY
+        : Readiness.DURATION_TOO_LONG;
+  }
+
+  RecordsState getRecordsState() {
+    return recordsMonitor.map(RecordsMonitor::getState).orElse(RecordsState.CURRENT);
+  }
+
+  /** Identifies the records that the site last accepted. It is empty if they are not monitored. */
+  Optional<FileStamp> getRecordsStamp() {
+    return recordsMonitor.map(RecordsMonitor::getAcceptedStamp);
+  }
+
+  /** Reads and checks the downloaded {@code model}. */
+  FloatTensors readModel(BlobRef model, Workspace workspace) throws IOException {
+    return PlatformTask.call(
+        () -> training.readModel(models.getPath(model), workspace.getModelBuffer()));
+  }
+}

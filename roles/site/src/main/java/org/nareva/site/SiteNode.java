@@ -1,0 +1,347 @@
+package org.nareva.site;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.RoundSubscription;
+import org.nareva.client.Upstream;
+import org.nareva.config.ConfigException;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Optimizer;
+import org.nareva.config.PrivacyUnit;
+import org.nareva.config.RecordsConfig;
+import org.nareva.config.Schedule;
+import org.nareva.config.Settings;
+import org.nareva.model.ModelFile;
+import org.nareva.model.Trainer;
+import org.nareva.model.hospital.ReadmissionTrainer;
+import org.nareva.model.patient.PatientTrainer;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.records.RecordSource;
+import org.nareva.records.synthetic.SyntheticRecords;
+import org.nareva.site.ledger.Ledger;
+import org.nareva.site.ledger.LedgerOwner;
+import org.nareva.site.ledger.LedgerState;
+import org.nareva.site.records.CsvTrainer;
+import org.nareva.site.records.RecordsMonitor;
+import org.nareva.site.records.RecordsState;
+import org.nareva.site.release.Outbox;
+import org.nareva.site.release.ReleaseWarmUp;
+import org.nareva.site.storage.PlatformTask;
+import org.nareva.site.storage.SiteStorage;
+import org.nareva.site.storage.StorageMonitor;
+import org.nareva.site.training.CommandTrainer;
+import org.nareva.site.training.TrainerRetrial;
+import org.nareva.site.training.Training;
+import org.nareva.site.training.TrainingPlan;
+import org.nareva.site.training.UnpaidTrainingLimit;
+import org.nareva.storage.DirectoryLock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running site. It has four virtual threads: the subscription, the {@link StorageMonitor}, a
+ * worker for the open round, and a supervisor that ends each worker before it deletes that round's
+ * payload and starts the next. A platform thread monitors its records file, if it has one.
+ */
+public final class SiteNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
+
+  /**
+   * The last acceptance seals a round, so the view can show the seal before the receipt arrives.
+   */
+  private static final Duration RECEIPT_GRACE = Duration.ofSeconds(1);
+
+  private static final Duration CONNECTED_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(200);
+
+  private final SiteContext site;
+  private final String siteId;
+  private final DirectoryLock lock;
+
+  private final Thread supervisorThread;
+  private final Thread storageThread;
+  private final Optional<Thread> monitorThread;
+  private volatile @Nullable Thread workerThread;
+
+  private SiteNode(SiteContext site, DirectoryLock lock) {
+    this.site = site;
+    this.siteId = site.config().getSelf().id();
+    this.lock = lock;
+
+    supervisorThread = Thread.ofVirtual().name(siteId).unstarted(this::superviseRounds);
+    storageThread = Thread.ofVirtual().name(siteId + "-storage").unstarted(site.storageMonitor());
+    monitorThread =
+        site.recordsMonitor()
+            .map(Thread.ofPlatform().daemon().name(siteId + "-records")::unstarted);
+  }
+
+  /**
+   * Starts a site on its data directory. The caller closes {@code upstream}, after the node.
+   *
+   * @throws IOException if the data directory is in use, or its ledger is unreadable
+   */
+  public static SiteNode start(
+      NodeConfig config,
+      SiteProcess process,
+      TrainingPlan plan,
+      Upstream upstream,
+      Consumer<SiteEvent> listener)
+      throws IOException {
+    String siteId = config.getSelf().id();
+    Path directory = config.getDataDirectory();
+    DirectoryLock lock = DirectoryLock.acquire(directory);
+    try {
+      LedgerOwner.requireOwnFiles(config);
+      var outbox = new Outbox(directory);
+      ReleaseWarmUp.runAtStartUp(config, outbox, process.getSiteCount());
+      var models = new ModelCache(directory);
+      var training = new Training(config, plan);
+      Optional<RecordsMonitor> recordsMonitor =
+          RecordsMonitor.create(config, training, process.getReloadPermit());
+      Ledger ledger = Ledger.open(directory, siteId);
+      var subscription = new RoundSubscription(config, upstream, () -> {});
+      var storageMonitor =
+          new StorageMonitor(
+              siteId,
+              process.getProbeTiming(),
+              List.of(
+                  outbox::probeFile,
+                  outbox::syncDirectory,
+                  ledger::probeLog,
+                  ledger::probeDatabase,
+                  ledger::probeMark,
+                  () -> recordsMonitor.ifPresent(RecordsMonitor::probeFileSystem),
+                  () -> CommandTrainer.probeDirectory(config),
+                  models::probeDirectory),
+              () -> SiteContext.withdrawCheckIn(subscription));
+      var site =
+          new SiteContext(
+              config,
+              new PolicyMonitor(config),
+              ledger,
+              new SiteStorage(config, process),
+              storageMonitor,
+              outbox,
+              models,
+              training,
+              new TrainerRetrial(config, training),
+              process.getWorkspaces(),
+              new Standby(),
+              recordsMonitor,
+              new UnpaidTrainingLimit(
+                  () -> config.getRoster().getSettings().schedule().period(), System.nanoTime()),
+              upstream,
+              subscription,
+              listener);
+      var node = new SiteNode(site, lock);
+      site.subscription().start();
+      node.supervisorThread.start();
+      node.storageThread.start();
+      node.monitorThread.ifPresent(Thread::start);
+      return node;
+    } catch (IOException | RuntimeException failure) {
+      lock.close();
+      throw failure;
+    }
+  }
+
+  /**
+   * Returns the site's own command, or else the readmission trainer on its records.
+   *
+   * @throws IOException if the site's CSV file is invalid. It is read now, because a failure during
+   *     a round would cost budget.
+   */
+  public static Trainer createTrainer(NodeConfig config) throws IOException {
+    if (config.getTrainer().isPresent()) {
+      if (config.getRoster().getSettings().optimizer() == Optimizer.CALIBRATED) {
+        LOGGER.warn(
+            "model.optimizer is \"calibrated\", so a site with [trainer] declines rounds, at no cost, unless 'nareva model publish' has started an averaging run");
+      }
+      return new CommandTrainer(config, config.getTrainer().get());
+    }
+    if (!config.readInitialModel().map(ModelFile::isBuiltIn).orElse(true)) {
+      throw new ConfigException(
+          "the federation has its own model, so " + config.getFile() + " needs a [trainer] table");
+    }
+    int dimension = config.getRoster().getSettings().dimension();
+    return switch (config.getRecords()) {
+      case RecordsConfig.Synthetic(long seed, int hospitalIndex, int recordCount) ->
+          createBuiltInTrainer(
+              config, new SyntheticRecords(seed, hospitalIndex, recordCount, dimension));
+      case RecordsConfig.Csv(Path path) -> CsvTrainer.loadStableFile(config, path);
+    };
+  }
+
+  /** Throws if the site would decline the records on which {@code trainer} has passed a trial. */
+  public static void requireStableRecords(NodeConfig config, Trainer trainer) throws IOException {
+    if (config.getRecords() instanceof RecordsConfig.Csv(Path file)) {
+      RecordsMonitor.requireStableRecords(file, config.getDataDirectory(), trainer);
+    }
+  }
+
+  public static Trainer createBuiltInTrainer(NodeConfig config, RecordSource records) {
+    Settings settings = config.getRoster().getSettings();
+    if (settings.optimizer() == Optimizer.NESTEROV) {
+      return new PatientTrainer(records, settings.records());
+    }
+    if (settings.unit() == PrivacyUnit.PATIENT) {
+      throw new ConfigException(
+          "under the patient unit with model.optimizer \"averaging\", "
+              + config.getFile()
+              + " needs a [trainer] table");
+    }
+    return new ReadmissionTrainer(
+        records, settings.training(), () -> config.getRoster().getSettings().clipNorm());
+  }
+
+  /**
+   * Does no I/O. Another process's resolution of a doubt shows after the next check-in or probe.
+   */
+  public LedgerState getLedgerState() {
+    return site.ledger().getLastKnownState();
+  }
+
+  /** Returns the state at the last poll of the records, without I/O. */
+  public RecordsState getRecordsState() {
+    return site.recordsMonitor().map(RecordsMonitor::getPolledState).orElse(RecordsState.CURRENT);
+  }
+
+  /** Returns false while a disk that fails, hangs or is full prevents a check-in. Does no I/O. */
+  public boolean isStorageAvailable() {
+    return !site.storageMonitor().hasFailed() && site.storage().hasPassedLastCheck();
+  }
+
+  /** Returns whether the records in use come from a CSV file with an invalid row. */
+  public boolean hasInvalidRows() {
+    return site.training().getTrainer() instanceof CsvTrainer trainer
+        && (trainer.getSummary().getInvalidRowCount() > 0
+            || trainer.getSummary().findProblem().isPresent());
+  }
+
+  /** Returns whether the region's leader has answered a heartbeat in the last 20 s. */
+  public boolean isConnected() {
+    return site.subscription().isConnected(CONNECTED_TIMEOUT);
+  }
+
+  /**
+   * Returns the round for which this site may pay or has paid, until it has a receipt. A site that
+   * is cut off, or whose round is overdue, has none: it may need a new roster to continue.
+   */
+  public OptionalLong findPayableRound() {
+    Thread worker = workerThread;
+    RoundView view = site.subscription().getView();
+    Schedule schedule = site.config().getRoster().getSettings().schedule();
+    long ageNanos = System.nanoTime() - site.subscription().getOpenedAtNanos();
+    return worker != null
+            && worker.isAlive()
+            && !view.getSpec().isEmpty()
+            && isConnected()
+            && ageNanos < schedule.deadline().plus(schedule.grace()).toNanos()
+        ? OptionalLong.of(view.getRound())
+        : OptionalLong.empty();
+  }
+
+  /** Stops the site. A recorded release stays in the outbox for the next start. */
+  @Override
+  public void close() {
+    stopThread(supervisorThread);
+    stopThread(storageThread);
+    site.standby().findRunningThread().ifPresent(SiteNode::stopThread);
+    site.subscription().close();
+    monitorThread.ifPresent(SiteNode::stopThread);
+    site.retrial().findRunningThread().ifPresent(SiteNode::stopThread);
+    site.training().close();
+    site.storageMonitor().awaitTermination();
+    try (lock) {
+      site.ledger().close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private void superviseRounds() {
+    long closedRound = 0;
+    long firstRound = Long.MAX_VALUE;
+    try {
+      while (true) {
+        reconcileBetweenRounds(closedRound);
+        awaitRoundAfter(closedRound);
+        RoundView view = site.subscription().getView();
+        closedRound = view.getRound();
+        firstRound = Math.min(firstRound, view.getRound());
+        if (!SiteStateMachine.isClosed(view.getRound(), view)) {
+          deletePayloads(view.getRound() - 1);
+          runRound(view.getRound(), firstRound);
+        }
+        deletePayloads(closedRound);
+      }
+    } catch (InterruptedException _) {
+      LOGGER.debug("{} stopped", siteId);
+    }
+  }
+
+  /** Keeps the check-in current meanwhile, since the records or the roster can change. */
+  private void awaitRoundAfter(long closedRound) throws InterruptedException {
+    do {
+      try {
+        SpendRecovery.reconcileLedger(site, closedRound);
+        site.updateCheckIn();
+      } catch (IOException | RuntimeException _) {
+        // The next round's worker reports the failure.
+        SiteContext.withdrawCheckIn(site.subscription());
+      }
+    } while (!site.subscription().awaitRoundAfter(closedRound, Schedule.IDLE_HEARTBEAT_INTERVAL));
+  }
+
+  /** Returns once the round has closed and its worker has ended. */
+  private void runRound(long round, long firstRound) throws InterruptedException {
+    var worker = new RoundWorker(site, round, firstRound);
+    Thread thread = Thread.ofVirtual().name(siteId + "-round-" + round).start(worker);
+    workerThread = thread;
+    try {
+      site.subscription().awaitView(view -> SiteStateMachine.isClosed(round, view));
+      if (worker.isDelivering()) {
+        thread.join(RECEIPT_GRACE);
+      }
+    } finally {
+      stopThread(thread);
+    }
+  }
+
+  /** Training may be paused or finished, and the ledger must still show the whole spend. */
+  private void reconcileBetweenRounds(long closedRound) throws InterruptedException {
+    try {
+      SpendRecovery.reconcileLedger(site, closedRound);
+      if (closedRound > 0) {
+        PlatformTask.run(() -> site.ledger().recordClosedRound(closedRound));
+      }
+    } catch (IOException | RuntimeException failure) {
+      LOGGER.warn(
+          "{} cannot update its ledger until the next round: {}", siteId, failure.toString());
+    }
+  }
+
+  private void deletePayloads(long lastRound) {
+    try {
+      PlatformTask.run(() -> site.outbox().deletePayloads(lastRound));
+    } catch (IOException failure) {
+      LOGGER.warn("{} cannot delete the payloads up to round {}", siteId, lastRound, failure);
+    }
+  }
+
+  /** Interrupts {@code thread} until it ends, in case a listener swallows an interrupt. */
+  static void stopThread(Thread thread) {
+    while (thread.isAlive()) {
+      thread.interrupt();
+      Uninterruptibles.joinUninterruptibly(thread, INTERRUPT_INTERVAL);
+    }
+  }
+}

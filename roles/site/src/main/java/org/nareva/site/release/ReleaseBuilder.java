@@ -1,0 +1,68 @@
+package org.nareva.site.release;
+
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.nareva.config.NodeConfig;
+import org.nareva.documents.PayloadFormat;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.ShareSealing;
+import org.nareva.documents.SiteHeader;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.ShareBundle;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SiteShares;
+
+/** Turns a release into a payload and its signed header. */
+public final class ReleaseBuilder {
+  private final NodeConfig config;
+  private final Outbox outbox;
+
+  public ReleaseBuilder(NodeConfig config, Outbox outbox) {
+    this.config = config;
+    this.outbox = outbox;
+  }
+
+  /**
+   * Masks {@code release}, which holds its noise, writes the payload to the outbox, and returns its
+   * header. Adds the rounding errors of modulus switching to {@code release}.
+   */
+  public Signed writePayload(int[] release, ReleaseSecrets secrets, RoundSpec spec, long totalSpent)
+      throws IOException {
+    String siteId = config.getSelf().id();
+    List<ByteString> shares =
+        ShareSealing.sealKey(spec, siteId, secrets.key(), secrets.sealingRandom());
+    ShareBundle bundle =
+        ShareBundle.newBuilder()
+            .addSites(SiteShares.newBuilder().setSiteId(siteId).addAllSealedShares(shares))
+            .build();
+
+    var fingerprint = new ArrayList<Integer>();
+    BlobRef payload =
+        outbox.writePayload(
+            spec.getRound(),
+            output ->
+                fingerprint.addAll(
+                    Ints.asList(
+                        PayloadFormat.writeMasked(output, spec, release, secrets.mask(), bundle))));
+    Header header =
+        Header.newBuilder()
+            .setFederation(config.getRoster().getFederation())
+            .setSpecHash(spec.getHash())
+            .setSiteId(siteId)
+            .setRound(spec.getRound())
+            .setPayload(payload)
+            .addAllShareHashes(shares.stream().map(Hashes::compute).toList())
+            .setCost(spec.getCost())
+            .setPatientUnit(spec.getCalibration().query().hasPatientUnit())
+            .setTotalSpent(totalSpent)
+            .setDelta(config.getPolicy().budget().delta())
+            .addAllFingerprint(fingerprint)
+            .build();
+    return SiteHeader.sign(config.getIdentity(), header);
+  }
+}

@@ -1,0 +1,60 @@
+package org.nareva.site.release;
+
+import com.google.common.util.concurrent.Monitor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * One {@link Workspace} for each core that a process's sites use, handed out in arrival order.
+ * Thread-safe.
+ */
+public final class WorkspacePool {
+  private final Monitor monitor = new Monitor(/* fair= */ true);
+  private final Queue<Workspace> idleWorkspaces = new ArrayDeque<>();
+  private int waiterCount;
+
+  private final Monitor.Guard hasIdleWorkspace = monitor.newGuard(() -> !idleWorkspaces.isEmpty());
+  private final Monitor.Guard isOversubscribed =
+      monitor.newGuard(() -> waiterCount > idleWorkspaces.size());
+
+  public WorkspacePool(int workspaceCount) {
+    for (int index = 0; index < workspaceCount; index++) {
+      idleWorkspaces.add(new Workspace(this));
+    }
+  }
+
+  /** Waits for a workspace. Its arrays hold arbitrary values. */
+  public Workspace acquire(int dimension) throws InterruptedException {
+    monitor.enter();
+    waiterCount++;
+    Workspace workspace;
+    try {
+      monitor.waitFor(hasIdleWorkspace);
+      workspace = idleWorkspaces.remove();
+    } finally {
+      waiterCount--;
+      monitor.leave();
+    }
+    if (workspace.getModelBuffer().length != dimension) {
+      workspace.allocateArrays(dimension);
+    }
+    return workspace;
+  }
+
+  void release(Workspace workspace) {
+    monitor.enter();
+    try {
+      idleWorkspaces.add(workspace);
+    } finally {
+      monitor.leave();
+    }
+  }
+
+  /** Returns after {@code timeout}, or as soon as a site has to wait for a workspace. */
+  public void awaitContention(Duration timeout) throws InterruptedException {
+    if (monitor.enterWhen(isOversubscribed, timeout)) {
+      monitor.leave();
+    }
+  }
+}

@@ -1,0 +1,293 @@
+package org.nareva.site.training;
+
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
+import org.nareva.config.ConfigException;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Optimizer;
+import org.nareva.config.PrivacyUnit;
+import org.nareva.config.Settings;
+import org.nareva.documents.RoundSpec;
+import org.nareva.masking.Keystream;
+import org.nareva.masking.Vectors;
+import org.nareva.model.Trainer;
+import org.nareva.model.copies.TrainingCopy;
+import org.nareva.model.hospital.InterceptQuery;
+import org.nareva.model.patient.PatientTrainer;
+import org.nareva.privacy.Calibration;
+import org.nareva.privacy.Release;
+import org.nareva.privacy.SiteSum;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Refusal;
+import org.nareva.records.TimeBudget;
+import org.nareva.site.ledger.TrainingOutcome;
+import org.nareva.site.release.ReleaseSchedule;
+import org.nareva.tensors.FloatTensors;
+import org.nareva.tensors.InvalidTensorFileException;
+import org.nareva.tensors.TensorNames;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the trainer, and separates the two kinds of failure. A bad model is refused before any
+ * record is read, so that refusal may be sent. Any later failure may depend on a record, so it is
+ * an {@link ExecutionException}, which must change nothing that the region can observe. The patient
+ * unit has no substitute for a result, so there an overrun is sent late and a failure is declined.
+ */
+public final class Training implements AutoCloseable {
+  public static final Refusal LAYOUT_REFUSAL =
+      RefusedException.createRefusal(
+          Reason.INVALID_MODEL,
+          "the model's tensor names, order or shapes differ from those of the trainer's trial model");
+
+  public static final Refusal FAILURE_REFUSAL =
+      RefusedException.createRefusal(Reason.REASON_UNSPECIFIED, "the site's trainer failed");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Training.class);
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofSeconds(2);
+
+  private final NodeConfig config;
+  private final int dimension;
+
+  /** Keeps a trainer that is slow to stop from running beside the next round's. */
+  private final Semaphore trainerLock = new Semaphore(1);
+
+  private volatile TrainingPlan plan;
+  private volatile Duration minDuration = Duration.ZERO;
+  private volatile boolean lastModelRefused;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  public // Too large to copy, and never compared.
+  record PatientResult(int[] quotients, TrainingOutcome outcome) {}
+
+  private interface Task {
+    void run(TimeBudget budget) throws Exception;
+  }
+
+  public Training(NodeConfig config, TrainingPlan plan) {
+    this.config = config;
+    this.plan = plan;
+    this.dimension = config.getRoster().getSettings().dimension();
+  }
+
+  public Duration getDuration() {
+    return Comparators.max(plan.duration(), minDuration);
+  }
+
+  public boolean sharesCores() {
+    return plan.sharesCores();
+  }
+
+  public Trainer getTrainer() {
+    return plan.trainer();
+  }
+
+  /**
+   * Switches to {@code trainer} and its duration, if it passes its trial. May run during a round,
+   * and returns once the previous trainer is idle.
+   */
+  public void replaceTrainer(Trainer trainer) throws IOException, InterruptedException {
+    plan = TrainerTrial.run(config, trainer, plan.sharesCores());
+    trainerLock.acquire();
+    trainerLock.release();
+  }
+
+  public boolean isLastModelRefused() {
+    return lastModelRefused;
+  }
+
+  /** Reads a finite model of the trainer's layout, or refuses it with {@code INVALID_MODEL}. */
+  public FloatTensors readModel(Path file, float[] buffer) throws IOException {
+    lastModelRefused = true;
+    FloatTensors model = readCheckedModel(file, buffer);
+    lastModelRefused = false;
+    return model;
+  }
+
+  private FloatTensors readCheckedModel(Path file, float[] buffer) throws IOException {
+    FloatTensors model;
+    TensorNames names;
+    try {
+      model = TrainingCopy.read(file, buffer);
+      names = TensorNames.parseMetadata(model.metadata());
+    } catch (InvalidTensorFileException _) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the model is neither valid safetensors nor a training copy");
+    }
+    if (!isValid(model.values())) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the model does not consist of " + dimension + " finite values");
+    }
+    if (!model.layout().equals(plan.layout()) || names.findDifference(plan.names()).isPresent()) {
+      throw new RefusedException(LAYOUT_REFUSAL);
+    }
+    // The server step would misread coordinate 0 of a command's update as a response.
+    if (config.getTrainer().isPresent() && InterceptQuery.findIn(model).isPresent()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL,
+          "[trainer] needs an averaging run: start one with 'nareva model publish', create the"
+              + " federation with model.optimizer = \"averaging\", or remove [trainer]");
+    }
+    return model;
+  }
+
+  /**
+   * Trains, and overwrites {@code rounded} with the clipped and rounded update. An interrupt or the
+   * timeout interrupts the trainer, but does not wait for it: it may go on writing to both arrays.
+   *
+   * @return the time that counted toward the timeout
+   */
+  public Duration computeRoundedUpdate(
+      FloatTensors model, long round, int[] rounded, ReleaseSchedule schedule)
+      throws ExecutionException, InterruptedException {
+    return runTask(
+        budget -> roundUpdate(computeUpdate(model, round, budget), rounded),
+        schedule,
+        schedule.trainingTimeout());
+  }
+
+  /** Does a round's work on {@code model} under the roster's unit, and returns its time. */
+  Duration runTrial(FloatTensors model, int[] rounded, ReleaseSchedule schedule)
+      throws ExecutionException, InterruptedException {
+    if (config.getRoster().getSettings().unit() == PrivacyUnit.HOSPITAL) {
+      return computeRoundedUpdate(model, TrainerTrial.ROUND, rounded, schedule);
+    }
+    Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
+    Task task =
+        trainer.isPresent()
+            ? _ -> trainer.get().runTrial(model)
+            : _ -> computeTrustedSum(model, TrainerTrial.ROUND);
+    return runTask(task, schedule, schedule.trainingTimeout());
+  }
+
+  /**
+   * Sums over the patients, for as long as the round lasts, and applies {@link
+   * SiteSum#splitValues}. An overrun lengthens the duration of later rounds.
+   */
+  public PatientResult computePatientSum(
+      FloatTensors model, RoundSpec spec, int[] remainders, ReleaseSchedule schedule)
+      throws InterruptedException {
+    Calibration calibration = spec.getCalibration();
+    Duration deadline = config.getRoster().getSettings().schedule().deadline();
+    if (plan.trainer()
+        .findPatientTrainer()
+        .filter(trainer -> !trainer.acceptsModel(model, calibration.query()))
+        .isPresent()) {
+      throw new RefusedException(
+          Reason.INVALID_MODEL, "the model lacks the statistics that the spec's query needs");
+    }
+    var quotients = new AtomicReference<int[]>();
+    Task task =
+        _ -> {
+          Optional<PatientTrainer> trainer = plan.trainer().findPatientTrainer();
+          SiteSum sum =
+              trainer.isPresent()
+                  ? trainer.get().computeSum(model, calibration)
+                  : computeTrustedSum(model, spec.getRound());
+          quotients.set(sum.splitValues(calibration, remainders));
+        };
+    try {
+      boolean isLate = runTask(task, schedule, deadline).compareTo(schedule.trainingTimeout()) > 0;
+      if (isLate) {
+        lengthenDuration(deadline);
+      }
+      return new PatientResult(
+          Objects.requireNonNull(quotients.get()),
+          isLate ? TrainingOutcome.LATE : TrainingOutcome.SUCCEEDED);
+    } catch (ExecutionException failure) {
+      LOGGER.error(
+          "{} declines round {}, because its training failed: {}",
+          config.getSelf().id(),
+          spec.getRound(),
+          failure.getMessage());
+      throw new RefusedException(FAILURE_REFUSAL);
+    }
+  }
+
+  private void lengthenDuration(Duration deadline) {
+    Duration current = getDuration();
+    minDuration =
+        Comparators.min(
+            TimeBuckets.roundUp(current.plusNanos(1), current),
+            ReleaseSchedule.getMaxDuration(deadline));
+    LOGGER.error(
+        "{} overran its training duration and sends late, which is outside the privacy guarantee; the duration is now {} s",
+        config.getSelf().id(),
+        minDuration.toSeconds());
+  }
+
+  /** Sets no cutoff, since one patient's work would then decide whether others are summed. */
+  private SiteSum computeTrustedSum(FloatTensors model, long round) throws Exception {
+    Settings settings = config.getRoster().getSettings();
+    if (!config.getPolicy().trustsTrainerClipping()
+        || settings.optimizer() != Optimizer.AVERAGING) {
+      throw new ConfigException(
+          "under the patient unit, an own trainer needs model.optimizer \"averaging\", and trust_trainer_clipping = true in policy.toml");
+    }
+    return SiteSum.fromTrustedUpdate(
+        computeUpdate(model, round, TimeBudget.createUnlimited()),
+        settings.clipNorm(),
+        config.getSelf().weight());
+  }
+
+  private Duration runTask(Task task, ReleaseSchedule schedule, Duration timeout)
+      throws ExecutionException, InterruptedException {
+    return TimedTask.run(
+        elapsed -> {
+          trainerLock.acquire();
+          try {
+            task.run(() -> schedule.trainerCutoff().minus(elapsed.get()));
+          } finally {
+            trainerLock.release();
+          }
+        },
+        timeout,
+        /* excludesCoreWaits= */ plan.sharesCores() && config.getTrainer().isEmpty());
+  }
+
+  /** Waits until an interrupted command is killed and its files are deleted. */
+  @Override
+  public void close() {
+    if (Uninterruptibles.tryAcquireUninterruptibly(trainerLock, CLEANUP_TIMEOUT)) {
+      trainerLock.release();
+    }
+  }
+
+  private float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
+      throws Exception {
+    float[] update = plan.trainer().computeUpdate(model, round, budget);
+    if (budget.isExhausted()) {
+      LOGGER.warn(
+          "{}: the trainer reached its cutoff in round {}, and may have stopped early; see 'nareva doctor'",
+          config.getSelf().id(),
+          round);
+    }
+    if (!isValid(update)) {
+      throw new IllegalStateException(
+          "the update does not consist of " + dimension + " finite values");
+    }
+    return update;
+  }
+
+  private void roundUpdate(float[] update, int[] rounded) {
+    Release.roundUpdate(
+        rounded,
+        update,
+        config.getRoster().getSettings().clipNorm(),
+        config.getSelf().weight(),
+        Keystream.createSecret());
+  }
+
+  private boolean isValid(float[] values) {
+    return values.length == dimension && Vectors.isFinite(values);
+  }
+}

@@ -1,0 +1,311 @@
+package org.nareva.client;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.VerificationException.Kind;
+import org.nareva.config.ConfigException;
+import org.nareva.config.Roster;
+import org.nareva.documents.Artifact;
+import org.nareva.documents.VersionSignatures;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.BlobRef;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.SignedVersion;
+import org.nareva.protocol.v1.Version;
+import org.nareva.protocol.v1.VersionChain;
+import org.nareva.storage.BlobId;
+import org.nareva.storage.DurableFiles;
+import org.nareva.storage.OutputFiles;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A client of the HTTP read API that trusts only the root key. Thread-safe.
+ *
+ * <p>An endpoint fails if its answer has a wrong hash, lacks the signatures of a national majority
+ * of the newest roster seen, or contradicts a version that this reader has returned. A read throws
+ * {@link RefusedException} ({@code NOT_FOUND}, {@code UNAUTHORIZED}) or {@link
+ * UnavailableException} if no endpoint gives a valid answer.
+ */
+public final class ModelReader implements AutoCloseable {
+  /** A signed record and its hash. */
+  public record PublishedVersion(Version version, ByteString hash) {}
+
+  private final ReadEndpoints endpoints;
+  private final ByteString rootPublicKey;
+  private final SeenVersions seen = new SeenVersions();
+  private volatile @Nullable Roster newestRoster;
+
+  /** Creates a reader, which closes {@code endpoints}. */
+  public ModelReader(ReadEndpoints endpoints, ByteString rootPublicKey) {
+    this.endpoints = endpoints;
+    this.rootPublicKey = rootPublicKey;
+  }
+
+  /**
+   * Verifies a roster file, and returns the newest roster seen. Only its keys count from now on.
+   *
+   * @throws ConfigException if the root did not sign it, or it is of another federation
+   */
+  @CanIgnoreReturnValue
+  public synchronized Roster adoptRoster(ByteString content) {
+    Roster roster =
+        newestRoster == null
+            ? Roster.verify(content, rootPublicKey)
+            : newestRoster.verifyOtherVersion(content);
+    Roster known = Objects.requireNonNullElse(newestRoster, roster);
+    if (!roster.getFederation().equals(known.getFederation())) {
+      throw new ConfigException("the roster is not that of federation " + known.getFederation());
+    }
+    Roster newest = roster.getVersion() > known.getVersion() ? roster : known;
+    newestRoster = newest;
+    return newest;
+  }
+
+  public Optional<Roster> findNewestRoster() {
+    return Optional.ofNullable(newestRoster);
+  }
+
+  /** Returns the version of the newest roster seen, or 0. */
+  public long getRosterVersion() {
+    Roster roster = newestRoster;
+    return roster == null ? 0 : roster.getVersion();
+  }
+
+  public PublishedVersion getLatestVersion() throws InterruptedException {
+    return endpoints.readFromAnyEndpoint(
+        endpoint -> {
+          PublishedVersion latest = fetchLinked(endpoint, OptionalLong.empty());
+          long number = latest.version().getNumber();
+          long highest = seen.getHighestNumber();
+          if (number < highest) {
+            throw new IOException(
+                "the latest version is %d, but %d was already seen".formatted(number, highest));
+          }
+          return latest;
+        });
+  }
+
+  public PublishedVersion getVersion(long number) throws InterruptedException {
+    return endpoints.readFromAnyEndpoint(
+        endpoint -> fetchLinked(endpoint, OptionalLong.of(number)));
+  }
+
+  /**
+   * Returns a version, or the latest, after verifying only its signatures. It is for an auditor,
+   * which verifies the whole chain itself.
+   */
+  public PublishedVersion getUnlinkedVersion(OptionalLong number) throws InterruptedException {
+    return endpoints.readFromAnyEndpoint(endpoint -> fetchSigned(endpoint, number));
+  }
+
+  /** Returns the API's JSON description, of which only the number and the hash are verified. */
+  public JsonNode getUnverifiedDescription(PublishedVersion published) throws InterruptedException {
+    long number = published.version().getNumber();
+    return endpoints.readFromAnyEndpoint(
+        endpoint -> {
+          String path = "models/" + number;
+          JsonNode json = JsonMapper.shared().readTree(endpoints.fetchDocument(endpoint, path));
+          byte[] record = endpoints.fetchDocument(endpoint, path + "/record");
+          if (json.required("version").asLong() != number
+              || !json.required("hash").asString().equals(Hashes.toHex(published.hash()))
+              || !Hashes.compute(record).equals(published.hash())) {
+            throw new VerificationException(
+                Kind.HASH, number, path + " or its record differs from the signed record");
+          }
+          return json;
+        });
+  }
+
+  /** Replaces {@code outputFile} with the artifact, only once its hash is verified. */
+  public void downloadArtifact(Version version, Artifact artifact, Path outputFile)
+      throws IOException, InterruptedException {
+    BlobRef blob = artifact.getBlob(version);
+    String path = "models/" + version.getNumber() + "/" + artifact.getPathName();
+    if (blob.getHash().isEmpty()) {
+      throw new RefusedException(
+          Reason.NOT_FOUND,
+          "version %d has no %s".formatted(version.getNumber(), artifact.getPathName()));
+    }
+    BlobId expected = BlobId.of(blob.getHash().toByteArray(), blob.getSize());
+    Path target = DurableFiles.resolveTarget(outputFile);
+    Path partialFile = Files.createFile(target.resolveSibling(UUID.randomUUID() + ".part"));
+    try {
+      endpoints.readFromAnyEndpoint(
+          endpoint -> {
+            try {
+              endpoints.fetchFile(endpoint, path, blob.getSize(), partialFile);
+            } catch (RefusedException e) {
+              if (e.getReason() == Reason.NOT_FOUND) {
+                // The file is lost only if this endpoint has the version's record.
+                var _ = fetchSavedDocument(endpoint, version.getNumber(), "record");
+              }
+              throw e;
+            }
+            if (!BlobId.compute(partialFile).equals(expected)) {
+              throw new VerificationException(
+                  Kind.HASH,
+                  version.getNumber(),
+                  path + " does not have the hash " + expected.hash());
+            }
+            return partialFile;
+          });
+      OutputFiles.replace(partialFile, target);
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
+  }
+
+  /** Returns the signed roster that a version names. The caller must verify it. */
+  public ByteString getRosterFile(long number) throws InterruptedException {
+    return endpoints.readFromAnyEndpoint(
+        endpoint ->
+            ByteString.copyFrom(endpoints.fetchDocument(endpoint, "models/" + number + "/roster")));
+  }
+
+  @Override
+  public void close() {
+    endpoints.close();
+  }
+
+  private PublishedVersion fetchLinked(URI endpoint, OptionalLong number)
+      throws IOException, InterruptedException {
+    PublishedVersion published = fetchSigned(endpoint, number);
+    seen.addVersion(
+        published.version().getNumber(),
+        published.hash(),
+        (first, last) -> fetchChainRecords(endpoint, first, last));
+    return published;
+  }
+
+  private List<ByteString> fetchChainRecords(URI endpoint, long first, long last)
+      throws IOException, InterruptedException {
+    return VersionChain.parseFrom(fetchSavedDocument(endpoint, last, "chain?first=" + first))
+        .getRecordsList();
+  }
+
+  /** Version {@code number} is known to be saved, so NOT_FOUND is a failure of the endpoint. */
+  private byte[] fetchSavedDocument(URI endpoint, long number, String name)
+      throws IOException, InterruptedException {
+    try {
+      return endpoints.fetchDocument(endpoint, "models/" + number + "/" + name);
+    } catch (RefusedException e) {
+      if (e.getReason() != Reason.NOT_FOUND) {
+        throw e;
+      }
+      throw new IOException(
+          "the server lacks version %d, so its history is outdated or forked".formatted(number), e);
+    }
+  }
+
+  private PublishedVersion fetchSigned(URI endpoint, OptionalLong requested)
+      throws IOException, InterruptedException {
+    String name = requested.isPresent() ? Long.toString(requested.getAsLong()) : "latest";
+    SignedVersion signed =
+        SignedVersion.parseFrom(
+            requested.isPresent() && requested.getAsLong() <= seen.getHighestNumber()
+                ? fetchSavedDocument(endpoint, requested.getAsLong(), "signed_record")
+                : endpoints.fetchDocument(endpoint, "models/" + name + "/signed_record"));
+    long number = Version.parseFrom(signed.getRecord()).getNumber();
+    if (number != requested.orElse(number)) {
+      throw new IOException("received version %d, expected %s".formatted(number, name));
+    }
+    Roster known = newestRoster;
+    boolean isCurrent = known != null && known.getVersion() >= signed.getRosterVersion();
+    byte[] rosterFile = isCurrent ? null : endpoints.fetchDocument(endpoint, "roster");
+    try {
+      Roster roster =
+          rosterFile == null
+              ? Objects.requireNonNull(known)
+              : adoptRoster(ByteString.copyFrom(rosterFile));
+      Version version = VersionSignatures.verify(signed, roster);
+      if (requested.isEmpty() && signed.getRosterVersion() == roster.getVersion()) {
+        adoptRecordedRoster(endpoint, roster, version.getRoster().getHash(), signed);
+      }
+      return new PublishedVersion(version, Hashes.compute(signed.getRecord()));
+    } catch (RefusedException | ConfigException e) {
+      if (known != null
+          && signed.getRosterVersion() > 0
+          && signed.getRosterVersion() < known.getVersion()) {
+        throw new VerificationException(
+            Kind.OLDER_ROSTER,
+            number,
+            "the server uses roster %d, and not yet roster %d: %s"
+                .formatted(signed.getRosterVersion(), known.getVersion(), e.getMessage()));
+      }
+      Optional<Roster> conflicting =
+          known != null && signed.getRosterVersion() == known.getVersion()
+              ? findConflictingRoster(endpoint, known)
+              : Optional.empty();
+      if (conflicting.isPresent()) {
+        return replaceDraft(conflicting.get(), signed)
+            .orElseThrow(
+                () ->
+                    new VerificationException(
+                        Kind.CONFLICTING_ROSTER,
+                        number,
+                        "the server uses another roster %d than the one supplied or stored earlier, so one is a discarded draft: %s"
+                            .formatted(signed.getRosterVersion(), e.getMessage())));
+      }
+      throw new VerificationException(Kind.SIGNATURE, number, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A draft also verifies the records of a roster that revokes a minority of its national keys. */
+  private void adoptRecordedRoster(
+      URI endpoint, Roster known, ByteString recordedHash, SignedVersion signed)
+      throws InterruptedException {
+    if (!recordedHash.isEmpty() && !recordedHash.equals(Hashes.compute(known.toBytes()))) {
+      var _ =
+          findConflictingRoster(endpoint, known)
+              .filter(served -> recordedHash.equals(Hashes.compute(served.toBytes())))
+              .flatMap(served -> replaceDraft(served, signed));
+    }
+  }
+
+  /**
+   * Adopts {@code served} in place of another roster of its version, if its keys signed the record.
+   * Either may be the discarded draft, so {@code served} must undo no revocation of a national key.
+   */
+  private synchronized Optional<PublishedVersion> replaceDraft(
+      Roster served, SignedVersion signed) {
+    Roster known = Objects.requireNonNull(newestRoster);
+    if (served.getVersion() != known.getVersion() || !served.continuesNationalKeysOf(known)) {
+      return Optional.empty();
+    }
+    try {
+      Version version = VersionSignatures.verify(signed, served);
+      newestRoster = served;
+      return Optional.of(new PublishedVersion(version, Hashes.compute(signed.getRecord())));
+    } catch (RefusedException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Roster> findConflictingRoster(URI endpoint, Roster known)
+      throws InterruptedException {
+    try {
+      return Optional.of(
+              known.verifyOtherVersion(
+                  ByteString.copyFrom(endpoints.fetchDocument(endpoint, "roster"))))
+          .filter(
+              served ->
+                  served.getVersion() == known.getVersion()
+                      && served.getFederation().equals(known.getFederation())
+                      && !served.getHash().equals(known.getHash()));
+    } catch (IOException | RefusedException | ConfigException _) {
+      return Optional.empty();
+    }
+  }
+}

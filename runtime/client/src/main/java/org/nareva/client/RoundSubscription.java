@@ -1,0 +1,254 @@
+package org.nareva.client;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.ComparisonChain;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+import org.nareva.config.Schedule;
+import org.nareva.protocol.SoftwareVersion;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Phase;
+import org.nareva.protocol.v1.RoundView;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A site's or a region's subscription to the group above it. Its thread sends the child's report as
+ * heartbeats, and keeps the latest view, which never goes back. Thread-safe.
+ */
+public final class RoundSubscription implements Upstream.Subscriber, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoundSubscription.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  /** From this long before an opening is due until this long after, a site is not idle. */
+  private static final Duration WAKE_WINDOW = Duration.ofSeconds(5);
+
+  private final NodeConfig config;
+  private final boolean isSite;
+  private final Upstream upstream;
+  private final Runnable onViewChange;
+  private volatile Thread thread;
+
+  private RoundView view = RoundView.getDefaultInstance();
+  private @Nullable RoundView firstView;
+  private long openedAtNanos;
+  private long answeredAtNanos;
+  private ChildReport report = ChildReport.getDefaultInstance();
+  private long viewChangedAtNanos;
+  private Duration lastInterval = Duration.ZERO;
+  private volatile boolean hasNewReport;
+
+  public RoundSubscription(NodeConfig config, Upstream upstream, Runnable onViewChange) {
+    this.config = config;
+    this.isSite = config.getSelf().role() == Role.SITE;
+    this.upstream = upstream;
+    this.onViewChange = onViewChange;
+    thread = createThread();
+  }
+
+  private Thread createThread() {
+    return Thread.ofVirtual().name(config.getSelf().id() + "-subscription").unstarted(this::run);
+  }
+
+  /** Returns whether {@code view} follows {@code previous}. Any other view is a repeat or stale. */
+  public static boolean isLater(RoundView view, RoundView previous) {
+    return ComparisonChain.start()
+            .compare(view.getRound(), previous.getRound())
+            .compare(view.getPhaseValue(), previous.getPhaseValue())
+            .compareFalseFirst(view.hasRefusal(), previous.hasRefusal())
+            .compareTrueFirst(view.getSpec().isEmpty(), previous.getSpec().isEmpty())
+            .compareTrueFirst(
+                view.getProbationSpec().isEmpty(), previous.getProbationSpec().isEmpty())
+            .compare(view.getLastLostRound(), previous.getLastLostRound())
+            .result()
+        > 0;
+  }
+
+  /** Starts the subscription, or restarts it after {@link #close}. */
+  public void start() {
+    if (thread.getState() != Thread.State.NEW) {
+      thread = createThread();
+    }
+    thread.start();
+  }
+
+  @Override
+  public void close() {
+    thread.interrupt();
+    // It may be storing a roster, which must not follow the release of the data directory.
+    if (thread.isAlive()) {
+      Uninterruptibles.joinUninterruptibly(thread, RETRY_DELAY);
+    }
+  }
+
+  /** Sends the edited report at once, if it differs. */
+  public synchronized void updateReport(UnaryOperator<ChildReport.Builder> edit) {
+    ChildReport next = edit.apply(report.toBuilder()).build();
+    if (!next.equals(report)) {
+      report = next;
+      hasNewReport = true;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  /** Returns whether the leader has answered within {@code timeout}. */
+  public synchronized boolean isConnected(Duration timeout) {
+    return firstView != null && System.nanoTime() - answeredAtNanos < timeout.toNanos();
+  }
+
+  public synchronized RoundView getView() {
+    return view;
+  }
+
+  /** Returns whether the view's round had its spec before this subscription began. */
+  public synchronized boolean isLate() {
+    return firstView != null
+        && firstView.getRound() == view.getRound()
+        && firstView.getPhase() != Phase.PHASE_OPEN;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the view's round opened, as its leader claims. */
+  public synchronized long getOpenedAtNanos() {
+    return openedAtNanos;
+  }
+
+  /** Returns the latest view, as soon as it satisfies {@code condition}. */
+  public synchronized RoundView awaitView(Predicate<RoundView> condition)
+      throws InterruptedException {
+    while (!condition.test(view)) {
+      wait();
+    }
+    return view;
+  }
+
+  /** Returns the latest view, once it satisfies {@code condition} or after {@code timeout}. */
+  public synchronized RoundView awaitView(Predicate<RoundView> condition, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.test(view) && deadlineNanos - System.nanoTime() > 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return view;
+  }
+
+  /** Returns whether a round after {@code round} has opened within {@code timeout}. */
+  public synchronized boolean awaitRoundAfter(long round, Duration timeout)
+      throws InterruptedException {
+    return awaitView(next -> next.getRound() > round, timeout).getRound() > round;
+  }
+
+  @Override
+  public synchronized ChildReport takeReport() {
+    hasNewReport = false;
+    Duration interval = selectInterval();
+    long intervalMillis = interval.toMillis();
+    if (interval.compareTo(Comparators.max(lastInterval, Schedule.STANDBY_HEARTBEAT_INTERVAL))
+        > 0) {
+      // Sites finish together, and their leader must keep hearing some of them.
+      intervalMillis = ThreadLocalRandom.current().nextLong(intervalMillis);
+    }
+    lastInterval = interval;
+    return report.toBuilder()
+        .setSoftwareVersion(SoftwareVersion.CURRENT)
+        .setSupportsWideSums(true)
+        .setIntervalMillis((int) Math.max(1, intervalMillis))
+        .build();
+  }
+
+  @Override
+  public boolean hasNewReport() {
+    return hasNewReport;
+  }
+
+  @Override
+  public synchronized void handleView(RoundView next) {
+    answeredAtNanos = System.nanoTime();
+    // Unlike an acknowledgement, even the view before round 1 has a model.
+    if (firstView == null && next.hasModel()) {
+      firstView = next;
+    }
+    updateOpeningTime(next);
+    if (!isLater(next, view)) {
+      return;
+    }
+    if (next.getRound() > view.getRound()) {
+      view = next;
+    } else {
+      view = next.getSpec().isEmpty() ? next.toBuilder().setSpec(view.getSpec()).build() : next;
+    }
+    viewChangedAtNanos = answeredAtNanos;
+    hasNewReport |= selectInterval().compareTo(lastInterval) < 0;
+    notifyAll();
+    onViewChange.run();
+  }
+
+  /**
+   * Any message may have waited behind a download, so a round's later views and acknowledgements
+   * can only raise the age. A repeated view starts a new stream, whose leader may have extended the
+   * deadline after a restart.
+   */
+  private void updateOpeningTime(RoundView next) {
+    boolean isAcknowledgement = next.getRound() == 0;
+    if (isAcknowledgement
+        ? next.getAgeRound() != view.getRound()
+        : next.getRound() < view.getRound()) {
+      return;
+    }
+    long claimedNanos =
+        answeredAtNanos
+            - TimeUnit.MILLISECONDS.toNanos(Math.clamp(next.getAgeMillis(), 0, Integer.MAX_VALUE));
+    boolean isUpdate =
+        isAcknowledgement || (next.getRound() == view.getRound() && isLater(next, view));
+    if (!isUpdate || claimedNanos - openedAtNanos < 0) {
+      openedAtNanos = claimedNanos;
+    }
+  }
+
+  private Duration selectInterval() {
+    if (!isSite || view.getRound() == 0) {
+      return Schedule.STANDBY_HEARTBEAT_INTERVAL;
+    }
+    Schedule schedule = config.getRoster().getSettings().schedule();
+    if (view.getPhaseValue() <= Phase.PHASE_COLLECTING_VALUE) {
+      return view.getRound() > report.getFinishedRound()
+          ? schedule.getHeartbeatInterval()
+          : Schedule.IDLE_HEARTBEAT_INTERVAL;
+    }
+    long now = System.nanoTime();
+    long overdueNanos =
+        Math.min(now - openedAtNanos - schedule.period().toNanos(), now - viewChangedAtNanos);
+    if (view.getRound() == schedule.maxRounds()
+        || -overdueNanos > WAKE_WINDOW.plus(Schedule.MAX_HEARTBEAT_INTERVAL).toNanos()) {
+      return Schedule.MAX_HEARTBEAT_INTERVAL;
+    }
+    return Math.abs(overdueNanos) < WAKE_WINDOW.toNanos()
+        ? Schedule.STANDBY_HEARTBEAT_INTERVAL
+        : Schedule.IDLE_HEARTBEAT_INTERVAL;
+  }
+
+  private void run() {
+    try {
+      for (boolean isFirst = true; ; isFirst = false) {
+        long startNanos = System.nanoTime();
+        try {
+          upstream.subscribe(this);
+        } catch (RuntimeException failure) {
+          if (isFirst || isConnected(Duration.ofNanos(System.nanoTime() - startNanos))) {
+            LOGGER.warn("{} failed, and will be retried: {}", thread.getName(), failure.toString());
+          }
+        }
+        Thread.sleep(RETRY_DELAY);
+      }
+    } catch (InterruptedException _) {
+      // The subscription is closed.
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package org.nareva.transport;
+
+import io.grpc.Context;
+import io.grpc.Contexts;
+import io.grpc.Grpc;
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import java.io.ByteArrayInputStream;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.nareva.config.CertificateExpiry;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+import org.nareva.config.Roster;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.KeyHolderGrpc;
+import org.nareva.protocol.v1.Reason;
+
+/**
+ * Identifies the caller before any request is read. The roster is consulted for each call, so a
+ * removed or expired certificate is refused on its open connections too. A new roster ends the
+ * calls in progress of each certificate that it omits. A stream ends at its first message after the
+ * expiry. The caller of a forwarded call is its origin.
+ */
+final class AdmissionInterceptor implements ServerInterceptor {
+  private record Credentials(Member member, X509Certificate certificate) {}
+
+  /** All that a replica may call until the key holder has the roster that lists it. */
+  private static final Set<String> ROSTER_METHODS =
+      Set.of(
+          KeyHolderGrpc.getGetStatusMethod().getFullMethodName(),
+          KeyHolderGrpc.getSetRosterMethod().getFullMethodName());
+
+  private final NodeConfig config;
+  private final ServerLimits limits;
+  private final Map<String, Semaphore> permitsBySite = new ConcurrentHashMap<>();
+  private final Set<AdmittedCall<?>> openCalls = ConcurrentHashMap.newKeySet();
+
+  AdmissionInterceptor(NodeConfig config, ServerLimits limits) {
+    this.config = config;
+    this.limits = limits;
+  }
+
+  @Override
+  public <Q, R> ServerCall.Listener<Q> interceptCall(
+      ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+    long rosterVersion = config.getRoster().getVersion();
+    byte[] originCertificate = headers.get(Forwarding.ORIGIN);
+    Credentials credentials = identifyCaller(call, originCertificate);
+    Member caller = credentials.member();
+    if (!limits.callerRoles().contains(caller.role())) {
+      throw Callers.createUnauthorized(caller);
+    }
+    if (caller.role() == Role.SITE) {
+      acquirePermit(caller);
+    }
+    CertificateExpiry expiry = CertificateExpiry.of(caller.id(), credentials.certificate());
+    var admitted =
+        new AdmittedCall<>(
+            call,
+            Contexts.interceptCall(
+                Context.current().withValue(Callers.CALLER, caller), call, headers, next),
+            expiry,
+            () -> identifyCaller(call, originCertificate));
+    openCalls.add(admitted);
+    Context.current().addListener(_ -> openCalls.remove(admitted), Runnable::run);
+    if (config.getRoster().getVersion() != rosterVersion) {
+      admitted.closeIfRevoked();
+    }
+    return admitted;
+  }
+
+  void closeRevokedCalls() {
+    openCalls.forEach(AdmittedCall::closeIfRevoked);
+  }
+
+  static X509Certificate getClientCertificate(ServerCall<?, ?> call) throws CertificateException {
+    return getClientChain(call)[0];
+  }
+
+  private static X509Certificate[] getClientChain(ServerCall<?, ?> call)
+      throws CertificateException {
+    SSLSession session =
+        Objects.requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+    try {
+      Certificate[] chain = session.getPeerCertificates();
+      return Arrays.copyOf(chain, chain.length, X509Certificate[].class);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new CertificateException(e);
+    }
+  }
+
+  private Credentials identifyCaller(ServerCall<?, ?> call, byte @Nullable [] originCertificate) {
+    try {
+      if (ROSTER_METHODS.contains(call.getMethodDescriptor().getFullMethodName())) {
+        Optional<Member> replica = Tls.findNewerReplica(config, getClientChain(call));
+        if (replica.isPresent()) {
+          return new Credentials(replica.get(), getClientCertificate(call));
+        }
+      }
+      Roster roster = config.getRoster();
+      Member client = Tls.authenticatePeer(roster, getClientCertificate(call), _ -> true);
+      if (originCertificate == null) {
+        return new Credentials(client, getClientCertificate(call));
+      }
+      if (!Forwarding.arePeers(config.getSelf(), client)) {
+        throw Callers.createUnauthorized(client);
+      }
+      var certificate =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(originCertificate));
+      Member origin = Tls.authenticatePeer(roster, certificate, _ -> true);
+      if (!Forwarding.isPermitted(origin, config.getSelf())) {
+        throw Callers.createUnauthorized(client);
+      }
+      return new Credentials(origin, certificate);
+    } catch (CertificateExpiredException e) {
+      throw new RefusedException(Reason.UNAUTHORIZED, String.valueOf(e.getMessage()));
+    } catch (CertificateException e) {
+      throw new RefusedException(Reason.UNAUTHORIZED, "client certificate is not in the roster");
+    }
+  }
+
+  /** gRPC cancels a call's context when the call ends, whatever its outcome. */
+  private void acquirePermit(Member site) {
+    Semaphore permits =
+        permitsBySite.computeIfAbsent(
+            site.id(), _ -> new Semaphore(ServerLimits.MAX_CALLS_PER_SITE));
+    if (!permits.tryAcquire()) {
+      throw new RefusedException(
+          Reason.BUSY,
+          site.id() + " has " + ServerLimits.MAX_CALLS_PER_SITE + " calls in progress");
+    }
+    Context.current().addListener(_ -> permits.release(), Runnable::run);
+  }
+}

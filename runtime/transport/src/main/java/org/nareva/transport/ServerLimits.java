@@ -1,0 +1,59 @@
+package org.nareva.transport;
+
+import java.util.Set;
+import org.nareva.config.Member;
+import org.nareva.config.NodeConfig;
+import org.nareva.config.Role;
+
+/**
+ * Who may call a server, and how much one caller can make it buffer. gRPC has one message limit for
+ * each server, so only the servers that sites cannot call accept large messages.
+ */
+public record ServerLimits(Set<Role> callerRoles, int maxMessageSize, int maxCallsPerConnection) {
+  /** The most payload bytes in one message of an upload. */
+  public static final int MAX_UPLOAD_CHUNK_SIZE = 256 << 10;
+
+  /** Unread bytes that a client buffers for one call. */
+  static final int FLOW_CONTROL_WINDOW = 1 << 20;
+
+  /**
+   * A region buffers a window for each upload that waits for a disk or a follower. Its sites share
+   * this size, within the two limits. The smaller one allows 40 Mbit/s at a round trip of 30 ms.
+   */
+  private static final int TOTAL_REGIONAL_WINDOW = 32 << 20;
+
+  private static final int MIN_REGIONAL_WINDOW = 256 << 10;
+  private static final int MAX_REGIONAL_WINDOW = 512 << 10;
+
+  /** Summaries and key shares cross a wide-area link on a round's critical path. */
+  private static final int NATIONAL_FLOW_CONTROL_WINDOW = 4 << 20;
+
+  /** Over all of one site's connections, including lost ones that keepalive has yet to close. */
+  static final int MAX_CALLS_PER_SITE = 32;
+
+  /** Returns the unread bytes that the node's server buffers for one call. */
+  static int getFlowControlWindow(NodeConfig config) {
+    Member self = config.getSelf();
+    if (self.role() != Role.REGION) {
+      return NATIONAL_FLOW_CONTROL_WINDOW;
+    }
+    int siteCount = Math.max(1, config.getRoster().getSites(self.group()).size());
+    return Math.clamp(TOTAL_REGIONAL_WINDOW / siteCount, MIN_REGIONAL_WINDOW, MAX_REGIONAL_WINDOW);
+  }
+
+  static ServerLimits getForRole(Role role) {
+    return switch (role) {
+      case REGION ->
+          new ServerLimits(
+              Set.of(Role.SITE, Role.REGION, Role.NATIONAL, Role.OPERATOR),
+              MAX_UPLOAD_CHUNK_SIZE + (16 << 10),
+              16);
+      // A region's offer, at under 1 KiB for each site.
+      case NATIONAL ->
+          new ServerLimits(Set.of(Role.REGION, Role.NATIONAL, Role.OPERATOR), 16 << 20, 64);
+      // A manifest, or one region's shares at 10 KiB for each site.
+      case KEY_HOLDER -> new ServerLimits(Set.of(Role.NATIONAL, Role.OPERATOR), 64 << 20, 16);
+      case SITE, OPERATOR -> throw new IllegalArgumentException("role " + role + " has no server");
+    };
+  }
+}

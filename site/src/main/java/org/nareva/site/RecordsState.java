@@ -1,9 +1,0 @@
-package org.nareva.site;
-
-/** Which records a site would train on now. */
-public enum RecordsState {
-  /** Those of its file as last validated, or synthetic ones. */
-  CURRENT,
-  /** None, so it declines each round at no cost. */
-  UNAVAILABLE
-}

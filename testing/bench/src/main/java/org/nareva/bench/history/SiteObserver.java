@@ -1,0 +1,241 @@
+package org.nareva.bench.history;
+
+import com.google.protobuf.ByteString;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall.SimpleForwardingClientCall;
+import io.grpc.ForwardingClientCallListener.SimpleForwardingClientCallListener;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.nareva.bench.history.HistoryEvent.HeaderInfo;
+import org.nareva.bench.history.HistoryEvent.HeaderRecorded;
+import org.nareva.bench.history.HistoryEvent.ObserverFailed;
+import org.nareva.bench.history.HistoryEvent.OfferReserved;
+import org.nareva.bench.history.HistoryEvent.OfferSent;
+import org.nareva.bench.history.HistoryEvent.ReceiptReceived;
+import org.nareva.bench.history.HistoryEvent.ReleaseDrawn;
+import org.nareva.bench.history.HistoryEvent.SiteStarted;
+import org.nareva.bench.history.HistoryEvent.SpecReceived;
+import org.nareva.bench.history.HistoryEvent.TrainingFailed;
+import org.nareva.bench.history.HistoryEvent.UploadInterrupted;
+import org.nareva.bench.history.HistoryEvent.UploadStarted;
+import org.nareva.config.NodeConfig;
+import org.nareva.model.Trainer;
+import org.nareva.model.patient.PatientTrainer;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.Reservation;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.UploadChunk;
+import org.nareva.records.TimeBudget;
+import org.nareva.site.SiteEvent;
+import org.nareva.tensors.FloatTensors;
+
+/**
+ * Records one site's releases, its calls to its region, and its ledger at the moment of each call.
+ * Use it as the site's listener and as the interceptor nearest to the wire. Thread-safe.
+ */
+public final class SiteObserver implements ClientInterceptor, Consumer<SiteEvent> {
+  /** The number of values in a sample of a release or of a payload. */
+  public static final int SAMPLE_LENGTH = 64;
+
+  private final Recorder recorder;
+  private final String site;
+  private final LedgerReader ledger;
+  private ByteString lastSpec = ByteString.EMPTY;
+  private @Nullable Signed lastOffered;
+  private @Nullable Signed lastReserved;
+  private @Nullable ObservedCall<?, ?> openUpload;
+
+  public SiteObserver(Recorder recorder, NodeConfig config) {
+    this(
+        recorder,
+        new SiteStarted(
+            config.getSelf().id(),
+            config.getSelf().group(),
+            config.getPolicy().budget().epsilon(),
+            config.getPolicy().budget().delta()),
+        config.getDataDirectory());
+  }
+
+  SiteObserver(Recorder recorder, SiteStarted start, Path dataDirectory) {
+    this.recorder = recorder;
+    site = start.site();
+    ledger = new LedgerReader(dataDirectory);
+    recorder.append(start);
+  }
+
+  /** Returns {@code trainer} with the {@link Marker} planted in each raw update. */
+  public Trainer plantMarker(Trainer trainer) {
+    return new Trainer() {
+      @Override
+      public float[] computeUpdate(float[] model, long round) throws Exception {
+        return markUpdate(trainer.computeUpdate(model, round));
+      }
+
+      @Override
+      public float[] computeUpdate(FloatTensors model, long round, TimeBudget budget)
+          throws Exception {
+        return markUpdate(trainer.computeUpdate(model, round, budget));
+      }
+
+      @Override
+      public Optional<PatientTrainer> findPatientTrainer() {
+        return trainer.findPatientTrainer();
+      }
+    };
+  }
+
+  private float[] markUpdate(float[] update) {
+    recorder.getMarker().plant(update);
+    return update;
+  }
+
+  @Override
+  public void accept(SiteEvent event) {
+    recorder.observe(site, () -> recordEvent(event));
+  }
+
+  @Override
+  public <Q, R> ClientCall<Q, R> interceptCall(
+      MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    return new ObservedCall<>(next.newCall(method, options));
+  }
+
+  private void recordEvent(SiteEvent event) throws IOException {
+    if (event instanceof SiteEvent.ReleaseDrawn(long round, int[] release)) {
+      long fingerprint = recorder.getFingerprint().compute(release);
+      var prefix = Arrays.stream(release).limit(SAMPLE_LENGTH).boxed().toList();
+      recorder.append(new ReleaseDrawn(site, round, fingerprint, prefix));
+    } else if (event instanceof SiteEvent.TrainingFailed) {
+      recorder.append(new TrainingFailed(site, event.round()));
+    } else if (event instanceof SiteEvent.Recorded(long round, Signed header)) {
+      recorder.append(new HeaderRecorded(site, round, Documents.parseHeader(header)));
+    }
+  }
+
+  private synchronized void recordRequest(ObservedCall<?, ?> call, Object request)
+      throws IOException {
+    if (request instanceof Offer offer) {
+      call.header = offer.getHeaders(0);
+      // A retry at another replica shows nothing new.
+      if (!call.header.equals(lastOffered)) {
+        lastOffered = call.header;
+        HeaderInfo header = Documents.parseHeader(call.header);
+        recorder.append(new OfferSent(site, offer.getRound(), header, isInLedger(call.header)));
+      }
+    } else if (request instanceof UploadChunk chunk) {
+      if (!call.uploading) {
+        startUpload(call, chunk);
+      }
+      call.endOffset = chunk.getOffset() + chunk.getData().size();
+    }
+  }
+
+  private void startUpload(ObservedCall<?, ?> call, UploadChunk chunk) {
+    // The previous call's onClose may run after its retry has started.
+    interruptUpload(openUpload);
+    openUpload = call;
+    call.uploading = true;
+    call.round = chunk.getRound();
+    Signed header = lastReserved;
+    recorder.append(
+        new UploadStarted(
+            site,
+            chunk.getRound(),
+            header == null ? "" : Documents.computeHash(header.getBody()),
+            chunk.getOffset(),
+            header != null && isInLedger(header)));
+  }
+
+  /** An unreadable ledger makes the history incomplete; it is no evidence against the site. */
+  private boolean isInLedger(Signed header) {
+    try {
+      return ledger.contains(header);
+    } catch (SQLException e) {
+      recorder.appendOnce(new ObserverFailed(site, e.toString()));
+      return true;
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void interruptUpload(@Nullable ObservedCall<?, ?> call) {
+    if (call != null && call == openUpload) {
+      openUpload = null;
+      recorder.append(new UploadInterrupted(site, call.round, call.endOffset));
+    }
+  }
+
+  private synchronized void recordResponse(ObservedCall<?, ?> call, Object response)
+      throws IOException {
+    if (response instanceof RoundView view) {
+      if (!view.getSpec().isEmpty() && !view.getSpec().equals(lastSpec)) {
+        lastSpec = view.getSpec();
+        recorder.appendOnce(new SpecReceived(Documents.parseSpec(lastSpec)));
+      }
+    } else if (response instanceof Reservation reservation && call.header != null) {
+      lastReserved = call.header;
+      HeaderInfo header = Documents.parseHeader(call.header);
+      recorder.append(new OfferReserved(site, header.round(), header.hash()));
+      if (reservation.hasReceipt()) {
+        recordReceipt(reservation.getReceipt());
+      }
+    } else if (response instanceof Receipt receipt) {
+      recordReceipt(receipt);
+    }
+  }
+
+  private void recordReceipt(Receipt receipt) {
+    openUpload = null;
+    String payloadHash = Documents.toHex(receipt.getPayload().getHash());
+    recorder.append(new ReceiptReceived(site, receipt.getRound(), payloadHash));
+  }
+
+  /** The fields are guarded by the observer's lock. */
+  private final class ObservedCall<Q, R> extends SimpleForwardingClientCall<Q, R> {
+    private @Nullable Signed header;
+    private boolean uploading;
+    private long round;
+    private long endOffset;
+
+    ObservedCall(ClientCall<Q, R> delegate) {
+      super(delegate);
+    }
+
+    @Override
+    public void sendMessage(Q request) {
+      recorder.observe(site, () -> recordRequest(this, request));
+      super.sendMessage(request);
+    }
+
+    @Override
+    public void start(Listener<R> listener, Metadata headers) {
+      super.start(
+          new SimpleForwardingClientCallListener<>(listener) {
+            @Override
+            public void onMessage(R response) {
+              recorder.observe(site, () -> recordResponse(ObservedCall.this, response));
+              super.onMessage(response);
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+              recorder.observe(site, () -> interruptUpload(ObservedCall.this));
+              super.onClose(status, trailers);
+            }
+          },
+          headers);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package org.nareva.bench.host;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.nareva.bench.control.ProcessPlan;
+import org.nareva.bench.control.ProcessUsage;
+import org.nareva.bench.workload.InvalidWorkloadException;
+import org.nareva.bench.workload.SiteIndex;
+import org.nareva.bench.workload.Workload;
+import org.nareva.config.Role;
+import org.nareva.site.SiteProcess;
+
+/** Refuses the part of a workload that this machine cannot hold, before any process starts. */
+final class ResourceCheck {
+  private static final double JVM_BYTES = 200 << 20;
+  private static final double PAYLOAD_BYTES_PER_VALUE = 3.2;
+  private static final double VERSION_BYTES_PER_VALUE = 3;
+
+  /** Version 0, and the cached files of the newest versions. */
+  private static final double MODEL_BYTES_PER_VALUE = 32;
+
+  private ResourceCheck() {}
+
+  static void requireResources(Workload workload, List<ProcessPlan> plans, Path directory)
+      throws IOException {
+    double memoryBytes =
+        plans.stream()
+            .mapToDouble(plan -> JVM_BYTES + estimateVectorBytes(plan, workload.dimension()))
+            .sum();
+    // The MXBean knows a container's limit, and /proc/meminfo what other processes leave.
+    long availableMemoryBytes =
+        Math.min(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
+            ProcessUsage.readSizeField(Path.of("/proc/meminfo"), "MemAvailable"));
+    requireBytes("memory", memoryBytes, availableMemoryBytes);
+
+    double diskBytes =
+        workload.dimension()
+            * plans.stream().mapToDouble(plan -> estimateDiskBytesPerValue(plan, workload)).sum();
+    requireBytes("disk in " + directory, diskBytes, Files.getFileStore(directory).getUsableSpace());
+  }
+
+  /** Returns the bytes of live vectors at the process's peak. */
+  private static long estimateVectorBytes(ProcessPlan plan, int dimension) {
+    int computingCount =
+        Math.min(plan.nodeIds().size(), Runtime.getRuntime().availableProcessors());
+    long vectorCount =
+        switch (plan.role()) {
+          case SITE -> 4L * computingCount;
+          case REGION -> 3;
+          case NATIONAL -> 10;
+          case KEY_HOLDER, OPERATOR -> 0;
+        };
+    long secretsSize =
+        plan.role() == Role.SITE
+            ? SiteProcess.computeSecretsSize(plan.nodeIds().size(), dimension)
+            : 0;
+    return vectorCount * Integer.BYTES * dimension + secretsSize;
+  }
+
+  private static double estimateDiskBytesPerValue(ProcessPlan plan, Workload workload) {
+    return switch (plan.role()) {
+      case SITE -> plan.nodeIds().size() * PAYLOAD_BYTES_PER_VALUE;
+      case REGION ->
+          PAYLOAD_BYTES_PER_VALUE
+              * IntStream.range(0, workload.regions().size())
+                  .filter(region -> SiteIndex.formatRegionId(region).equals(plan.groupId()))
+                  .map(workload.regions()::get)
+                  .sum();
+      case NATIONAL ->
+          MODEL_BYTES_PER_VALUE
+              + workload.rounds() * VERSION_BYTES_PER_VALUE
+              + workload.regions().size() * PAYLOAD_BYTES_PER_VALUE;
+      case KEY_HOLDER, OPERATOR -> 0;
+    };
+  }
+
+  private static void requireBytes(String resource, double requiredBytes, long availableBytes) {
+    if (requiredBytes > availableBytes) {
+      throw new InvalidWorkloadException(
+          String.format(
+              Locale.ROOT,
+              "the workload needs about %.1f GiB of %s, and %.1f GiB are available",
+              requiredBytes / 0x1p30,
+              resource,
+              availableBytes / 0x1p30));
+    }
+  }
+}

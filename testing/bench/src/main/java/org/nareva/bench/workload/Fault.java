@@ -1,0 +1,92 @@
+package org.nareva.bench.workload;
+
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.nareva.config.Roster;
+
+/**
+ * One fault on one target.
+ *
+ * @param duration null if the fault lasts to the end of the run
+ */
+public record Fault(
+    int round,
+    Trigger trigger,
+    Action action,
+    Target target,
+    @Nullable Duration duration,
+    Options options) {
+  /**
+   * The parameters that only some actions have.
+   *
+   * @param peers the other ends of a partition
+   * @param port the only port that a partition cuts, or empty for both
+   * @param amount a slow link's Mbit/s, or a slow disk's milliseconds for each fsync
+   * @param oldBackup whether a restore uses the copy from the previous round's opening
+   */
+  public record Options(List<Target> peers, String port, double amount, boolean oldBackup) {
+    public static final Options NONE = new Options(List.of(), "", 0, false);
+  }
+
+  public enum Action {
+    KILL,
+    PAUSE,
+    ISOLATE,
+    WIPE,
+    ROLLBACK,
+    CORRUPT,
+    RESTORE,
+    PARTITION,
+    SLOW_LINK,
+    SLOW_DISK,
+    HANG_DISK;
+
+    public boolean affectsLinks() {
+      return this == ISOLATE || this == PARTITION || this == SLOW_LINK;
+    }
+
+    public boolean delaysFsync() {
+      return this == SLOW_DISK || this == HANG_DISK;
+    }
+
+    public boolean killsProcess() {
+      return this == KILL || this == RESTORE || losesDisk();
+    }
+
+    public boolean losesDisk() {
+      return this == WIPE || this == ROLLBACK;
+    }
+  }
+
+  public enum Phase {
+    RECORDED,
+    SEALED,
+    UNMASKING,
+    SAVED
+  }
+
+  /** The {@code when} object. */
+  public sealed interface Trigger {}
+
+  public record AfterOpening(Duration delay) implements Trigger {}
+
+  public record Accepted(int count) implements Trigger {}
+
+  public record Uploading(int count) implements Trigger {}
+
+  public record AtPhase(Phase phase) implements Trigger {}
+
+  /** Returns whether this fault needs the disks as they were at the previous round's opening. */
+  public boolean usesSnapshot() {
+    return action == Action.ROLLBACK || options.oldBackup();
+  }
+
+  /** Returns the group whose events fire this fault. Only the national tier unmasks and saves. */
+  public String getTriggerGroupId() {
+    return trigger instanceof AtPhase(Phase phase)
+            && (phase == Phase.UNMASKING || phase == Phase.SAVED)
+        ? Roster.NATIONAL_GROUP
+        : target.getGroupId();
+  }
+}

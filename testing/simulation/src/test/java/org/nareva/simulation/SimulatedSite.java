@@ -1,0 +1,291 @@
+package org.nareva.simulation;
+
+import com.google.common.base.Preconditions;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.nareva.client.RoundSubscription;
+import org.nareva.config.Member;
+import org.nareva.documents.PayloadKind;
+import org.nareva.documents.RoundSpec;
+import org.nareva.documents.ShareSealing;
+import org.nareva.documents.SiteHeader;
+import org.nareva.masking.Keystream;
+import org.nareva.masking.Mask;
+import org.nareva.masking.Ring;
+import org.nareva.privacy.Release;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.CheckIn;
+import org.nareva.protocol.v1.ChildReport;
+import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Offer;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.Receipt;
+import org.nareva.protocol.v1.RoundView;
+import org.nareva.protocol.v1.Signed;
+import org.nareva.protocol.v1.SiteShares;
+import org.nareva.site.RoundProgress;
+import org.nareva.site.SiteAction;
+import org.nareva.site.SiteStateMachine;
+import org.nareva.site.ledger.LedgerEntry;
+import org.nareva.site.ledger.LedgerState;
+
+/**
+ * Runs the real {@link SiteStateMachine} and {@link LedgerState}. Mirrors the site's heartbeat and
+ * round worker, and may crash before each action and each write.
+ */
+final class SimulatedSite {
+  private static final int HEARTBEAT_INTERVAL_MILLIS = 400;
+
+  /** The data directory: ledger rows in order of insertion, and the outbox. */
+  private record Disk(List<LedgerEntry> entries, @Nullable Payload payload) {}
+
+  private final World world;
+  private final Scheduler scheduler;
+  private final Member member;
+  private final String id;
+  private final Group region;
+  private final SiteStateMachine machine;
+
+  /** Every content that the disk has had, for rollbacks. The last is the current one. */
+  private final List<Disk> diskHistory = new ArrayList<>(List.of(new Disk(List.of(), null)));
+
+  private Task heartbeat;
+  private Task worker;
+  private LedgerState ledger;
+  private RoundView view;
+  private ChildReport outcome;
+  private RoundProgress progress;
+  private int drawCount;
+
+  SimulatedSite(World world, Member member, Group region) {
+    this.world = world;
+    this.member = member;
+    this.region = region;
+    scheduler = world.scheduler;
+    id = member.id();
+    Federation federation = world.federation;
+    machine =
+        (scheduler.mutation == Mutation.IGNORE_CAP
+                ? federation.uncappedMachines
+                : federation.siteMachines)
+            .get(id);
+  }
+
+  void start() {
+    heartbeat = new Task(scheduler);
+    worker = new Task(scheduler);
+    view = RoundView.getDefaultInstance();
+    outcome = ChildReport.getDefaultInstance();
+    ledger = LedgerState.EMPTY;
+    getDisk().entries().forEach(entry -> ledger = ledger.withEntry(entry));
+    if (scheduler.mutation == Mutation.REDRAW_AFTER_RESTART) {
+      ledger = new LedgerState(ledger.totalSpent(), null, 0, null);
+    }
+    sendHeartbeats();
+  }
+
+  private void sendHeartbeats() {
+    boolean isWilling = machine.isWilling(ledger, RoundProgress.start(Long.MAX_VALUE));
+    ChildReport report =
+        outcome.toBuilder()
+            .setCheckIn(CheckIn.newBuilder().setSiteCount(isWilling ? 1 : 0))
+            .build();
+    heartbeat.runOperation(
+        () ->
+            heartbeat.callWithRetry(
+                id + " Report", () -> region.discoverLeader().handleReport(id, report)),
+        answer -> {
+          if (RoundSubscription.isLater(answer, view)) {
+            adoptView(world.adversary.rewriteView(member, answer));
+          }
+          heartbeat.runAfter(
+              scheduler.random.nextInt(HEARTBEAT_INTERVAL_MILLIS), this::sendHeartbeats);
+        },
+        scheduler::reportException);
+  }
+
+  private void adoptView(RoundView later) {
+    boolean newRound = later.getRound() > view.getRound();
+    view =
+        scheduler.injectFault(Fault.HIDE_HIGHEST_HEADER, id)
+            ? later.toBuilder().clearHighestHeader().build()
+            : later;
+    world.oracle.recordHighestHeader(id, view.getHighestHeader());
+    if (scheduler.mutation == Mutation.SKIP_ADOPTION) {
+      view = view.toBuilder().clearHighestHeader().build();
+    }
+    if (newRound) {
+      worker.cancel();
+      worker = new Task(scheduler);
+      progress = RoundProgress.start(view.getRound());
+      scheduleAction();
+    } else if (SiteStateMachine.isClosed(view.getRound(), view)) {
+      // The grace period for a receipt that is in transit.
+      scheduler.scheduleEvent(1000, worker::cancel);
+    }
+  }
+
+  private void scheduleAction() {
+    worker.runAfter(scheduler.random.nextInt(1, 100), this::performAction);
+  }
+
+  private void performAction() {
+    SiteAction action = machine.decideAction(ledger, view, progress);
+    String actionName = action.getClass().getSimpleName();
+    if (!(action instanceof SiteAction.AwaitSpec)) {
+      if (injectCrash("before " + actionName)) {
+        return;
+      }
+      scheduler.traceEvent(
+          "%s round=%d total=%d %s", id, progress.round(), ledger.totalSpent(), actionName);
+    }
+    switch (action) {
+      case SiteAction.Adopt adopt -> {
+        scheduler.incrementCounter("header adopted");
+        insertEntry(new LedgerEntry(LedgerEntry.Origin.ADOPTED, adopt.header(), "", null));
+        scheduleAction();
+      }
+      case SiteAction.Download download -> continueWith(progress.withModel(download.model()));
+      case SiteAction.AwaitSpec _ -> scheduleAction();
+      case SiteAction.Draw draw -> recordRelease(draw);
+      case SiteAction.Deliver deliver -> deliverRelease(deliver.entry());
+      case SiteAction.Decline decline -> declineRound(new RefusedException(decline.refusal()));
+      case SiteAction.Finish _ -> {
+        if (!SiteStateMachine.isClosed(progress.round(), view)) {
+          outcome = ChildReport.newBuilder().setFinishedRound(progress.round()).build();
+        }
+      }
+    }
+  }
+
+  private void continueWith(RoundProgress next) {
+    progress = next;
+    scheduleAction();
+  }
+
+  private void recordRelease(SiteAction.Draw draw) {
+    RoundSpec spec = draw.spec();
+    Keystream random = Federation.createKeystream(id + " draw " + drawCount++);
+    float[] update = new float[Federation.DIMENSION];
+    update[random.nextInt(update.length)] = 1;
+    int[] release = Release.create(update, 1, member.weight(), spec.getCalibration(), random);
+    Mask mask = spec.createMask();
+    var sharedKey = ShareSealing.createSharedKey(spec, id, random);
+    int[] key = scheduler.mutation == Mutation.SKIP_MASK ? new int[Ring.DEGREE] : sharedKey.key();
+    int[] masked = release.clone();
+    mask.apply(masked, key);
+    spec.createPacking(PayloadKind.SITE).roundResidues(masked, masked.length, release, 0);
+    List<ByteString> shares = sharedKey.sealedShares();
+    Payload payload =
+        Payload.create(
+            spec,
+            masked,
+            List.of(SiteShares.newBuilder().setSiteId(id).addAllSealedShares(shares).build()));
+    Header header =
+        Header.newBuilder()
+            .setFederation(world.roster.getFederation())
+            .setSpecHash(spec.getHash())
+            .setSiteId(id)
+            .setRound(spec.getRound())
+            .setPayload(payload.reference())
+            .addAllShareHashes(shares.stream().map(Hashes::compute).toList())
+            .setCost(spec.getCost())
+            .setTotalSpent(draw.totalSpent())
+            .addAllFingerprint(Ints.asList(spec.createFingerprint().compute(masked)))
+            .build();
+    Signed signed = SiteHeader.sign(world.federation.identities.get(id), header);
+    world.oracle.checkDraw(signed, spec.getMessage(), release, masked, getDurableHeaders());
+    diskHistory.add(new Disk(getDisk().entries(), payload));
+    if (injectCrash("between the payload and the ledger")) {
+      return;
+    }
+    Preconditions.checkState(ledger.canRecord(header, machine.getCap()), "the ledger refuses");
+    insertEntry(new LedgerEntry(LedgerEntry.Origin.DRAWN, signed, "", null));
+    scheduleAction();
+  }
+
+  private void deliverRelease(LedgerEntry entry) {
+    Offer offer = entry.createOffer();
+    if (world.adversary.isForgedSpec(entry.getHeader().getSpecHash())) {
+      // The cheating region takes the payload without a reservation, and gives no receipt.
+      worker.runOperation(
+          () -> CompletableFuture.completedFuture(sendPayload(offer)), _ -> {}, this::declineRound);
+      return;
+    }
+    worker.runOperation(
+        () -> Leader.deliverOffer(worker, region, id, offer, () -> sendPayload(offer)),
+        _ -> {
+          world.oracle.recordReceipt(region.id, entry.signedHeader());
+          if (!injectCrash("before the receipt is recorded")) {
+            Receipt receipt = Receipt.newBuilder().setRound(offer.getRound()).build();
+            insertEntry(new LedgerEntry(entry.origin(), entry.signedHeader(), "", receipt));
+            scheduleAction();
+          }
+        },
+        this::declineRound);
+    worker.runAfter(scheduler.random.nextInt(150), () -> injectCrash("during Deliver"));
+  }
+
+  private Payload sendPayload(Offer offer) {
+    Payload payload = getDisk().payload();
+    if (payload == null || !payload.reference().equals(offer.getPayload())) {
+      throw new RefusedException(Reason.PAYLOAD_LOST, "the outbox has no payload for the offer");
+    }
+    world.oracle.checkDeparture(offer.getHeaders(0), getDurableHeaders());
+    world.adversary.observePayload(offer.getHeaders(0), payload);
+    return payload;
+  }
+
+  private void declineRound(RefusedException refusal) {
+    scheduler.traceEvent("%s declines round %d: %s", id, progress.round(), refusal.getReason());
+    scheduler.incrementCounter("site declined: " + refusal.getReason());
+    if (refusal.getReason() != Reason.ROUND_CLOSED) {
+      outcome =
+          ChildReport.newBuilder()
+              .setFinishedRound(progress.round())
+              .setRefusal(refusal.getRefusal())
+              .build();
+    }
+  }
+
+  private void insertEntry(LedgerEntry entry) {
+    ledger = ledger.withEntry(entry);
+    if (scheduler.mutation != Mutation.SKIP_LEDGER_SYNC) {
+      List<LedgerEntry> entries = new ArrayList<>(getDisk().entries());
+      entries.add(entry);
+      diskHistory.add(new Disk(entries, getDisk().payload()));
+    }
+  }
+
+  private boolean injectCrash(String point) {
+    if (!scheduler.injectFault(Fault.CRASH_SITE, id + " " + point)) {
+      return false;
+    }
+    heartbeat.cancel();
+    worker.cancel();
+    world.oracle.recordHighestHeader(id, Signed.getDefaultInstance());
+    if (scheduler.injectFault(Fault.WIPE_LEDGER, id)) {
+      diskHistory.add(diskHistory.getFirst());
+    } else if (scheduler.injectFault(Fault.ROLL_BACK_LEDGER, id)) {
+      diskHistory.add(diskHistory.get(scheduler.random.nextInt(diskHistory.size())));
+    } else if (scheduler.injectFault(Fault.LOSE_PAYLOAD, id)) {
+      diskHistory.add(new Disk(getDisk().entries(), null));
+    }
+    int maxDowntimeMillis = scheduler.random.nextInt(4) == 0 ? 8000 : 500;
+    scheduler.scheduleEvent(scheduler.random.nextInt(maxDowntimeMillis), this::start);
+    return true;
+  }
+
+  private Disk getDisk() {
+    return diskHistory.getLast();
+  }
+
+  private List<Signed> getDurableHeaders() {
+    return getDisk().entries().stream().map(LedgerEntry::signedHeader).toList();
+  }
+}
