@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.nareva.cli.CompilerWorkaround;
 import org.nareva.client.RosterWatcher;
 import org.nareva.config.ConfigException;
 import org.nareva.config.NodeConfig;
@@ -60,6 +61,7 @@ public abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    CompilerWorkaround.requireEnabled();
     QueuedLogOutput.install();
     if (exitWithParent) {
       ParentWatchdog.start();
