@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.nareva</groupId>
   <artifactId>nareva</artifactId>
-  <version>0.4.3</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Nareva</name>
   <description>Tiered federated training with nested secure aggregation.</description>
@@ -34,6 +34,7 @@
     <module>roles/site</module>
     <module>roles/audit</module>
     <module>application/monitoring</module>
+    <module>application/migration</module>
     <module>application/cli</module>
     <module>testing/bench</module>
     <module>testing/simulation</module>
@@ -266,7 +267,7 @@
                   <compilerArgs combine.children="append">
                     <arg>-XDcompilePolicy=simple</arg>
                     <arg>--should-stop=ifError=FLOW</arg>
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.nareva -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:UnannotatedSubPackages=org.nareva.protocol.v1,org.nareva.aggregator.v1,org.nareva.experiments.pairwise.v1</arg>
+                    <arg>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=org.nareva -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:UnannotatedSubPackages=org.nareva.protocol.v1,org.nareva.aggregator.v1,org.nareva.migration.format4.v1,org.nareva.experiments.pairwise.v1</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.nareva</groupId>
     <artifactId>nareva</artifactId>
-    <version>0.4.3</version>
+    <version>0.5.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>nareva-cli</artifactId>
@@ -33,6 +33,11 @@
     <dependency>
       <groupId>org.nareva</groupId>
       <artifactId>nareva-monitoring</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.nareva</groupId>
+      <artifactId>nareva-migration</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@ import org.nareva.storage.DurableFiles;
 /** The format marker of a replica's data directory, as docs/reference/storage.md describes it. */
 public final class DataDirectory {
   static final String INODE_FILE_NAME = "format-inode";
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   private DataDirectory() {}
 

@@ -27,7 +27,7 @@ class ArchitectureTest {
       List.of(
           List.of("bench"),
           List.of("cli"),
-          List.of("monitoring"),
+          List.of("monitoring", "migration"),
           List.of("site", "aggregator", "keyholder", "audit"),
           List.of("replication"),
           List.of("client"),

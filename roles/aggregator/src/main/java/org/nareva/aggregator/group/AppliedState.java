@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.state.Commands;
 import org.nareva.aggregator.state.Derivations;
@@ -60,6 +61,11 @@ public final class AppliedState implements ReplicatedState {
   private final Object timesLock = new Object();
   private volatile TimedState current = new TimedState(GroupTransitions.INITIAL_STATE, 0, 0);
 
+  /** Null unless every entry so far is of an earlier format. */
+  private @Nullable OldLog oldLog;
+
+  private boolean hasCurrentFormat;
+
   AppliedState(Tier tier, Consumer<AggregatorEvent> listener, BooleanSupplier isLeader) {
     this.tier = tier;
     this.listener = listener;
@@ -96,8 +102,28 @@ public final class AppliedState implements ReplicatedState {
   @Override
   public byte[] apply(byte[] bytes) {
     try (var _ = work.startOperation(bytes.length)) {
-      return applyEntry(Rounds.parseCommitted(Command.parser(), ByteString.copyFrom(bytes)));
+      ByteString entry = ByteString.copyFrom(bytes);
+      Command command = Rounds.parseCommitted(Command.parser(), entry);
+      Command first = command.getBatchCount() == 0 ? command : command.getBatch(0);
+      if (first.getFormatVersion() < Commands.FORMAT_VERSION) {
+        applyOldEntry(entry);
+        return new byte[0];
+      }
+      oldLog = null;
+      hasCurrentFormat = true;
+      return applyEntry(command);
     }
+  }
+
+  private void applyOldEntry(ByteString entry) {
+    if (hasCurrentFormat) {
+      throw new IllegalStateException("an entry of an earlier format follows the upgrade");
+    }
+    if (oldLog == null) {
+      oldLog = OldLog.create(tier);
+    }
+    oldLog.applyEntry(entry);
+    publishState(oldLog.convertState());
   }
 
   private byte[] applyEntry(Command command) {
@@ -135,13 +161,22 @@ public final class AppliedState implements ReplicatedState {
 
   @Override
   public byte[] createSnapshot() {
-    return current.state().toByteArray();
+    return oldLog == null ? current.state().toByteArray() : oldLog.createSnapshot().toByteArray();
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) {
-    GroupState state = Rounds.parseCommitted(GroupState.parser(), ByteString.copyFrom(snapshot));
-    GroupTransitions.requireFormatVersion(state.getFormatVersion());
+    ByteString bytes = ByteString.copyFrom(snapshot);
+    GroupState state = Rounds.parseCommitted(GroupState.parser(), bytes);
+    hasCurrentFormat = state.getFormatVersion() >= Commands.FORMAT_VERSION;
+    if (hasCurrentFormat) {
+      GroupTransitions.requireFormatVersion(state.getFormatVersion());
+      oldLog = null;
+    } else {
+      oldLog = OldLog.create(tier);
+      oldLog.restoreSnapshot(bytes);
+      state = oldLog.convertState();
+    }
     publishState(state);
   }
 

@@ -124,15 +124,12 @@ public final class VersionSigner {
     return signedCount;
   }
 
-  /** A format-1 state still accepts records without an operator's signature, so it signs none. */
   private GroupState awaitApplied(ByteString record, long number) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + APPLY_TIMEOUT.toNanos();
     while (true) {
       Signal.Subscription change = replica.applied.stateChanged.subscribe();
       GroupState state = replica.getState();
-      if (state.getFormatVersion() > 1
-          && number < state.getVersionsCount()
-          && state.getVersions((int) number).equals(record)) {
+      if (number < state.getVersionsCount() && state.getVersions((int) number).equals(record)) {
         return state;
       }
       if (!change.await(Duration.ofNanos(deadlineNanos - System.nanoTime()))) {

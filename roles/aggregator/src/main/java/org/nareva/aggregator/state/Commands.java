@@ -22,8 +22,8 @@ import org.nareva.protocol.v1.RoundView;
 
 /** Builds log commands. */
 public final class Commands {
-  /** The version of the commands and snapshots that this release writes. It reads all up to it. */
-  public static final int FORMAT_VERSION = 3;
+  /** The version of the commands and snapshots that this release writes. */
+  public static final int FORMAT_VERSION = 5;
 
   public static final Marker MARKER = Marker.getDefaultInstance();
 

@@ -16,7 +16,6 @@ import org.nareva.aggregator.v1.Round;
 import org.nareva.config.Roster;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.v1.Reason;
-import org.nareva.protocol.v1.RoundResult;
 
 /**
  * Narrows the suspects from the rounds' lists and outcomes, and bars the last. With one faulty
@@ -28,7 +27,6 @@ final class FaultSearchTransitions {
   /** This many saved rounds in a row end a search. */
   private static final int MAX_SAVED_ROUNDS = 72;
 
-  private static final int FORMAT_2_WINDOW_ROUNDS = 10;
   private static final int MIN_FAILURE_LIMIT = 2;
 
   private FaultSearchTransitions() {}
@@ -38,7 +36,7 @@ final class FaultSearchTransitions {
     Round round = state.getRound();
     Reason reason = round.getRefusal().getReason();
     if (reason == Reason.INTEGRITY_FAILURE) {
-      return state.getFormatVersion() < 3 ? replayFormat2Failure(state) : recordFailure(state);
+      return recordFailure(state);
     }
     if (!state.hasFaultSearch()) {
       return state;
@@ -136,23 +134,5 @@ final class FaultSearchTransitions {
     return Rounds.getAcceptedHeaders(round).stream()
         .map(header -> SiteHeader.parse(header).getSiteId())
         .collect(Collectors.toCollection(TreeSet::new));
-  }
-
-  /** Formats 1 and 2 paused after two failures in ten rounds. */
-  private static GroupState replayFormat2Failure(GroupState state) {
-    long windowStart =
-        Math.max(
-            state.getRound().getNumber() - FORMAT_2_WINDOW_ROUNDS, state.getResumedAfterRound());
-    List<Long> failedRounds =
-        state.getRecentRoundsList().stream()
-            .filter(result -> result.getRound() > windowStart)
-            .filter(result -> result.getRefusal().getReason() == Reason.INTEGRITY_FAILURE)
-            .map(RoundResult::getRound)
-            .toList();
-    return failedRounds.size() < MIN_FAILURE_LIMIT
-        ? state
-        : state.toBuilder()
-            .setPauseCause("rounds " + failedRounds + " failed their integrity checks")
-            .build();
   }
 }

@@ -29,9 +29,8 @@ import org.nareva.protocol.v1.Version;
  * a round has one spec and one list, and a version must extend the hash chain.
  */
 public final class GroupTransitions {
-  /** Has the oldest format, because the log that follows may be of any. */
   public static final GroupState INITIAL_STATE =
-      GroupState.newBuilder().setFormatVersion(1).build();
+      GroupState.newBuilder().setFormatVersion(Commands.FORMAT_VERSION).build();
 
   private static final int RECENT_ROUND_COUNT = 32;
 
@@ -47,9 +46,8 @@ public final class GroupTransitions {
    */
   public static GroupState apply(Tier tier, GroupState state, Command command) {
     requireFormatVersion(command.getFormatVersion());
-    GroupState upgraded = FormatMigrations.upgradeFormat(tier, state, command.getFormatVersion());
     GroupState next =
-        RecoveryTransitions.updateControlRevision(state, applyKind(tier, upgraded, command));
+        RecoveryTransitions.updateControlRevision(state, applyKind(tier, state, command));
     return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next) : next;
   }
 
@@ -73,7 +71,6 @@ public final class GroupTransitions {
       case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
       case SEAL -> sealRound(tier, state, round);
       case CONFIRM_DELIVERY -> confirmDelivery(state, round);
-      case SET_VERSION_INPUTS -> state;
       case ANNOUNCE_KEY_SUM ->
           Derivations.announceKeySum(state, round, command.getAnnounceKeySum());
       case SAVE -> {
@@ -98,14 +95,13 @@ public final class GroupTransitions {
   public static boolean isSealImplied(Tier tier, GroupState state) {
     Round round = state.getRound();
     return tier == Tier.NATIONAL
-        && state.getFormatVersion() >= 3
         && round.getChildrenList().stream().noneMatch(Rounds::isUndecided)
         && Rounds.countAcceptedSites(round) >= Rounds.parseSpec(round).getFloor();
   }
 
   /** Stops a replica that would otherwise misread data written by a newer release. */
   public static void requireFormatVersion(int formatVersion) {
-    if (formatVersion < 1 || formatVersion > Commands.FORMAT_VERSION) {
+    if (formatVersion != Commands.FORMAT_VERSION) {
       throw new IllegalStateException(
           "aggregator log has format_version=%d; this release reads 1 to %d"
               .formatted(formatVersion, Commands.FORMAT_VERSION));

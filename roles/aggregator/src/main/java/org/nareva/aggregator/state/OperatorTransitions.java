@@ -9,8 +9,6 @@ import org.nareva.protocol.v1.Version;
 
 /** The transitions that an operator requests. A repeated request changes nothing. */
 final class OperatorTransitions {
-  private static final int MAX_SKIPPED_ROUNDS = 1_000_000;
-
   private OperatorTransitions() {}
 
   static GroupState applyControl(GroupState state, ControlRequest request) {
@@ -22,18 +20,14 @@ final class OperatorTransitions {
           next.setPauseCause("paused by an operator");
         } else {
           next.clearUnservedPaidRounds();
-          if (state.getFormatVersion() > 1) {
-            next.setRetryAfterRound(state.getRound().getNumber());
-          }
+          next.setRetryAfterRound(state.getRound().getNumber());
           if (state.getIntegrityFailureCount() >= state.getIntegrityFailureLimit()) {
             next.clearIntegrityFailureCount();
           }
           if (TrainerFailures.getEvidence(state) >= 1) {
             next.clearFailureStatistics();
           }
-          if (!state.getPauseCause().isEmpty()) {
-            next.clearPauseCause().setResumedAfterRound(state.getRound().getNumber());
-          }
+          next.clearPauseCause();
         }
       }
       case READMIT_SITE ->
@@ -43,10 +37,7 @@ final class OperatorTransitions {
                   state.getBarredSitesList().stream()
                       .filter(siteId -> !siteId.equals(request.getReadmitSite()))
                       .toList());
-      case SKIP_THROUGH_ROUND -> {
-        return skipRounds(state, request.getSkipThroughRound());
-      }
-      case PUBLISH_ROSTER, WAIVE_REGIONS, ACTION_NOT_SET ->
+      case SKIP_THROUGH_ROUND, PUBLISH_ROSTER, WAIVE_REGIONS, ACTION_NOT_SET ->
           throw new RefusedException(Reason.MALFORMED, "control request has no action");
     }
     return next.build();
@@ -67,24 +58,5 @@ final class OperatorTransitions {
           "version " + version.getNumber() + " does not extend the hash chain");
     }
     return state.toBuilder().addVersions(bytes).build();
-  }
-
-  /** Replays a log entry of format 1. Since format 2, only a recovery skips rounds. */
-  private static GroupState skipRounds(GroupState state, long lastRound) {
-    if (state.getFormatVersion() > 1) {
-      throw new RefusedException(Reason.MALFORMED, "a restored group skips rounds by itself");
-    }
-    long current = state.getRound().getNumber();
-    if (lastRound <= Math.max(current, state.getSkippedThroughRound())) {
-      return state;
-    }
-    if (lastRound - current > MAX_SKIPPED_ROUNDS) {
-      throw new RefusedException(
-          Reason.MALFORMED,
-          "round %d is over %d rounds after round %d"
-              .formatted(lastRound, MAX_SKIPPED_ROUNDS, current));
-    }
-    return RecoveryTransitions.skipRounds(
-        state, lastRound, "an operator skipped through round " + lastRound);
   }
 }

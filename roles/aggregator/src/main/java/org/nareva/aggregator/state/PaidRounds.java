@@ -57,8 +57,7 @@ public final class PaidRounds {
     if (after.getRecovery().getWitnessed().getCount()
         > before.getRecovery().getWitnessed().getCount()) {
       count = 0;
-    } else if (after.getFormatVersion() >= 3
-        && Rounds.isInProgress(before.getRound())
+    } else if (Rounds.isInProgress(before.getRound())
         && round.hasRefusal()
         && round.getRefusal().getReason() != Reason.INTEGRITY_FAILURE // These have their own limit.
         && !round.getSpec().isEmpty()

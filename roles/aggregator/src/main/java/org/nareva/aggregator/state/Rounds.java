@@ -229,9 +229,8 @@ public final class Rounds {
 
   /** A format-1 record needs no operator's signature, and an older roster may list revoked keys. */
   static boolean hasCurrentFormatAndRoster(GroupState state, Version version) {
-    return state.getFormatVersion() == 1
-        || (version.getFormatVersion() != 1
-            && version.getRoster().equals(Rosters.getActive(state).getFile()));
+    return version.getFormatVersion() != 1
+        && version.getRoster().equals(Rosters.getActive(state).getFile());
   }
 
   /** Returns the files that {@code version} has. */

@@ -1,6 +1,5 @@
 package org.nareva.aggregator.state;
 
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,7 +13,6 @@ import org.nareva.protocol.v1.HeaderBatch;
 import org.nareva.protocol.v1.Offer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.protocol.v1.Signed;
-import org.nareva.protocol.v1.Version;
 
 /**
  * Maintains a group's record of the sites' spends: each site's highest header, and the rounds whose
@@ -47,9 +45,7 @@ public final class SpendTransitions {
   /** National tier: repairs the record of a group restored from a backup of the current round. */
   static GroupState recordSummary(GroupState state, Offer summary) {
     HeaderBatch.Builder batch = HeaderBatch.newBuilder().setRound(summary.getRound());
-    return state.getFormatVersion() == 1
-        ? state
-        : recordHeaders(state, batch.addAllHeaders(summary.getHeadersList()).build());
+    return recordHeaders(state, batch.addAllHeaders(summary.getHeadersList()).build());
   }
 
   /** National tier: records the evidence that a restore lost these rounds, if there are any. */
@@ -63,9 +59,7 @@ public final class SpendTransitions {
    * national tier records its interruptions in its recovery, which a failover does not run.
    */
   static GroupState recordTermStart(Tier tier, GroupState state) {
-    return tier == Tier.NATIONAL || state.getFormatVersion() == 1
-        ? state
-        : recordInterruption(state);
+    return tier == Tier.NATIONAL ? state : recordInterruption(state);
   }
 
   /** Records that the current round, if it is unsealed, may have had further headers. */
@@ -76,38 +70,9 @@ public final class SpendTransitions {
         : state;
   }
 
-  /** In format 1 the national tier kept only the headers that are in its versions' manifests. */
-  static GroupState upgradeFromFormat1(Tier tier, GroupState state) {
-    long lastRound = Math.max(state.getRound().getNumber(), state.getSkippedThroughRound());
-    return tier == Tier.NATIONAL ? addMissedRounds(state, 1, lastRound, true) : state;
-  }
-
-  /**
-   * Format 2 stored the rounds of format 1 as lost. A recovery from empty disks also lost the
-   * rounds from 1, but those include a version of format 2, or else its last record has format 1.
-   */
-  static GroupState upgradeFromFormat2(GroupState state) {
-    if (state.getMissedRoundsCount() == 0 || state.getMissedRounds(0).getFirstRound() != 1) {
-      return state;
-    }
-    MissedRounds oldest = state.getMissedRounds(0);
-    List<Version> chain = state.getVersionsList().stream().map(Rounds::parseVersion).toList();
-    long format1Count = chain.stream().filter(version -> version.getFormatVersion() == 1).count();
-    long recoveredCount = state.getRecovery().getRecoveredCount();
-    boolean isFormat1 =
-        format1Count > 0
-            && (recoveredCount == 0 || recoveredCount > format1Count)
-            && chain.stream()
-                .skip(format1Count)
-                .allMatch(next -> next.getRound() == 0 || next.getRound() > oldest.getLastRound());
-    return isFormat1
-        ? state.toBuilder().setMissedRounds(0, oldest.toBuilder().setIsInterrupted(true)).build()
-        : state;
-  }
-
   /** Records what a region missed between {@code previous} and its new round. */
   static GroupState recordOpening(Tier tier, GroupState state, Round previous, boolean isLate) {
-    if (tier == Tier.NATIONAL || state.getFormatVersion() == 1) {
+    if (tier == Tier.NATIONAL) {
       return state;
     }
     long number = state.getRound().getNumber();

@@ -26,8 +26,7 @@ public final class StoredFiles {
   public static List<BlobRef> listVersionFiles(GroupState state, int number) {
     List<BlobRef> files = listReplayFiles(state.getVersions(number));
     // Format 2 could lose a version's inputs without recording it, and a replay would need them.
-    boolean precedesFormat3 =
-        state.getFormatVersion() < 3 || number < state.getMigratedVersionCount();
+    boolean precedesFormat3 = number < state.getMigratedVersionCount();
     if (precedesFormat3 || !RecoveryTransitions.hasFiles(state, number - 1L)) {
       files.addAll(
           Derivations.getDerivedModelFiles(Rounds.parseVersion(state.getVersions(number))));

@@ -217,7 +217,7 @@ class FaultSearchTest {
       random = new SplittableRandom(seed);
       state =
           GroupState.newBuilder()
-              .setFormatVersion(3)
+              .setFormatVersion(Commands.FORMAT_VERSION)
               .setRound(Round.newBuilder().setNumber(1000 * seed))
               .build();
     }

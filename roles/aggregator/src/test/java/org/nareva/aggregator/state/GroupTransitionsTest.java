@@ -33,8 +33,6 @@ class GroupTransitionsTest {
 
     assertThat(GroupTransitions.isSealImplied(Tier.NATIONAL, national.state)).isTrue();
     assertThat(GroupTransitions.isSealImplied(Tier.REGIONAL, national.state)).isFalse();
-    var replayed = national.state.toBuilder().setFormatVersion(2).build();
-    assertThat(GroupTransitions.isSealImplied(Tier.NATIONAL, replayed)).isFalse();
   }
 
   @Test
@@ -153,21 +151,6 @@ class GroupTransitionsTest {
   }
 
   @Test
-  void format2LogPausesAfterTwoIntegrityFailuresInTenRounds() {
-    national.state = national.state.toBuilder().setFormatVersion(2).build();
-    for (long round = 1; round <= 20; round++) {
-      assertThat(national.state.getPauseCause()).isEmpty();
-      refuseRound(round, round == 1 || round == 11 || round == 20);
-    }
-    assertThat(national.state.getPauseCause()).contains("[11, 20]");
-    national.assertRefused(national.createOpen(21, 1), Reason.ROUND_NOT_READY);
-    national.apply(
-        Commands.forRound(0).setControl(ControlRequest.newBuilder().setSetPaused(false)));
-    refuseRound(21, true);
-    assertThat(national.state.getPauseCause()).isEmpty();
-  }
-
-  @Test
   void barredSiteCannotJoinUntilReadmitted() {
     region.apply(region.createOpen(1, 9, "c0"));
     region.assertRefused(
@@ -196,27 +179,6 @@ class GroupTransitionsTest {
             () ->
                 region.apply(
                     region.createOpen(1, 9).setFormatVersion(Commands.FORMAT_VERSION + 1)));
-  }
-
-  @Test
-  void upgradeFromFormat2DoesNotRepeatMigrationOfFormat1() {
-    GroupState.Builder stored = GroupState.newBuilder().setFormatVersion(2);
-    stored.getRoundBuilder().setNumber(5).setPhase(Phase.PHASE_ENDED);
-
-    GroupState fromFormat2 = FormatMigrations.upgradeFormat(Tier.NATIONAL, stored.build(), 3);
-    GroupState fromFormat1 =
-        FormatMigrations.upgradeFormat(Tier.NATIONAL, stored.setFormatVersion(1).build(), 3);
-
-    assertThat(fromFormat2.getFormatVersion()).isEqualTo(3);
-    assertThat(fromFormat2.getMissedRoundsList()).isEmpty();
-    assertThat(fromFormat1.getFormatVersion()).isEqualTo(3);
-    assertThat(fromFormat1.getMissedRoundsList()).hasSize(1);
-  }
-
-  private void refuseRound(long round, boolean integrityFailure) {
-    national.apply(national.createOpen(round, 1).setFormatVersion(2));
-    Reason reason = integrityFailure ? Reason.INTEGRITY_FAILURE : Reason.BELOW_FLOOR;
-    national.apply(Commands.createRefusal(round, reason, "").toBuilder().setFormatVersion(2));
   }
 
   private static Command.Builder createReserve(Offer offer) {

@@ -48,11 +48,10 @@ class PublishModelTest {
   }
 
   @Test
-  void refusesAFormat1RecordAlsoInAFormat1Command() {
+  void refusesAFormat1Record() {
     Command.Builder publication = createPublication("a", Version.newBuilder().setFormatVersion(1));
 
     group.assertRefused(publication, Reason.ROUND_NOT_READY);
-    group.assertRefused(publication.setFormatVersion(1), Reason.ROUND_NOT_READY);
   }
 
   @Test

@@ -8,12 +8,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.nareva.aggregator.v1.Command;
 import org.nareva.aggregator.v1.EndedRound;
 import org.nareva.config.Roster;
 import org.nareva.config.Schedule;
 import org.nareva.privacy.Budget;
-import org.nareva.protocol.v1.ControlRequest;
 import org.nareva.protocol.v1.Header;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Signed;
@@ -29,12 +27,6 @@ class RoundHistoryTest {
     group.apply(
         Commands.createRefusal(round, Reason.BELOW_FLOOR, "").toBuilder()
             .setProposedAtMillis(endedAtMillis));
-  }
-
-  private static Command.Builder createSkip(long round) {
-    return Commands.forRound(0)
-        .setFormatVersion(1)
-        .setControl(ControlRequest.newBuilder().setSkipThroughRound(round));
   }
 
   @Test
@@ -161,23 +153,5 @@ class RoundHistoryTest {
 
     assertThat(group.state.getHistory().getRoundsCount()).isEqualTo(RoundHistory.MAX_ROUND_COUNT);
     assertThat(group.state.getHistory().getRounds(0).getRound()).isEqualTo(2);
-  }
-
-  @Test
-  void format1SkipEndsStaleRoundWhoseSpendStillCounts() {
-    group.openWithSpec(3, 2, 8);
-    group.deliver(0, 8);
-    group.assertRefused(createSkip(9), Reason.MALFORMED);
-    group.state = group.state.toBuilder().setFormatVersion(1).build();
-
-    group.apply(createSkip(3));
-    assertThat(Rounds.isInProgress(group.getRound())).isTrue();
-    group.assertRefused(createSkip(Long.MAX_VALUE), Reason.MALFORMED);
-    group.apply(createSkip(9));
-    group.apply(createSkip(5));
-
-    assertThat(group.getRound().getRefusal().getReason()).isEqualTo(Reason.ROUND_CLOSED);
-    assertThat(group.state.getSkippedThroughRound()).isEqualTo(9);
-    assertThat(group.state.getHistory().getHighestTotalSpent()).isEqualTo(3 * TestGroup.COST);
   }
 }

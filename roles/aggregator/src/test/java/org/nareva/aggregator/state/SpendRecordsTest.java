@@ -6,13 +6,10 @@ import static org.nareva.aggregator.state.TestGroup.COST;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.nareva.aggregator.v1.GroupState;
 import org.nareva.aggregator.v1.Open;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SpendRecord;
-import org.nareva.protocol.v1.Version;
 
 /** The rounds that a site may be in doubt about. The simulation checks that none is omitted. */
 class SpendRecordsTest {
@@ -33,16 +30,17 @@ class SpendRecordsTest {
   }
 
   @Test
-  void onlyTheRegionCoversRoundsOfFormat1() {
-    national.state = national.state.toBuilder().setFormatVersion(1).build();
-    region.state = region.state.toBuilder().setFormatVersion(1).build();
+  void onlyTheRegionCoversInterruptedNationalRounds() {
     for (long round : List.of(1L, 4L)) {
-      national.apply(national.createOpen(round, 1).setFormatVersion(1));
-      national.apply(
-          Commands.createRefusal(round, Reason.BELOW_FLOOR, "").toBuilder().setFormatVersion(1));
-      region.apply(region.createOpen(round, 1).setFormatVersion(1));
+      national.apply(national.createOpen(round, 1));
+      national.apply(Commands.createRefusal(round, Reason.BELOW_FLOOR, "").toBuilder());
     }
-    national.apply(Commands.forRound(0).setStartTerm(Commands.MARKER));
+    region.apply(region.createOpen(1, 1));
+    region.apply(region.createOpen(4, 1));
+    region.state = region.state.toBuilder().clearMissedRounds().build();
+    GroupState.Builder interrupted = national.state.toBuilder();
+    interrupted.addMissedRoundsBuilder().setFirstRound(1).setLastRound(4).setIsInterrupted(true);
+    national.state = interrupted.build();
     assertThat(listUnrecorded("c0", COST)).isEmpty();
 
     region.state = GroupTransitions.INITIAL_STATE;
@@ -92,25 +90,6 @@ class SpendRecordsTest {
     assertThat(listUnrecorded("c0", COST))
         .hasSize(SpendTransitions.MAX_MISSED_RANGE_COUNT + 1)
         .startsWith("1-1", "2-256 interrupted", "257-257 interrupted");
-  }
-
-  /** Versions 1 and 2 have format 1, and version 3 is of round 5. */
-  @ParameterizedTest
-  @CsvSource({"4, 0, true", "4, 4, true", "4, 3, false", "5, 4, false"})
-  void format2SnapshotKeepsOnlyTrueLosses(
-      long lastRound, long recoveredCount, boolean isInterrupted) {
-    GroupState.Builder state = GroupState.newBuilder().setFormatVersion(2);
-    for (int round : List.of(0, 1, 2, 5)) {
-      Version.Builder version = Version.newBuilder().setFormatVersion(round < 5 ? 1 : 2);
-      state.addVersions(version.setRound(round).build().toByteString());
-    }
-    state.addMissedRoundsBuilder().setFirstRound(1).setLastRound(lastRound);
-    state.getRecoveryBuilder().setRecoveredCount(recoveredCount);
-    national.state = state.build();
-
-    national.apply(Commands.forRound(0).setStartTerm(Commands.MARKER));
-
-    assertThat(national.state.getMissedRounds(0).getIsInterrupted()).isEqualTo(isInterrupted);
   }
 
   private List<String> listUnrecorded(String siteId, long maxCost) {

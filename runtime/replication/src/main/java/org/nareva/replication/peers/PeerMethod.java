@@ -18,7 +18,7 @@ public enum PeerMethod {
   CHECK_HEALTH(19),
   DISCARD_PROBE(20);
 
-  static final int PROTOCOL_VERSION = 4;
+  static final int PROTOCOL_VERSION = 5;
   private static final int CODES_PER_VERSION = 32;
 
   final byte code;
@@ -28,6 +28,6 @@ public enum PeerMethod {
   }
 
   static int getProtocolVersion(byte code) {
-    return code / CODES_PER_VERSION + 1;
+    return Byte.toUnsignedInt(code) / CODES_PER_VERSION + 1;
   }
 }

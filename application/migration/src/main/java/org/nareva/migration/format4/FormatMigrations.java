@@ -1,6 +1,6 @@
-package org.nareva.aggregator.state;
+package org.nareva.migration.format4;
 
-import org.nareva.aggregator.v1.GroupState;
+import org.nareva.migration.format4.v1.GroupState;
 
 /** Migrates the replicated state. Every replica does so at the first entry of a newer format. */
 final class FormatMigrations {

@@ -1,0 +1,149 @@
+package org.nareva.migration.format4;
+
+import org.nareva.migration.format4.v1.BlobRef;
+import org.nareva.migration.format4.v1.Child;
+import org.nareva.migration.format4.v1.ChildAnswer;
+import org.nareva.migration.format4.v1.Command;
+import org.nareva.migration.format4.v1.GroupState;
+import org.nareva.migration.format4.v1.Header;
+import org.nareva.migration.format4.v1.Offer;
+import org.nareva.migration.format4.v1.Phase;
+import org.nareva.migration.format4.v1.Reason;
+import org.nareva.migration.format4.v1.Round;
+import org.nareva.migration.format4.v1.Signed;
+
+/**
+ * The transitions of one child: decline, or else reserve and then accept or reject.
+ *
+ * <p>A child has one entry in a round, the entry takes one offer, and only that offer's payload can
+ * be accepted. So no retry or failover counts a child twice, and an acceptance is never withdrawn.
+ */
+final class ChildTransitions {
+  private ChildTransitions() {}
+
+  /** Records which sites the spec of {@code command} counts on. */
+  static GroupState recordCheckIns(GroupState state, Command command) {
+    Round.Builder round = state.getRound().toBuilder();
+    int count = Math.min(command.getCheckedInSiteCountsCount(), round.getChildrenCount());
+    for (int index = 0; index < count; index++) {
+      if (command.getCheckedInSiteCounts(index) > 0) {
+        round
+            .getChildrenBuilder(index)
+            .setAnswered(true)
+            .setIsCounted(command.getTracksDeliveries())
+            .setCheckedInSiteCount(command.getCheckedInSiteCounts(index));
+      }
+    }
+    return state.toBuilder().setRound(round).build();
+  }
+
+  static GroupState recordAnswer(Tier tier, GroupState state, Command command) {
+    Round round = state.getRound();
+    Rounds.requirePhase(round, command.getRound(), Phase.PHASE_OPEN, Phase.PHASE_DEADLINE_PASSED);
+    ChildAnswer request = command.getAnswer();
+    Child child = Rounds.getChild(round, command.getChildId());
+    Child.Builder next = child.toBuilder();
+    if (request.hasRefusal()) {
+      if (Rounds.isUndecided(child)) {
+        next.setRefusal(request.getRefusal()).setAnswered(true);
+      }
+    } else {
+      requireNotRefused(child);
+    }
+    if (tier == Tier.REGIONAL) {
+      next.setAnswered(true).setCheckedInSiteCount(1);
+      if (request.getRefusal().getReason() == Reason.BUDGET_EXHAUSTED) {
+        next.setExhaustedSiteCount(1);
+      }
+    } else {
+      // Reports can be reordered, so the highest counts are kept.
+      int limit = child.getRosterSiteCount();
+      int siteCount = Math.clamp(request.getSiteCount(), child.getCheckedInSiteCount(), limit);
+      next.setAnswered(next.getAnswered() || request.getAllAnswered())
+          .setCheckedInSiteCount(siteCount >= Rounds.MIN_REGION_SITES ? siteCount : 0)
+          .setExhaustedSiteCount(
+              Math.clamp(request.getExhaustedSiteCount(), child.getExhaustedSiteCount(), limit));
+    }
+    return replaceChild(state, next);
+  }
+
+  static GroupState reserveOffer(Tier tier, GroupState state, Command command) {
+    Round round = state.getRound();
+    Rounds.requireCollecting(round, command.getRound());
+    Offer offer = command.getReserve();
+    Child child = Rounds.getChild(round, command.getChildId());
+    requireNotRefused(child);
+    if (child.hasOffer()) {
+      if (!Rounds.hasReserved(child, offer)) {
+        throw new RefusedCommandException(
+            Reason.CONFLICTING_HEADER,
+            child.getId() + " reserved a different offer in round " + round.getNumber());
+      }
+      return state;
+    }
+    if (tier == Tier.NATIONAL && offer.getHeadersCount() < Rounds.MIN_REGION_SITES) {
+      throw new RefusedCommandException(
+          Reason.REGION_TOO_SMALL,
+          child.getId() + " offered a sum of " + offer.getHeadersCount() + " sites");
+    }
+    Child.Builder reserved = child.toBuilder().setOffer(offer.toBuilder().clearSignature());
+    if (offer.hasSignature()) {
+      reserved.setOfferSignature(offer.getSignature());
+    }
+    GroupState next = replaceChild(state, reserved.setAnswered(true));
+    return tier == Tier.REGIONAL
+        ? raiseHighestHeader(next, child, offer.getHeaders(0))
+        : SpendTransitions.recordSummary(next, offer);
+  }
+
+  static GroupState acceptPayload(GroupState state, Command command) {
+    Round round = state.getRound();
+    Rounds.requirePhase(round, command.getRound(), Phase.PHASE_COLLECTING, Phase.PHASE_ENDED);
+    BlobRef payload = command.getAccept();
+    Child child = Rounds.getChild(round, command.getChildId());
+    if (!child.hasOffer() || !child.getOffer().getPayload().equals(payload)) {
+      throw new RefusedCommandException(
+          Reason.NOT_RESERVED, child.getId() + " has no reservation for this payload");
+    }
+    if (child.getAccepted()) {
+      return state;
+    }
+    Rounds.requireCollecting(round, command.getRound());
+    requireNotRefused(child);
+    return replaceChild(state, child.toBuilder().setAccepted(true));
+  }
+
+  static GroupState rejectChild(GroupState state, Command command) {
+    Rounds.requireCollecting(state.getRound(), command.getRound());
+    Child child = Rounds.getChild(state.getRound(), command.getChildId());
+    return Rounds.isUndecided(child)
+        ? replaceChild(state, child.toBuilder().setRefusal(command.getReject()).setAnswered(true))
+        : state;
+  }
+
+  /** Requires that the header's total covers every release that its site reserved before. */
+  private static GroupState raiseHighestHeader(GroupState state, Child site, Signed signedHeader) {
+    Signed highest = state.getHighestHeadersMap().get(site.getId());
+    long highestTotal = highest == null ? 0 : Rounds.parseHeader(highest).getTotalSpent();
+    Header header = Rounds.parseHeader(signedHeader);
+    if (header.getTotalSpent() - header.getCost() < highestTotal) {
+      throw new RefusedCommandException(
+          Reason.STALE_TOTAL,
+          "the total of %s omits a release that it sent earlier".formatted(site.getId()));
+    }
+    return state.toBuilder().putHighestHeaders(site.getId(), signedHeader).build();
+  }
+
+  private static void requireNotRefused(Child child) {
+    if (child.hasRefusal()) {
+      throw new RefusedCommandException(child.getRefusal());
+    }
+  }
+
+  private static GroupState replaceChild(GroupState state, Child.Builder child) {
+    int index = Rounds.getChildIndex(state.getRound(), child.getId());
+    return state.toBuilder()
+        .setRound(state.getRound().toBuilder().setChildren(index, child))
+        .build();
+  }
+}

@@ -1,0 +1,300 @@
+package org.nareva.migration.format4;
+
+import com.google.protobuf.ByteString;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.nareva.migration.format4.v1.Child;
+import org.nareva.migration.format4.v1.Command;
+import org.nareva.migration.format4.v1.GroupState;
+import org.nareva.migration.format4.v1.Initialize;
+import org.nareva.migration.format4.v1.KeySum;
+import org.nareva.migration.format4.v1.Open;
+import org.nareva.migration.format4.v1.Phase;
+import org.nareva.migration.format4.v1.Reason;
+import org.nareva.migration.format4.v1.Refusal;
+import org.nareva.migration.format4.v1.Round;
+import org.nareva.migration.format4.v1.RoundResult;
+import org.nareva.migration.format4.v1.Version;
+
+/**
+ * The replicated state machine of both tiers: a deterministic function from a state and a command
+ * to the next state.
+ *
+ * <p>Safety rests on the guards here, not on the leader that proposes. A command from a deposed
+ * leader, or one that arrives twice, is refused or changes nothing: (round, phase) only increases,
+ * a round has one spec and one list, and a version must extend the hash chain.
+ */
+final class GroupTransitions {
+  /** Has the oldest format, because the log that follows may be of any. */
+  static final GroupState INITIAL_STATE = GroupState.newBuilder().setFormatVersion(1).build();
+
+  private static final int RECENT_ROUND_COUNT = 32;
+
+  private static final Set<Reason> MISSING_SITE_REASONS =
+      EnumSet.of(Reason.REGION_TOO_SMALL, Reason.BELOW_FLOOR, Reason.DEADLINE_MISSED);
+
+  private GroupTransitions() {}
+
+  /**
+   * Returns the state after {@code command}.
+   *
+   * @throws RefusedCommandException if the command is not valid in {@code state}, which then stands
+   */
+  static GroupState apply(Tier tier, GroupState state, Command command) {
+    requireFormatVersion(command.getFormatVersion());
+    GroupState upgraded = FormatMigrations.upgradeFormat(tier, state, command.getFormatVersion());
+    GroupState next =
+        RecoveryTransitions.updateControlRevision(state, applyKind(tier, upgraded, command));
+    return tier == Tier.NATIONAL ? PaidRounds.updateCount(state, next) : next;
+  }
+
+  private static GroupState applyKind(Tier tier, GroupState state, Command command) {
+    long round = command.getRound();
+    return switch (command.getKindCase()) {
+      case START_TERM -> SpendTransitions.recordTermStart(tier, state);
+      case INITIALIZE -> saveInitialVersion(state, command.getInitialize());
+      case OPEN ->
+          ChildTransitions.recordCheckIns(
+              openRound(tier, state, round, command.getOpen()), command);
+      case ANSWER -> ChildTransitions.recordAnswer(tier, state, command);
+      case SET_SPEC ->
+          ChildTransitions.recordCheckIns(setSpec(state, round, command.getSetSpec()), command);
+      case RESERVE -> ChildTransitions.reserveOffer(tier, state, command);
+      case RECORD_HEADERS -> SpendTransitions.recordHeaders(state, command.getRecordHeaders());
+      case RECORD_LOST_ROUNDS ->
+          LostReceipts.recordLostRounds(state, command.getRecordLostRounds());
+      case ACCEPT -> ChildTransitions.acceptPayload(state, command);
+      case REJECT -> ChildTransitions.rejectChild(state, command);
+      case ANNOUNCE_DEADLINE -> announceDeadline(state, round);
+      case SEAL -> sealRound(tier, state, round);
+      case CONFIRM_DELIVERY -> confirmDelivery(state, round);
+      case SET_VERSION_INPUTS -> state;
+      case ANNOUNCE_KEY_SUM ->
+          Derivations.announceKeySum(state, round, command.getAnnounceKeySum());
+      case SAVE -> {
+        GroupState saved = saveVersion(state, round, command.getSave(), command.getKeySum());
+        yield command.hasFailureCount()
+            ? TrainerFailures.recordCount(saved, command.getFailureCount())
+            : saved;
+      }
+      case REFUSE -> refuseRound(tier, state, round, command.getRefuse());
+      case BAR_SITE -> barSite(state, command.getBarSite());
+      case SUSPEND_SITE -> Suspensions.suspendSite(state, round, command.getSuspendSite());
+      case CONTROL -> OperatorTransitions.applyControl(state, command.getControl());
+      case PUBLISH_MODEL -> OperatorTransitions.publishModel(state, command.getPublishModel());
+      case ADD_ROSTER -> Rosters.addRoster(state, command.getAddRoster());
+      case RECOVERY -> RecoveryTransitions.apply(state, command.getRecovery());
+      case WITNESS -> WitnessTransitions.apply(state, command.getWitness());
+      case KIND_NOT_SET -> throw new IllegalStateException("command has an unknown kind");
+    };
+  }
+
+  /** Returns whether the national list is complete, so that its seal needs no entry of its own. */
+  static boolean isSealImplied(Tier tier, GroupState state) {
+    Round round = state.getRound();
+    return tier == Tier.NATIONAL
+        && state.getFormatVersion() >= 3
+        && round.getChildrenList().stream().noneMatch(Rounds::isUndecided)
+        && Rounds.countAcceptedSites(round) >= Rounds.parseSpec(round).getFloor();
+  }
+
+  /** Stops a replica that would otherwise misread data written by a newer release. */
+  static void requireFormatVersion(int formatVersion) {
+    if (formatVersion < 1 || formatVersion > Commands.FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "aggregator log has format_version=%d; this release reads 1 to %d"
+              .formatted(formatVersion, Commands.FORMAT_VERSION));
+    }
+  }
+
+  private static GroupState saveInitialVersion(GroupState state, Initialize initialize) {
+    if (state.getVersionsCount() > 0) {
+      return state;
+    }
+    if (!Rounds.hasCurrentFormatAndRoster(state, Rounds.parseVersion(initialize.getVersion()))) {
+      throw new RefusedCommandException(
+          Reason.ROUND_NOT_READY, "version 0 has an old format or roster");
+    }
+    return state.toBuilder()
+        .addVersions(initialize.getVersion())
+        .setPauseCause(initialize.getPaused() ? "start_paused is set" : "")
+        .build();
+  }
+
+  private static GroupState openRound(Tier tier, GroupState state, long number, Open open) {
+    Round previous = state.getRound();
+    if (number <= previous.getNumber()) {
+      throw new RefusedCommandException(
+          Reason.ROUND_CLOSED, "round " + number + " has already opened");
+    }
+    boolean inProgress = Rounds.isInProgress(previous);
+    if (tier == Tier.NATIONAL && (inProgress || !state.getPauseCause().isEmpty())) {
+      throw new RefusedCommandException(
+          Reason.ROUND_NOT_READY, "training is paused, or the previous round has not ended");
+    }
+    if (state.getVersionsCount() > 0
+        && !open.getModel().equals(Rounds.getTrainingModel(Rounds.getLatestVersion(state)))) {
+      throw new RefusedCommandException(
+          Reason.ROUND_NOT_READY, "round " + number + " does not start from the latest version");
+    }
+    Rosters.requireLast(state, open.getRosterVersion());
+    GroupState base = inProgress ? supersedeRound(state, number) : state;
+    Round.Builder round =
+        Round.newBuilder()
+            .setNumber(number)
+            .setPhase(open.getSpec().isEmpty() ? Phase.PHASE_OPEN : Phase.PHASE_COLLECTING)
+            .setSpec(open.getSpec())
+            .setRosterVersion(open.getRosterVersion())
+            .setModel(open.getModel())
+            .putAllSuspendedSites(open.getSuspendedSitesMap())
+            .putAllSuspendedSites(Suspensions.getActive(state, number))
+            .addAllBarredSites(open.getBarredSitesList());
+    if (open.hasBaseVersion()) {
+      round.setBaseVersion(open.getBaseVersion());
+    }
+    for (Child child : open.getChildrenList()) {
+      Child.Builder entry = child.toBuilder();
+      Rounds.findExclusion(round, child.getId())
+          .ifPresent(refusal -> entry.setAnswered(true).setRefusal(refusal));
+      round.addChildren(entry);
+    }
+    DeliveryFailures.copyRecords(base.getRound(), round, open.getResumedRound());
+    if (open.hasRefusal()) {
+      // The group keeps the last model that it has.
+      round = previous.hasModel() ? round.setModel(previous.getModel()) : round.clearModel();
+    }
+    GroupState next =
+        SpendTransitions.recordOpening(
+            tier,
+            base.toBuilder()
+                .setRound(round)
+                .setIntegrityFailureLimit(open.getIntegrityFailureLimit())
+                .build(),
+            previous,
+            open.getIsLate());
+    return open.hasRefusal() ? endRound(next, 0, open.getRefusal()) : next;
+  }
+
+  /** Ends a regional round that the national tier has moved past. */
+  static GroupState supersedeRound(GroupState state, long nextRound) {
+    boolean sealed = state.getRound().getPhase() == Phase.PHASE_SEALED;
+    return endRound(
+        state,
+        0,
+        sealed
+            ? null
+            : RefusedCommandException.createRefusal(
+                Reason.DEADLINE_MISSED, "round " + nextRound + " opened before the seal"));
+  }
+
+  private static GroupState setSpec(GroupState state, long number, ByteString spec) {
+    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_OPEN, Phase.PHASE_OPEN);
+    return state.toBuilder()
+        .setRound(state.getRound().toBuilder().setSpec(spec).setPhase(Phase.PHASE_COLLECTING))
+        .build();
+  }
+
+  private static GroupState announceDeadline(GroupState state, long number) {
+    Rounds.requireCollecting(state.getRound(), number);
+    return setPhase(state, Phase.PHASE_DEADLINE_PASSED);
+  }
+
+  private static GroupState sealRound(Tier tier, GroupState state, long number) {
+    Round round = state.getRound();
+    Rounds.requireCollecting(round, number);
+    int siteCount = Rounds.countAcceptedSites(round);
+    int required =
+        tier == Tier.NATIONAL ? Rounds.parseSpec(round).getFloor() : Rounds.MIN_REGION_SITES;
+    if (siteCount >= required) {
+      return setPhase(state, Phase.PHASE_SEALED);
+    }
+    return endRound(
+        state,
+        0,
+        RefusedCommandException.createRefusal(
+            tier == Tier.NATIONAL ? Reason.BELOW_FLOOR : Reason.REGION_TOO_SMALL,
+            "%d sites delivered; %d are required".formatted(siteCount, required)));
+  }
+
+  private static GroupState confirmDelivery(GroupState state, long number) {
+    Rounds.requireSealed(state.getRound(), number);
+    return endRound(state, 0, null);
+  }
+
+  private static GroupState saveVersion(
+      GroupState state, long number, ByteString bytes, KeySum keySum) {
+    Rounds.requireSealed(state.getRound(), number);
+    Version version = Rounds.parseVersion(bytes);
+    if (version.getRound() != number || !Rounds.extendsChain(state, version)) {
+      throw new RefusedCommandException(
+          Reason.MALFORMED, "version " + version.getNumber() + " does not extend the hash chain");
+    }
+    GroupState saved =
+        Derivations.addPending(state.toBuilder().addVersions(bytes).build(), version, keySum);
+    return FaultSearchTransitions.recordOutcome(endRound(saved, version.getNumber(), null));
+  }
+
+  private static GroupState refuseRound(Tier tier, GroupState state, long number, Refusal refusal) {
+    Rounds.requirePhase(state.getRound(), number, Phase.PHASE_OPEN, Phase.PHASE_SEALED);
+    if (refusal.getReason() == Reason.REGION_TOO_SMALL
+        && Rounds.countAcceptedSites(state.getRound()) >= Rounds.MIN_REGION_SITES) {
+      // An acceptance that was in flight when the leader decided has been committed first.
+      throw new RefusedCommandException(Reason.ROUND_NOT_READY, "8 sites hold receipts");
+    }
+    GroupState ended = endRound(state, 0, refusal);
+    return tier == Tier.NATIONAL ? FaultSearchTransitions.recordOutcome(ended) : ended;
+  }
+
+  private static GroupState barSite(GroupState state, String siteId) {
+    return state.getBarredSitesList().contains(siteId)
+        ? state
+        : state.toBuilder().addBarredSites(siteId).build();
+  }
+
+  private static GroupState setPhase(GroupState state, Phase phase) {
+    return state.toBuilder().setRound(state.getRound().toBuilder().setPhase(phase)).build();
+  }
+
+  static GroupState endRound(GroupState state, long version, @Nullable Refusal refusal) {
+    Round.Builder round = state.getRound().toBuilder().setPhase(Phase.PHASE_ENDED).clearKeySum();
+    RoundResult.Builder result =
+        RoundResult.newBuilder().setRound(round.getNumber()).setVersion(version);
+    if (refusal == null) {
+      result.setSiteCount(Rounds.countAcceptedSites(state.getRound()));
+    } else {
+      round.setRefusal(refusal);
+      result.setRefusal(refusal);
+      // The national tier may have accepted the summary. Entries before 0.4.0 count no child, so
+      // their results stay the same, here and below.
+      if (state.getRound().getPhase() == Phase.PHASE_SEALED
+          && round.getChildrenList().stream().anyMatch(Child::getIsCounted)) {
+        result.setSiteCount(Rounds.countAcceptedSites(state.getRound()));
+      }
+    }
+    for (Child child : round.getChildrenList()) {
+      if (child.hasRefusal()) {
+        result.putRefusedChildren(child.getId(), child.getRefusal());
+      } else if (!child.getAccepted() && refusal == null) {
+        result.putRefusedChildren(
+            child.getId(),
+            RefusedCommandException.createRefusal(
+                Reason.DEADLINE_MISSED,
+                child.getAnswered() ? "did not deliver before the seal" : "did not check in"));
+      } else if (!child.getAccepted()
+          && child.getIsCounted()
+          && MISSING_SITE_REASONS.contains(result.getRefusal().getReason())) {
+        result.putRefusedChildren(
+            child.getId(),
+            RefusedCommandException.createRefusal(
+                Reason.DEADLINE_MISSED,
+                "checked in, but did not deliver before the round was refused"));
+      }
+    }
+    GroupState.Builder next = state.toBuilder().setRound(round).addRecentRounds(result);
+    if (next.getRecentRoundsCount() > RECENT_ROUND_COUNT) {
+      next.removeRecentRounds(0);
+    }
+    return next.build();
+  }
+}

@@ -1,0 +1,159 @@
+package org.nareva.migration.format4;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.nareva.migration.format4.v1.Child;
+import org.nareva.migration.format4.v1.GroupState;
+import org.nareva.migration.format4.v1.Header;
+import org.nareva.migration.format4.v1.HeaderBatch;
+import org.nareva.migration.format4.v1.MissedRounds;
+import org.nareva.migration.format4.v1.Offer;
+import org.nareva.migration.format4.v1.Phase;
+import org.nareva.migration.format4.v1.Round;
+import org.nareva.migration.format4.v1.Signed;
+import org.nareva.migration.format4.v1.Version;
+
+/**
+ * Maintains a group's record of the sites' spends: each site's highest header, and the rounds whose
+ * headers the group may lack. A release leaves its site only after both tiers have its header, so
+ * either tier alone has the exact spend for each round that it has not missed.
+ */
+final class SpendTransitions {
+  /** Beyond this, the two oldest ranges of a kind are merged, which can only widen a doubt. */
+  static final int MAX_MISSED_RANGE_COUNT = 256;
+
+  private SpendTransitions() {}
+
+  /** National tier: records each header that continues its site's highest one. */
+  static GroupState recordHeaders(GroupState state, HeaderBatch batch) {
+    Rounds.requireCollecting(state.getRound(), batch.getRound());
+    GroupState.Builder next = state.toBuilder();
+    for (Signed document : batch.getHeadersList()) {
+      Header header = Rounds.parseHeader(document);
+      Header highest =
+          Rounds.parseHeader(
+              next.getHighestHeadersOrDefault(header.getSiteId(), Signed.getDefaultInstance()));
+      if (header.getRound() > highest.getRound()
+          && header.getTotalSpent() - header.getCost() >= highest.getTotalSpent()) {
+        next.putHighestHeaders(header.getSiteId(), document);
+      }
+    }
+    return next.build();
+  }
+
+  /** National tier: repairs the record of a group restored from a backup of the current round. */
+  static GroupState recordSummary(GroupState state, Offer summary) {
+    HeaderBatch.Builder batch = HeaderBatch.newBuilder().setRound(summary.getRound());
+    return state.getFormatVersion() == 1
+        ? state
+        : recordHeaders(state, batch.addAllHeaders(summary.getHeadersList()).build());
+  }
+
+  /** National tier: records the evidence that a restore lost these rounds, if there are any. */
+  static GroupState recordForgottenRounds(GroupState state, long firstRound, long lastRound) {
+    return addMissedRounds(state, firstRound, lastRound, /* isInterrupted= */ false);
+  }
+
+  /**
+   * A region cannot distinguish a new term from a restore of a backup of its current round. The
+   * national tier records its interruptions in its recovery, which a failover does not run.
+   */
+  static GroupState recordTermStart(Tier tier, GroupState state) {
+    return tier == Tier.NATIONAL || state.getFormatVersion() == 1
+        ? state
+        : recordInterruption(state);
+  }
+
+  /** Records that the current round, if it is unsealed, may have had further headers. */
+  static GroupState recordInterruption(GroupState state) {
+    Round round = state.getRound();
+    return Rounds.isInProgress(round)
+        ? addMissedRounds(state, getFirstUnsealedRound(round), round.getNumber(), true)
+        : state;
+  }
+
+  /** In format 1 the national tier kept only the headers that are in its versions' manifests. */
+  static GroupState upgradeFromFormat1(Tier tier, GroupState state) {
+    long lastRound = Math.max(state.getRound().getNumber(), state.getSkippedThroughRound());
+    return tier == Tier.NATIONAL ? addMissedRounds(state, 1, lastRound, true) : state;
+  }
+
+  /**
+   * Format 2 stored the rounds of format 1 as lost. A recovery from empty disks also lost the
+   * rounds from 1, but those include a version of format 2, or else its last record has format 1.
+   */
+  static GroupState upgradeFromFormat2(GroupState state) {
+    if (state.getMissedRoundsCount() == 0 || state.getMissedRounds(0).getFirstRound() != 1) {
+      return state;
+    }
+    MissedRounds oldest = state.getMissedRounds(0);
+    List<Version> chain = state.getVersionsList().stream().map(Rounds::parseVersion).toList();
+    long format1Count = chain.stream().filter(version -> version.getFormatVersion() == 1).count();
+    long recoveredCount = state.getRecovery().getRecoveredCount();
+    boolean isFormat1 =
+        format1Count > 0
+            && (recoveredCount == 0 || recoveredCount > format1Count)
+            && chain.stream()
+                .skip(format1Count)
+                .allMatch(next -> next.getRound() == 0 || next.getRound() > oldest.getLastRound());
+    return isFormat1
+        ? state.toBuilder().setMissedRounds(0, oldest.toBuilder().setIsInterrupted(true)).build()
+        : state;
+  }
+
+  /** Records what a region missed between {@code previous} and its new round. */
+  static GroupState recordOpening(Tier tier, GroupState state, Round previous, boolean isLate) {
+    if (tier == Tier.NATIONAL || state.getFormatVersion() == 1) {
+      return state;
+    }
+    long number = state.getRound().getNumber();
+    GroupState.Builder next = state.toBuilder();
+    Set<String> previousIds =
+        previous.getChildrenList().stream().map(Child::getId).collect(Collectors.toSet());
+    for (Child site : state.getRound().getChildrenList()) {
+      if (!previousIds.contains(site.getId())) {
+        next.putFirstRounds(site.getId(), number);
+      }
+    }
+    // A group cannot distinguish an outage from a restore. Before a restore it may have had headers
+    // of any round that is past its opening, and more of the round in which the backup was taken.
+    boolean hasSkipped = number > previous.getNumber() + 1;
+    return hasSkipped || isLate
+        ? addMissedRounds(next.build(), previous.getNumber(), isLate ? number : number - 1, false)
+        : next.build();
+  }
+
+  /** Returns the first round that can have headers beyond those of a state in {@code round}. */
+  static long getFirstUnsealedRound(Round round) {
+    return round.getNumber() + (Rounds.isAtLeast(round.getPhase(), Phase.PHASE_SEALED) ? 1 : 0);
+  }
+
+  private static GroupState addMissedRounds(
+      GroupState state, long firstRound, long lastRound, boolean isInterrupted) {
+    long rosterVersion =
+        isInterrupted ? state.getRound().getRosterVersion() : Rosters.getLast(state).getVersion();
+    MissedRounds missed =
+        MissedRounds.newBuilder()
+            .setFirstRound(firstRound)
+            .setLastRound(lastRound)
+            .setRosterVersion(Math.max(1, rosterVersion))
+            .setIsInterrupted(isInterrupted)
+            .build();
+    if (firstRound > lastRound || state.getMissedRoundsList().contains(missed)) {
+      return state;
+    }
+    GroupState.Builder next = state.toBuilder().addMissedRounds(missed);
+    int[] indexes =
+        IntStream.range(0, next.getMissedRoundsCount())
+            .filter(index -> next.getMissedRounds(index).getIsInterrupted() == isInterrupted)
+            .toArray();
+    if (indexes.length > MAX_MISSED_RANGE_COUNT) {
+      next.getMissedRoundsBuilder(indexes[1])
+          .setFirstRound(next.getMissedRounds(indexes[0]).getFirstRound());
+      next.removeMissedRounds(indexes[0]);
+    }
+    return next.build();
+  }
+}

@@ -1,0 +1,6 @@
+package org.nareva.migration.format4;
+
+enum Tier {
+  REGIONAL,
+  NATIONAL
+}
