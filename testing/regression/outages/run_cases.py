@@ -1,0 +1,269 @@
+#!/usr/bin/env python3
+"""Usage: run_cases.py PRODUCT_DIRECTORY NEW_WORK_DIRECTORY CASE...
+
+Runs the cases in order on one federation, in a new network namespace. Needs root, nft and Python 3.11.
+Measurements are the lines with RESULT. The exit status is no verdict.
+"""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+from federation import DEADLINE_S, GRACE_S, REGIONS, SITES_PER_REGION, Federation, Node, wait_until
+
+STALL_TIMEOUT_S = DEADLINE_S + GRACE_S + 5
+
+
+def wait_for_log_text(nodes, text):
+    return wait_until(lambda: any(text in node.log_file.read_text(errors="replace") for node in nodes), 60)
+
+
+def wait_for_first_receipt(federation, region):
+    round_number = federation.wait_for_next_spec()
+    replicas = federation.sort_leader_first(region)
+    wait_for_log_text(replicas, f"round {round_number}: accepted")
+    return round_number, replicas
+
+
+def kill_nodes(nodes):
+    for node in nodes:
+        node.send_signal(signal.SIGKILL)
+    for node in nodes:
+        node.stop()
+
+
+def restart_nodes(nodes, *options):
+    kill_nodes(nodes)
+    for node in nodes:
+        node.start(*options)
+
+
+def print_status(federation):
+    federation.run_command("status", federation.root)
+
+
+def drop_sites(federation):
+    """One site in each region (10%) dies after paying. One of them stays offline for two more rounds."""
+    round_number = federation.wait_for_next_spec()
+
+    def kill_after_spend(node):
+        wait_for_log_text([node], f"round {round_number}: spend recorded")
+        node.stop()
+
+    sites = [federation.nodes[f"{region}-site-0"] for region in REGIONS]
+    list(ThreadPoolExecutor(len(sites)).map(kill_after_spend, sites))
+    federation.measure_recovery(round_number, "10% dropouts")
+    for node in sites[1:]:
+        node.start()
+    federation.measure_recovery(federation.wait_for_next_spec(), "one site offline, first round")
+    federation.measure_recovery(federation.wait_for_next_spec(), "one site offline, second round")
+
+
+def crash_three_key_holders(federation):
+    """Three key holders crash after the first receipt, and restart at once."""
+    round_number, _ = wait_for_first_receipt(federation, "a")
+    restart_nodes(federation.key_holders[:3])
+    federation.measure_recovery(round_number, "3 key holders restarted")
+
+
+def restart_key_holders_in_turn(federation):
+    """All 7 key holders get SIGTERM in turn, each once the previous one is ready, while the round awaits one dead site."""
+    round_number = federation.wait_for_next_spec()
+    time.sleep(8)
+    federation.nodes["a-site-0"].stop()
+    wait_for_log_text(federation.groups["national"], f"round {round_number}: accepted")
+    for node in federation.key_holders:
+        node.stop(signal.SIGTERM)
+        node.start()
+        federation.print_event(f"{node.name} restarted, ready: {wait_until(node.is_ready, 15)}")
+    federation.start_all_nodes()
+    federation.measure_recovery(round_number, "rolling restart finished")
+
+
+def kill_region(federation):
+    """All replicas of region d die after its first receipt. After one more round, the operator moves its sites to region a."""
+    round_number, replicas = wait_for_first_receipt(federation, "d")
+    kill_nodes(replicas)
+    federation.measure_recovery(round_number, "region d dead")
+    federation.measure_recovery(round_number + 1, "region d still dead")
+    sites = [f"d-site-{index}" for index in range(SITES_PER_REGION)]
+    executor = ThreadPoolExecutor(4)
+    executor.submit(
+        federation.run_command,
+        "model",
+        "get",
+        federation.root / "nodes" / sites[0],
+        "-o",
+        "model.safetensors",
+        timeout_s=40,
+    )
+    print_status(federation)
+    federation.sign_roster(*[argument for site in sites for argument in ("--move", f"{site}=a")])
+    federation.run_command("roster", "publish", federation.root, federation.roster_file)
+    list(
+        executor.map(
+            lambda site: federation.run_command(
+                "enrol", "install", federation.root / "nodes" / site, federation.roster_file
+            ),
+            sites,
+        )
+    )
+    federation.measure_recovery(round_number + 2, "10 sites moved")
+
+
+def crash_regional_replica_during_maintenance(federation):
+    """One follower of region c is stopped cleanly. The other crashes in mid-round, and restarts with its disk."""
+    _, crashed, stopped = federation.sort_leader_first("c")
+    stopped.stop(signal.SIGTERM)
+    round_number, _ = wait_for_first_receipt(federation, "c")
+    restart_nodes([crashed])
+    federation.measure_recovery(round_number, "region c: one stopped, one restarted")
+    federation.print_event(f"RESULT region c has a leader: {any(node.is_leader() for node in federation.groups['c'])}")
+    print_status(federation)
+    stopped.start()
+    federation.measure_recovery(round_number + 1, "stopped replica started")
+
+
+def crash_national_replica_during_maintenance(federation):
+    """One national follower is stopped cleanly. The other crashes in mid-round, and restarts with its disk."""
+    _, crashed, stopped = federation.sort_leader_first("national")
+    stopped.stop(signal.SIGTERM)
+    round_number, _ = wait_for_first_receipt(federation, "a")
+    restart_nodes([crashed])
+    measure_national_stall(federation, round_number, [crashed])
+
+
+def kill_national_group(federation):
+    """All national replicas are killed in mid-round, and two restart with their disks."""
+    round_number, _ = wait_for_first_receipt(federation, "a")
+    kill_nodes(federation.groups["national"])
+    restart_nodes(federation.groups["national"][:2])
+    measure_national_stall(federation, round_number, federation.groups["national"][:2])
+
+
+def measure_national_stall(federation, round_number, fenced_nodes):
+    def print_diagnostics():
+        time.sleep(40)
+        print_status(federation)
+        federation.run_command("model", "get", federation.root / "nodes" / "a-site-1", "-o", "model.safetensors")
+
+    ThreadPoolExecutor(1).submit(print_diagnostics)
+    if not federation.measure_recovery(round_number, "2 of 3 national replicas run with intact disks", STALL_TIMEOUT_S):
+        restart_nodes(fenced_nodes, "--override-fence")
+        federation.measure_recovery(round_number, "--override-fence", 90)
+
+
+def kill_regional_group_and_replace_machine(federation):
+    """All replicas of region b are killed between rounds, and two restart. The third is replaced by a machine with a new address."""
+    replicas = federation.groups["b"]
+    kill_nodes(replicas)
+    restart_nodes(replicas[:2])
+    round_number = federation.wait_for_next_spec()
+    federation.measure_recovery(round_number, "2 of 3 replicas of region b run")
+    federation.print_event(f"RESULT region b has a leader: {any(node.is_leader() for node in replicas)}")
+    replace_machine(federation, "b", 9800, "--role", "region", "--region", "b")
+    federation.measure_recovery(round_number + 1, "replacement started")
+
+
+def kill_national_group_and_replace_machine(federation):
+    """All national replicas are killed between rounds, and two restart. The third is replaced by a machine with a new address."""
+    replicas, round_number = federation.groups["national"], max(federation.versions) + 1
+    kill_nodes(replicas)
+    restart_nodes(replicas[:2])
+    replace_machine(federation, "national", 9810, "--role", "national")
+    federation.measure_recovery(round_number, "replacement started", 90)
+
+
+def replace_machine(federation, group, port, *role_options):
+    start_time, replicas = time.time(), federation.groups[group]
+    node_id = replicas[2].name
+    directory = federation.work_directory / f"{node_id}-new"
+    federation.run_command(
+        "enrol",
+        "request",
+        directory,
+        "--id",
+        node_id,
+        *role_options,
+        "--address",
+        f"127.0.0.1:{port}",
+        "--root-public-key",
+        federation.root_public_key,
+    )
+    federation.sign_roster("--replace", directory / f"{node_id}.request")
+    if federation.run_command("roster", "publish", federation.root, federation.roster_file):
+        federation.run_command("enrol", "install", "--now", replicas[0].directories[0], federation.roster_file)
+    federation.run_command("enrol", "install", directory, federation.roster_file)
+    replicas[2] = Node(federation, directory.name, "aggregator", [directory])
+    replicas[2].start()
+    is_ready = wait_until(lambda: time.sleep(0.3) or all(node.is_ready() for node in replicas), 60)
+    federation.print_event(
+        f"RESULT group {group} ready: {is_ready}, {time.time() - start_time:.1f} s after the first command"
+    )
+    if not is_ready:
+        print_status(federation)
+        for node in replicas[:2]:
+            federation.run_command("enrol", "install", "--now", node.directories[0], federation.roster_file)
+        is_ready = wait_until(lambda: time.sleep(0.3) or all(node.is_ready() for node in replicas), 40)
+        federation.print_event(f"RESULT group {group} ready after installing on both survivors: {is_ready}")
+
+
+def partition_half_of_regions(federation):
+    """Regions c and d lose the national tier 2 s after the spec."""
+    round_number = federation.wait_for_next_spec()
+    time.sleep(2)
+    federation.partition_groups(federation.groups["national"], federation.groups["c"] + federation.groups["d"])
+    version = federation.measure_recovery(round_number, "2 of 4 regions partitioned", STALL_TIMEOUT_S + 25)
+    print_status(federation)
+    federation.partition_groups([], [])
+    if not version:
+        federation.measure_recovery(round_number, "partition removed")
+
+
+def main():
+    if os.environ.get("NAREVA_TEST_NAMESPACE_PID") != str(os.getpid()):
+        os.environ["NAREVA_TEST_NAMESPACE_PID"] = str(os.getpid())
+        os.execvp("unshare", ["unshare", "-n", sys.executable, *sys.argv])
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    cases = [globals()[name] for name in sys.argv[3:]]
+    federation = Federation(Path(sys.argv[1]).resolve(), Path(sys.argv[2]).resolve())
+    try:
+        federation.start_all_nodes()
+        federation.measure_recovery(1, "start")
+        for run_case in cases:
+            federation.print_event(f"CASE {run_case.__name__}: {run_case.__doc__}")
+            try:
+                run_case(federation)
+            except Exception:
+                traceback.print_exc()
+            federation.start_all_nodes()
+            wait_until(
+                lambda: (
+                    time.sleep(0.3) or all(node.is_ready() for group in federation.groups.values() for node in group)
+                ),
+                60,
+            )
+            federation.wait_for_version(federation.find_national_events("opened")[-1][1], 60)
+        federation.print_rounds(1)
+        federation.run_command(
+            "audit",
+            "--roster",
+            federation.root / "roster",
+            "--root-key",
+            federation.root_public_key,
+            "--url",
+            f"http://127.0.0.1:{federation.groups['national'][0].http_port}",
+        )
+    finally:
+        kill_nodes(list(federation.nodes.values()))
+
+
+if __name__ == "__main__":
+    main()

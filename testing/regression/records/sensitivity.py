@@ -1,0 +1,56 @@
+"""Measures, from the published aggregate of version 1, how far one patient moves a statistics round."""
+
+import math
+
+from harness import Federation, compute_feature_index
+
+DIMENSION = 60000
+SITE_COUNT = 8
+
+
+def run_statistics_round(product, work_directory, first_file, other_file, epsilon=50):
+    """Site 0 gets the bytes `first_file`, and every other site `other_file`."""
+    for index in range(SITE_COUNT):
+        (work_directory / f"{index}.csv").write_bytes(other_file if index else first_file)
+    sites = ", ".join(f'{{ csv = "{index}.csv" }}' for index in range(SITE_COUNT))
+    federation = Federation(
+        product,
+        work_directory,
+        f"""name = "test"
+[model]
+dimension = {DIMENSION}
+[privacy]
+unit = "patient"
+epsilon = {epsilon}
+planned_rounds = 1
+[schedule]
+period = "2s"
+deadline = "60s"
+max_rounds = 1
+[records]
+patient_id = "mrn"
+label = "readmitted"
+categorical = ["diagnosis"]
+[national]
+replicas = 1
+[[regions]]
+id = "north"
+replicas = 1
+sites = [{sites}]
+""",
+    )
+    federation.start_servers()
+    federation.start_process(*federation.list_nodes("*-site-*"))
+    federation.wait_for_version(1)
+    return federation
+
+
+def measure_category(federation, category):
+    """Returns the total at the coordinate of `category` and its noise deviation, both over the sensitivity B."""
+    privacy = federation.get_version(1)["privacy"]
+    aggregate = federation.get_aggregate(1)
+    root_length = math.ceil(math.sqrt(len(aggregate)))
+    grid = 128 * root_length
+    sensitivity = grid + math.ceil(grid / 1024) + root_length
+    total = aggregate[compute_feature_index("diagnosis", category, DIMENSION)] * privacy["quantization_step"]
+    return total / sensitivity, privacy["sigma"] * math.sqrt(SITE_COUNT) / sensitivity

@@ -1,0 +1,65 @@
+#!/usr/bin/env python3
+"""O6, P8: a published renewal of expired regional certificates must take effect.
+
+The region's certificate expires, the national replica restarts, and the renewal is published.
+`roster publish` may exit with 1, since the expired region cannot store the roster. The renewal must take effect
+without a further command, and a repeated `roster publish` must then succeed.
+--control omits the restart. libfaketime only backdates 'enrol renew --days 1', to get a short lifetime.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from federation import *
+
+REPLICA_ID = "north-replica-0"
+LIFETIME_S = 150
+DEADLINE_S = 40
+TIMEOUT_S = 180
+
+
+def check_renewal(federation, is_control):
+    federation.initialize_nodes(build_toml(period="5s", deadline=f"{DEADLINE_S}s"), separate_rosters=False)
+    expiry_time = time.time() + LIFETIME_S
+    request = federation.renew_with_expiry(REPLICA_ID, expiry_time)
+    require_condition(federation.try_sign_roster("--replace", request).returncode == 0, "roster sign failed")
+    federation.install_roster(REPLICA_ID)
+    federation.separate_roster_files()
+    federation.start_nodes()
+    require_condition(federation.wait_for_versions(1, expiry_time - time.time()), "no version before the expiry")
+    request = federation.renew_keys(REPLICA_ID)
+    require_condition(federation.try_sign_roster("--replace", request).returncode == 0, "roster sign failed")
+    time.sleep(max(0, expiry_time + 10 - time.time()))
+    if not is_control:
+        federation.stop_processes("national-0")
+        federation.start_process("national-0")
+        require_condition(
+            wait_until(lambda: federation.read_log("national-0").count("listening on") == 2, 60),
+            "national-0 did not restart",
+        )
+    deadline = time.monotonic() + TIMEOUT_S
+    result = federation.try_publish_roster()
+    is_unconfirmed = result.returncode == 1 and "the roster is published" in result.stdout
+    require_condition(result.returncode == 0 or is_unconfirmed, f"roster publish failed: {result.stdout}")
+    log_message(f"roster publish exits with {result.returncode}: {result.stdout.splitlines()[-1]}")
+    if federation.wait_for_versions(1, deadline - time.monotonic()):
+        summary = f"a version was served {TIMEOUT_S - deadline + time.monotonic():.0f} s after the renewal"
+        if not is_unconfirmed:
+            return True, summary
+        result = federation.try_publish_roster()
+        return (
+            result.returncode == 0,
+            f"{summary}; a repeated publish exits with {result.returncode}: {result.stdout.splitlines()[-1]}",
+        )
+    print(federation.get_status().stdout)
+    if "--workarounds" in sys.argv:
+        federation.install_roster("national-0")
+        log_message(f"served after enrol install on national-0: {federation.wait_for_versions(1, 40)}")
+        federation.install_roster(REPLICA_ID)
+        log_message(f"served after enrol install on {REPLICA_ID}: {federation.wait_for_versions(1, 60)}")
+    return False, (
+        f"{TIMEOUT_S} s after publish (deadline {DEADLINE_S} s), roster 3 is not in effect and no version is served"
+    )
+
+
+run_scenario(check_renewal, 900)

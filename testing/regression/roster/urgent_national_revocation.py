@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""O3, P8: the documented urgent revocation must leave the national group serving.
+
+enrolment.md: if "a revocation cannot wait, run enrol install on one national replica and restart it".
+The script does that for the revocation of the national leader. --control revokes a site in the same way.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+from federation import *
+
+TIMEOUT_S = 150
+
+
+def check_revocation(federation, is_control):
+    federation.initialize_nodes(build_toml(regions=(("north", 1, 9),), national_replicas=3, period="8s"))
+    federation.start_nodes()
+    require_condition(federation.wait_for_versions(1, 240), "no version before the revocation")
+    status = json.loads(federation.get_status("--json").stdout.splitlines()[-1])
+    leader_id = status["groups"][0]["leader"]
+    require_condition(leader_id, "no national leader")
+    follower_id = next(node_id for node_id in federation.list_node_ids("national-*") if node_id != leader_id)
+    revoked_id = "north-site-8" if is_control else leader_id
+    require_condition(federation.try_sign_roster("--revoke", revoked_id).returncode == 0, "roster sign failed")
+    federation.install_roster(follower_id)
+    federation.stop_processes(follower_id)
+    federation.start_process(follower_id)
+    require_condition(
+        wait_until(lambda: federation.read_log(follower_id).count("listening on") == 2, 120),
+        f"{follower_id} did not restart",
+    )
+    if federation.wait_for_versions(2, TIMEOUT_S):
+        return True, f"versions are served after the revocation of {revoked_id}"
+    return False, (
+        f"no version for {TIMEOUT_S} s after the revocation of {revoked_id};"
+        f" latest readable: {federation.get_latest()['version'] >= 0};"
+        f" {follower_id} waits at the fence: {'fence is waiting' in federation.read_log(follower_id)}"
+    )
+
+
+run_scenario(check_revocation, 900)

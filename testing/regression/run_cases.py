@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""Runs the cases of cases.txt on a built product. Exits with 0 only if every selected case holds."""
+
+import argparse
+import collections
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent
+VERDICTS = {0: "holds", 1: "BROKEN"}
+
+
+def load_cases(selectors: list[str]) -> dict[str, list[str]]:
+    lines = [
+        line.split() for line in (ROOT / "cases.txt").read_text().splitlines() if line and not line.startswith("#")
+    ]
+    cases = {name: command for name, *command in lines}
+    selected = {}
+    for selector in selectors:
+        names = [name for name in cases if name == selector or name.startswith((selector + "/", selector + "-"))]
+        if not names:
+            sys.exit(f"no case matches {selector!r}")
+        selected.update({name: cases[name] for name in names})
+    return selected or cases
+
+
+def run_case(name: str, command: list[str], options: argparse.Namespace) -> str:
+    arguments = [str(options.product.resolve()) if word == "PRODUCT" else word for word in command]
+    log_path = options.logs / (name.replace("/", "-") + ".log")
+    start_time = time.monotonic()
+    with log_path.open("w") as log:
+        exit_status = subprocess.run(
+            [sys.executable, *arguments, *["--control"] * options.control],
+            cwd=ROOT / name.split("/")[0],
+            env={**os.environ, "PYTHONDONTWRITEBYTECODE": "1"},
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+        ).returncode
+    verdict = VERDICTS.get(exit_status, "no verdict")
+    last_line = (log_path.read_text(errors="replace").strip().splitlines() or [""])[-1]
+    print(
+        f"{name}: {verdict} ({time.monotonic() - start_time:.0f} s, load {os.getloadavg()[0]:.0f}): {last_line[:240]}",
+        flush=True,
+    )
+    return verdict
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("product", type=Path, help="an unpacked release archive, or a built checkout")
+    parser.add_argument("cases", nargs="*", help="such as rounds, known/4 or known/4-stall; the default is all")
+    parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument("--jobs", type=int, default=1, help="cases at once; allow 6 cores for each")
+    parser.add_argument("--logs", type=Path, help="the output directory; the default is a new temporary one")
+    options = parser.parse_intermixed_args()
+    cases = load_cases(options.cases)
+    options.logs = options.logs or Path(tempfile.mkdtemp(prefix="nareva-cases-"))
+    options.logs.mkdir(parents=True, exist_ok=True)
+    subprocess.run([options.product.resolve() / "bin/nareva", "--version"], check=True)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        counts = collections.Counter(pool.map(lambda name: run_case(name, cases[name], options), cases))
+    print(
+        f"{counts['holds']} hold, {counts['BROKEN']} broken, {counts['no verdict']} without a verdict; logs in {options.logs}"
+    )
+    return int(counts["holds"] != len(cases))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
