@@ -49,6 +49,10 @@ groups:
         expr: increase(nareva_site_training_late_total[1h]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} overran its training duration under the patient unit, which no noise hides."}
+      - alert: NarevaSiteReleaseDamaged
+        expr: nareva_site_damaged_release_timestamp_seconds > 0 and time() - nareva_site_damaged_release_timestamp_seconds < 86400
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} damaged a payload, sent nothing and restarted. Check its memory, disk and Java runtime."}
       - alert: NarevaSiteStorageUnavailable
         expr: nareva_site_storage_unavailable == 1
         for: 2m

@@ -109,6 +109,7 @@ public final class EventLogs {
               "round {}: training failed, so the release is noise alone: {}",
               round,
               formatCause(e.cause()));
+      case SiteEvent.ReleaseDamaged e -> log.error("{}", e.cause().getMessage());
       case SiteEvent.Recorded _ -> log.info("round {}: spend recorded", round);
       case SiteEvent.Delivered _ -> log.info("round {}: release delivered", round);
       case SiteEvent.Refused e ->

@@ -11,6 +11,7 @@ import org.nareva.site.SiteNode;
 import org.nareva.site.ledger.BudgetStatus;
 import org.nareva.site.ledger.LedgerState;
 import org.nareva.site.ledger.TrainingOutcome;
+import org.nareva.site.release.Outbox;
 import org.nareva.site.records.RecordsState;
 
 /**
@@ -38,6 +39,8 @@ final class SiteMetrics implements Consumer<SiteEvent> {
   }
 
   void addGauges(Supplier<LedgerState> ledger) {
+    long damageTime = Outbox.readLastDamageTime(meters.config().getDataDirectory());
+    meters.addGauge("site.damaged.release.timestamp.seconds", () -> damageTime);
     meters.addGauge("round", round::get);
     meters.addGauge("site.training.consecutive.failures", consecutiveFailureCount::get);
     meters.addGauge("site.epsilon.spent", () -> getBudget(ledger.get()).epsilonSpent());

@@ -26,6 +26,7 @@ import org.nareva.site.ledger.LedgerNote;
 import org.nareva.site.ledger.ReleaseTerms;
 import org.nareva.site.ledger.TrainingOutcome;
 import org.nareva.site.records.RecordsState;
+import org.nareva.site.release.DamagedReleaseException;
 import org.nareva.site.release.Outbox;
 import org.nareva.site.release.ReleaseSchedule;
 import org.nareva.site.storage.PlatformTask;
@@ -76,6 +77,11 @@ final class RoundWorker implements Runnable {
         performActions();
       } catch (RefusedException refusal) {
         declineRound(refusal.getRefusal());
+      } catch (DamagedReleaseException damage) {
+        declineRound(
+            RefusedException.createRefusal(
+                Reason.INTEGRITY_FAILURE, "the payload failed the site's own check"));
+        emitEvent(new SiteEvent.ReleaseDamaged(round, damage));
       } catch (IOException failure) {
         handleFailure(failure, Reason.STORAGE_FAILURE, "the site cannot use its data directory");
       } catch (RuntimeException failure) {

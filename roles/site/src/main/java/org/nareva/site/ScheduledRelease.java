@@ -86,6 +86,7 @@ final class ScheduledRelease {
                 return builder.writePayload(release, secrets, draw.spec(), draw.totalSpent());
               });
       site.listener().accept(new SiteEvent.ReleaseDrawn(round, release));
+      PlatformTask.run(() -> builder.verifyPayload(header, draw.spec()));
       return header;
     }
   }

@@ -54,6 +54,9 @@ public sealed interface SiteEvent {
   @SuppressWarnings("ArrayRecordComponent") // A copy would take 16 MB.
   record ReleaseDrawn(long round, int[] release) implements SiteEvent {}
 
+  /** The payload failed the site's own check. The process must exit, and the site sends nothing. */
+  record ReleaseDamaged(long round, Throwable cause) implements SiteEvent {}
+
   /** The ledger has committed the spend and {@code header}. Nothing has been sent. */
   record Recorded(long round, Signed header) implements SiteEvent {}
 

@@ -9,6 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import org.nareva.model.Trainer;
 import org.nareva.protocol.v1.Phase;
 import org.nareva.site.ledger.Ledger;
@@ -32,6 +33,8 @@ public final class SiteFixture implements AutoCloseable {
 
   /** The listener blocks at this event until it is interrupted, and then aborts the worker. */
   volatile Class<? extends SiteEvent> crashPoint;
+
+  volatile Consumer<SiteEvent> eventObserver = _ -> {};
 
   /** Takes effect at the next start. */
   Duration trainingDuration = Duration.ofMillis(400);
@@ -130,6 +133,7 @@ public final class SiteFixture implements AutoCloseable {
   }
 
   private void recordEvent(SiteEvent event) {
+    eventObserver.accept(event);
     boolean crashes = event.getClass() == crashPoint;
     SiteEvent copy =
         event instanceof SiteEvent.ReleaseDrawn(long round, int[] release)

@@ -11,6 +11,15 @@ import com.tngtech.archunit.core.domain.JavaCodeUnitAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import com.tngtech.archunit.core.domain.AccessTarget.CodeUnitAccessTarget;
+import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.regex.Pattern;
+import org.nareva.client.ModelReader;
+import org.nareva.masking.Packing;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -56,6 +65,9 @@ class ArchitectureTest {
           "parallelStream",
           "parallelSort",
           "parallelSetAll");
+
+  private static final Pattern BULK_COPY =
+      Pattern.compile("ByteBuffer\\.as(?!ReadOnly)\\w+Buffer|MemorySegment\\.copy");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -144,6 +156,27 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .haveFullyQualifiedName("org.nareva.masking.Keystream")
         .check(CLASSES);
+  }
+
+  /** The reader runs in its user's JVM, which lacks the options of CompilerWorkaround. */
+  @Test
+  void readerMakesNoBulkCopyThatTheCompilerCanCorrupt() {
+    assertThat(findReachableCalls(ModelReader.class)).noneMatch(BULK_COPY.asPredicate());
+    assertThat(findReachableCalls(Packing.class)).anyMatch(BULK_COPY.asPredicate());
+  }
+
+  private static Set<String> findReachableCalls(Class<?> entryClass) {
+    Set<String> calls = new HashSet<>();
+    Deque<JavaCodeUnit> pending = new ArrayDeque<>(CLASSES.get(entryClass).getCodeUnits());
+    while (!pending.isEmpty()) {
+      for (JavaAccess<?> access : pending.pop().getAccessesFromSelf()) {
+        if (access.getTarget() instanceof CodeUnitAccessTarget target
+            && calls.add(target.getFullName())) {
+          target.resolveMember().ifPresent(pending::push);
+        }
+      }
+    }
+    return calls;
   }
 
   @Test

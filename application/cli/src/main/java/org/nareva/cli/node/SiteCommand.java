@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.nareva.client.RegionClient;
 import org.nareva.config.ConfigException;
@@ -94,9 +95,16 @@ final class SiteCommand extends NodeCommand {
     }
   }
 
-  private static Consumer<SiteEvent> createListener(NodeConfig config, Monitor monitor) {
+  private Consumer<SiteEvent> createListener(NodeConfig config, Monitor monitor) {
     return EventLogs.createSiteListener(config.getSelf().id())
-        .andThen(monitor.createSiteListener(config));
+        .andThen(monitor.createSiteListener(config))
+        .andThen(this::exitAfterDamage);
+  }
+
+  private void exitAfterDamage(SiteEvent event) {
+    if (event instanceof SiteEvent.ReleaseDamaged damaged) {
+      exitOnFailure(CompletableFuture.failedFuture(damaged.cause()));
+    }
   }
 
   /**

@@ -24,6 +24,9 @@ public final class Outbox {
   private static final String DIRECTORY_NAME = "outbox";
   private static final String SUFFIX = ".payload";
 
+  /** Its modification time is that of the last damaged payload, and survives the restart. */
+  private static final String DAMAGE_MARKER_NAME = "last-damage";
+
   private final Path directory;
 
   public Outbox(Path dataDirectory) throws IOException {
@@ -36,6 +39,17 @@ public final class Outbox {
     String[] names =
         dataDirectory.resolve(DIRECTORY_NAME).toFile().list((_, name) -> name.endsWith(SUFFIX));
     return names != null && names.length > 0;
+  }
+
+  /** Returns when a payload last failed the site's own check, in Unix seconds, or 0. */
+  public static long readLastDamageTime(Path dataDirectory) {
+    Path marker = dataDirectory.resolve(DIRECTORY_NAME).resolve(DAMAGE_MARKER_NAME);
+    return marker.toFile().lastModified() / 1000;
+  }
+
+  void discardDamagedPayload(long round) throws IOException {
+    Files.deleteIfExists(getPath(round));
+    Files.writeString(directory.resolve(DAMAGE_MARKER_NAME), "round " + round + "\n");
   }
 
   public Path getPath(long round) {

@@ -3,6 +3,11 @@ package org.nareva.site.release;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
+import org.nareva.client.Blobs;
+import org.nareva.storage.BlobId;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import org.nareva.config.NodeConfig;
@@ -32,6 +37,43 @@ public final class ReleaseBuilder {
    * header. Adds the rounding errors of modulus switching to {@code release}.
    */
   public Signed writePayload(int[] release, ReleaseSecrets secrets, RoundSpec spec, long totalSpent)
+      throws IOException {
+    try {
+      return maskAndSign(release, secrets, spec, totalSpent);
+    } catch (RefusedException refusal) {
+      throw refusal.getReason() == Reason.INTEGRITY_FAILURE ? discardPayload(spec, refusal) : refusal;
+    }
+  }
+
+  /**
+   * Reads the stored payload back, and makes every check that its region will make.
+   *
+   * @throws DamagedReleaseException if one fails
+   */
+  public void verifyPayload(Signed signedHeader, RoundSpec spec) throws IOException {
+    Path file = outbox.getPath(spec.getRound());
+    try {
+      Header header = SiteHeader.parse(signedHeader);
+      if (!BlobId.compute(file).equals(Blobs.toId(header.getPayload()))) {
+        throw new RefusedException(Reason.HASH_MISMATCH, "the file lacks its header's hash");
+      }
+      var _ = PayloadFormat.verify(file, spec, List.of(header));
+    } catch (RefusedException refusal) {
+      throw discardPayload(spec, refusal);
+    }
+  }
+
+  private DamagedReleaseException discardPayload(RoundSpec spec, RefusedException cause) {
+    var damage = new DamagedReleaseException(spec.getRound(), cause);
+    try {
+      outbox.discardDamagedPayload(spec.getRound());
+    } catch (IOException failure) {
+      damage.addSuppressed(failure);
+    }
+    return damage;
+  }
+
+  private Signed maskAndSign(int[] release, ReleaseSecrets secrets, RoundSpec spec, long totalSpent)
       throws IOException {
     String siteId = config.getSelf().id();
     List<ByteString> shares =

@@ -66,6 +66,7 @@ public final class ReleaseWarmUp {
           decodeTrainingCopies(file, release, spec.getCalibration(), releaseCount);
         }
         Signed header = builder.writePayload(release, secrets, spec, /* totalSpent= */ 0);
+        builder.verifyPayload(header, spec);
         var _ = config.getSelf().verifyWithAnyKey(SIGNATURE_DOMAIN, header);
       }
     } finally {
