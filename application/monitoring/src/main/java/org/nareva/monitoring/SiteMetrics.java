@@ -11,8 +11,8 @@ import org.nareva.site.SiteNode;
 import org.nareva.site.ledger.BudgetStatus;
 import org.nareva.site.ledger.LedgerState;
 import org.nareva.site.ledger.TrainingOutcome;
-import org.nareva.site.release.Outbox;
 import org.nareva.site.records.RecordsState;
+import org.nareva.site.release.Outbox;
 
 /**
  * A site's metrics, for its own operator only: whether training failed depends on its records. No

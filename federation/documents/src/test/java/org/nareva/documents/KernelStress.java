@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -69,7 +69,8 @@ public final class KernelStress {
     var fingerprint = new Fingerprint(MODULUS, SEED);
     Map<String, Kernel> kernels = new LinkedHashMap<>();
     kernels.put("pack", () -> new byte[][] {packValues(lossless), packValues(switched)});
-    kernels.put("unpack", modifyCopy(copy -> switched.unpack(ByteBuffer.wrap(packed), copy, 0, LENGTH)));
+    kernels.put(
+        "unpack", modifyCopy(copy -> switched.unpack(ByteBuffer.wrap(packed), copy, 0, LENGTH)));
     kernels.put("keystream", modifyCopy(copy -> createKeystream().fillInts(copy, 0, LENGTH)));
     kernels.put("noise", modifyCopy(copy -> new NoiseVector(40, copy, createKeystream())));
     kernels.put("mask", modifyCopy(copy -> mask.apply(copy, key)));
@@ -108,12 +109,14 @@ public final class KernelStress {
   private static int[] roundTripRiceCode() throws IOException {
     var output = new ByteArrayOutputStream();
     RiceCode.writeValues(output, VALUES);
-    return RiceCode.readValues(new ByteArrayInputStream(output.toByteArray()), output.size(), LENGTH);
+    return RiceCode.readValues(
+        new ByteArrayInputStream(output.toByteArray()), output.size(), LENGTH);
   }
 
   private static int[] roundTripSafetensors() throws IOException {
     var output = new ByteArrayOutputStream();
     Safetensors.writeInts(output, "values", VALUES);
-    return Safetensors.readInts(new ByteArrayInputStream(output.toByteArray()), output.size(), "values");
+    return Safetensors.readInts(
+        new ByteArrayInputStream(output.toByteArray()), output.size(), "values");
   }
 }

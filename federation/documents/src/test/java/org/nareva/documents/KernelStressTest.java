@@ -21,7 +21,8 @@ class KernelStressTest {
   @Timeout(300)
   void kernelsKeepTheirResultsUnderFrequentCollections(int avxLevel, String allocatingMethod)
       throws Exception {
-    List<String> command = new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    List<String> command =
+        new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
         List.of(

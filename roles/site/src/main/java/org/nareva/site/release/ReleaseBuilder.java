@@ -4,23 +4,23 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.nareva.client.Blobs;
-import org.nareva.storage.BlobId;
-import org.nareva.protocol.RefusedException;
-import org.nareva.protocol.v1.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import org.nareva.client.Blobs;
 import org.nareva.config.NodeConfig;
 import org.nareva.documents.PayloadFormat;
 import org.nareva.documents.RoundSpec;
 import org.nareva.documents.ShareSealing;
 import org.nareva.documents.SiteHeader;
 import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobRef;
 import org.nareva.protocol.v1.Header;
+import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ShareBundle;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.SiteShares;
+import org.nareva.storage.BlobId;
 
 /** Turns a release into a payload and its signed header. */
 public final class ReleaseBuilder {
@@ -41,7 +41,9 @@ public final class ReleaseBuilder {
     try {
       return maskAndSign(release, secrets, spec, totalSpent);
     } catch (RefusedException refusal) {
-      throw refusal.getReason() == Reason.INTEGRITY_FAILURE ? discardPayload(spec, refusal) : refusal;
+      throw refusal.getReason() == Reason.INTEGRITY_FAILURE
+          ? discardPayload(spec, refusal)
+          : refusal;
     }
   }
 
