@@ -17,12 +17,20 @@ If a collection moves the array, the remaining blocks go to its old address: the
 
 The Java reader cannot choose its JVM's options, so `ArchitectureTest` follows its calls and fails on such a copy.
 
-COST
+The cost is within the noise of a shared machine. `ArithmeticBenchmark` at 4M values, three alternating runs, in ms:
+
+| | Without the option | With it |
+| --- | --- | --- |
+| `createRelease` | 20.4, 21.3, 18.2 | 25.6, 23.1, 16.7 |
+| `fillKeystream` | 2.2, 2.1, 1.9 | 2.2, 3.2, 1.3 |
+| `packValues` | 1.6, 1.5, 1.0 | 1.6, 2.9, 1.2 |
+| `unpackValues` | 2.0, 1.6, 1.2 | 1.1, 1.1, 1.2 |
 
 ## The site's own check
 
 The site checked its values before packing, and hashed whatever packing wrote. It now reads the stored file back before it records the spend, and makes the
 region's checks: hash, range, fingerprint and shares. Checking the buffer before the write would be cheaper, but would miss the copy into the file's block buffer.
+The added kernels take about 10 ms at 4M values: 5 for the hash, 1 to unpack and 4 for the fingerprint.
 On a mismatch it declines, deletes the file and exits. A counter would be lost with the process, so the alert reads the time of a marker file.
 
 ## The search for more
