@@ -73,6 +73,9 @@ public final class NodeDirectory {
     Member member = node.createMember(identity);
     ObjectNode table = NodeToml.createTable(node, Path.of(ROSTER_FILE_NAME), rootPublicKey);
     Path requestFile = saveKeys(path, identity, member, rootPublicKey);
+    if (node.role() == Role.KEY_HOLDER) {
+      FirstStartMarker.writeMarker(path);
+    }
     ConfigFiles.createPrivate(
         path.resolve(NodeConfig.FILE_NAME), Mappers.TOML.writeValueAsString(table));
     return requestFile;

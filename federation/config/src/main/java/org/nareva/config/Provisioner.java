@@ -89,6 +89,9 @@ public final class Provisioner {
     try {
       Files.createDirectories(directory);
       identity.save(directory);
+      if (node.role() == Role.KEY_HOLDER) {
+        FirstStartMarker.writeMarker(directory);
+      }
       ConfigFiles.createPrivate(file, Mappers.TOML.writeValueAsString(table));
       if (node.role() == Role.SITE) {
         ConfigFiles.createPrivate(directory.resolve(NodeConfig.POLICY_FILE_NAME), policy);

@@ -13,7 +13,7 @@ import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 import org.nareva.protocol.v1.RootKeyRotation;
 import org.nareva.protocol.v1.Signed;
 
-/** The consortium's offline key, which signs only rosters and its successor. */
+/** The consortium's offline key, which signs rosters, its successor and emergency orders. */
 public final class RootKey {
   private final Ed25519PrivateKeyParameters key;
   private final KeyOrigin origin;
@@ -53,6 +53,15 @@ public final class RootKey {
 
   public ByteString getPublicKey() {
     return Signatures.getPublicKey(key);
+  }
+
+  public Signed signDocument(String domain, ByteString body) {
+    return Signatures.sign(key, domain, body);
+  }
+
+  /** Returns whether the current root key of {@code roster} signed {@code document}. */
+  public static boolean verifyDocument(Roster roster, String domain, Signed document) {
+    return Signatures.verify(roster.getRootPublicKeys().getLast(), domain, document);
   }
 
   /** The origin precedes the PEM block, as explanatory text (RFC 7468, section 2). */

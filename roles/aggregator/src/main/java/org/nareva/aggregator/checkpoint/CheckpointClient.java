@@ -1,0 +1,404 @@
+package org.nareva.aggregator.checkpoint;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.nareva.config.ConfigException;
+import org.nareva.config.Member;
+import org.nareva.config.Roster;
+import org.nareva.documents.BlobPages;
+import org.nareva.documents.Certificates;
+import org.nareva.documents.CheckpointHolder;
+import org.nareva.documents.HolderReports;
+import org.nareva.documents.Versions;
+import org.nareva.protocol.Hashes;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.Certificate;
+import org.nareva.protocol.v1.CertificateRequest;
+import org.nareva.protocol.v1.Checkpoint;
+import org.nareva.protocol.v1.ClaimRequest;
+import org.nareva.protocol.v1.EpochClaim;
+import org.nareva.protocol.v1.HolderReply;
+import org.nareva.protocol.v1.HolderReport;
+import org.nareva.protocol.v1.JoinRequest;
+import org.nareva.protocol.v1.Proposal;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.protocol.v1.ReplicaSignature;
+import org.nareva.protocol.v1.SectionRequest;
+import org.nareva.protocol.v1.Vote;
+import org.nareva.aggregator.checkpoint.HolderCalls.Replies;
+import org.nareva.documents.Certificates.Stage;
+
+/**
+ * A national replica's side of the checkpoint protocol. It has no clock or thread, and does all I/O
+ * through {@link HolderCalls}. Thread-safe.
+ *
+ * <p>A method that misses its quorum throws a {@link RefusedException}: STALE_EPOCH if only a new
+ * epoch can help, and otherwise BUSY.
+ */
+public final class CheckpointClient {
+  /** How long a survey waits for the last two holders, which may be empty. */
+  private static final Duration SURVEY_LINGER = Duration.ofMillis(100);
+
+  private static final int NONCE_SIZE = 16;
+
+  /** A first claim aligns the holders' epochs, and a second one is then new to all of them. */
+  private static final int MAX_CLAIM_COUNT = 3;
+
+  /** Bounds what a dishonest holder can request in one call: about 1,000,000 records. */
+  private static final int MAX_PAGE_COUNT = 1000;
+
+  private final HolderCalls calls;
+  private final Supplier<Roster> roster;
+  private final RandomGenerator random;
+
+  /** The records and roster files that this process has used, by hash. */
+  private final Map<ByteString, ByteString> blobs = new ConcurrentHashMap<>();
+
+  /** {@code random} must be thread-safe, and repeat no other instance's output. */
+  public CheckpointClient(HolderCalls calls, Supplier<Roster> roster, RandomGenerator random) {
+    this.calls = calls;
+    this.roster = roster;
+    this.random = random;
+  }
+
+  /** Returns the reports of the holders that answer, empty ones included. It changes nothing. */
+  public List<HolderReport> fetchReports() throws InterruptedException {
+    return getReports(sendClaim(createClaim(0, List.of()), List.of(), List.of()));
+  }
+
+  /**
+   * Claims a new epoch, and lets each empty holder that answers inherit the state of the others.
+   *
+   * @param sectionNames the sections that the grants must include
+   */
+  public Epoch claimEpoch(List<String> sectionNames) throws InterruptedException {
+    Replies<HolderReply> replies = sendClaim(createClaim(0, List.of()), List.of(), List.of());
+    for (int count = 0; count < MAX_CLAIM_COUNT; count++) {
+      List<HolderReport> reports = getReports(replies);
+      if (HolderReports.getEstablishedEpoch(reports) < 0) {
+        break;
+      }
+      long number = HolderReports.getClaimableEpoch(reports);
+      ByteString claim = createClaim(number, reports);
+      replies = sendClaim(claim, replies.results().values(), sectionNames);
+      List<HolderReply> grants =
+          selectValidReplies(replies).stream()
+              .filter(reply -> isGrant(HolderReports.getReport(reply), number))
+              .toList();
+      if (grants.size() >= Roster.KEY_THRESHOLD) {
+        joinEmptyHolders(claim, replies, grants);
+        return new Epoch(number, grants, HolderReports.selectHighestCertificate(grants));
+      }
+    }
+    List<String> emptyIds =
+        getReports(replies).stream()
+            .filter(HolderReports::isEmpty)
+            .map(HolderReport::getHolderId)
+            .toList();
+    throw new RefusedException(
+        Reason.BUSY,
+        "fewer than %d key holders granted a new epoch; empty: %s; %s"
+            .formatted(Roster.KEY_THRESHOLD, emptyIds, describeRefusals(replies)));
+  }
+
+  /**
+   * Lets the empty holders join without a new epoch. They accept that only before the first
+   * certificate, or on the root's reseed order.
+   */
+  public void seedHolders() throws InterruptedException {
+    ByteString claim = createClaim(0, fetchReports());
+    Replies<HolderReply> replies = sendClaim(claim, List.of(), List.of());
+    joinEmptyHolders(claim, replies, selectValidReplies(replies));
+  }
+
+  /** Returns once 5 holders have merged {@code value} into their section {@code name}. */
+  public void storeSection(Epoch epoch, String name, ByteString value) throws InterruptedException {
+    SectionRequest request =
+        SectionRequest.newBuilder()
+            .setEpoch(epoch.number())
+            .addAllReports(epoch.getReports())
+            .setName(name)
+            .setValue(value)
+            .build();
+    var _ = callQuorum("stored " + name, (_, holder) -> holder.storeSection(request));
+  }
+
+  /**
+   * The first phase: returns a certificate of {@code checkpoint}, which names the current roster.
+   *
+   * @param base the highest certificate that the caller knows
+   * @param chain the records of {@code checkpoint}, oldest first
+   */
+  public Certificate signCheckpoint(
+      Epoch epoch,
+      Checkpoint checkpoint,
+      Certificate base,
+      List<ByteString> chain,
+      List<ReplicaSignature> endorsements)
+      throws InterruptedException {
+    addBlob(roster.get().toBytes());
+    int knownCount = chain.size();
+    while (knownCount > 0 && !blobs.containsKey(Hashes.compute(chain.get(knownCount - 1)))) {
+      knownCount--;
+    }
+    chain.subList(knownCount, chain.size()).forEach(this::addBlob);
+    Proposal proposal =
+        Proposal.newBuilder()
+            .setCheckpoint(checkpoint.toByteString())
+            .addAllReports(epoch.getReports())
+            .setBase(base)
+            .addAllEndorsements(endorsements)
+            .addBlobs(chain.getLast())
+            .build();
+    return collectVotes(
+        Stage.SIGNED,
+        proposal.getCheckpoint(),
+        (holder, page) -> holder.signCheckpoint(proposal.toBuilder().addAllBlobs(page).build()));
+  }
+
+  /** The second phase: returns the proof that the record of {@code certificate} may be served. */
+  public Certificate storeCertificate(Certificate certificate) throws InterruptedException {
+    return collectVotes(
+        Stage.STORED,
+        certificate.getCheckpoint(),
+        (holder, page) ->
+            holder.storeCertificate(
+                CertificateRequest.newBuilder().setCertificate(certificate).addAllBlobs(page).build()));
+  }
+
+  /**
+   * Returns an upper bound on the number of versions that were served before this call. It waits
+   * for all holders unless 5 confirm {@code knownCount}.
+   */
+  public long fetchServedBound(long knownCount) throws InterruptedException {
+    Replies<Long> replies =
+        calls.callAll(
+            roster.get().getKeyHolders(),
+            (_, holder) -> holder.getCertifiedCount(),
+            counts -> isQuorum(counts.stream().filter(count -> count <= knownCount).toList()),
+            Duration.ZERO);
+    return requireQuorum("confirmed the latest version", replies).values().stream()
+        .sorted()
+        .toList()
+        .get(Roster.KEY_THRESHOLD - 1);
+  }
+
+  /** Returns the records of {@code checkpoint} from {@code firstNumber} on, oldest first. */
+  public List<ByteString> fetchRecords(Checkpoint checkpoint, long firstNumber)
+      throws InterruptedException {
+    List<ByteString> records = new ArrayList<>();
+    ByteString hash = checkpoint.getRecordHash();
+    for (long count = checkpoint.getRecordCount(); count > firstNumber; count--) {
+      records.add(fetchBlob(hash));
+      hash = Versions.parse(records.getLast()).getPreviousHash();
+    }
+    return records.reversed();
+  }
+
+  /** Returns the verified roster that {@code checkpoint} names. */
+  public Roster fetchRoster(Checkpoint checkpoint) throws InterruptedException {
+    Roster current = roster.get();
+    addBlob(current.toBytes());
+    ByteString file = fetchBlob(checkpoint.getRosterFileHash());
+    return file.equals(current.toBytes()) ? current : current.verifyOtherVersion(file);
+  }
+
+  private ByteString fetchBlob(ByteString hash) throws InterruptedException {
+    if (!blobs.containsKey(hash)) {
+      Predicate<List<ByteString>> hasBlob =
+          page -> !page.isEmpty() && Hashes.compute(page.getFirst()).equals(hash);
+      calls
+          .callAll(
+              roster.get().getKeyHolders(),
+              (_, holder) -> holder.readBlobs(hash).getBlobsList(),
+              pages -> pages.stream().anyMatch(hasBlob),
+              Duration.ZERO)
+          .results()
+          .values()
+          .stream()
+          .filter(hasBlob)
+          .forEach(page -> page.reversed().forEach(this::addBlob));
+    }
+    ByteString blob = blobs.get(hash);
+    if (blob == null) {
+      throw new RefusedException(Reason.BUSY, "no key holder sent blob " + Hashes.toHex(hash));
+    }
+    return blob;
+  }
+
+  private void addBlob(ByteString blob) {
+    blobs.put(Hashes.compute(blob), blob);
+  }
+
+  private ByteString createClaim(long epoch, List<HolderReport> reports) {
+    byte[] nonce = new byte[NONCE_SIZE];
+    random.nextBytes(nonce);
+    return EpochClaim.newBuilder()
+        .setEpoch(epoch)
+        .setNonce(ByteString.copyFrom(nonce))
+        .addAllJoinNonces(
+            reports.stream()
+                .map(HolderReport::getJoinNonce)
+                .filter(joinNonce -> joinNonce.size() == NONCE_SIZE)
+                .toList())
+        .build()
+        .toByteString();
+  }
+
+  private Replies<HolderReply> sendClaim(
+      ByteString claim, Collection<HolderReply> earlierReplies, List<String> sectionNames)
+      throws InterruptedException {
+    EpochClaim parsed = HolderReports.parseClaim(claim);
+    ClaimRequest request =
+        ClaimRequest.newBuilder()
+            .setClaim(claim)
+            .addAllReports(earlierReplies.stream().map(HolderReply::getReport).toList())
+            .addAllSectionNames(sectionNames)
+            .build();
+    Roster current = roster.get();
+    return calls.callAll(
+        current.getKeyHolders(),
+        (member, holder) -> {
+          HolderReply reply = holder.claimEpoch(request);
+          if (!HolderReports.verifyReply(reply, claim, current).getHolderId().equals(member.id())) {
+            throw new RefusedException(Reason.MALFORMED, "it sent another holder's report");
+          }
+          return reply;
+        },
+        replies -> {
+          List<HolderReport> reports = replies.stream().map(HolderReports::getReport).toList();
+          return parsed.getEpoch() > 0
+              ? isQuorum(reports.stream().filter(each -> isGrant(each, parsed.getEpoch())).toList())
+              : HolderReports.getEstablishedEpoch(reports) >= 0 || HolderReports.isUnseeded(reports);
+        },
+        SURVEY_LINGER);
+  }
+
+  /** Omits each reply with a certificate that is forged, or whose roster no holder has. */
+  private List<HolderReply> selectValidReplies(Replies<HolderReply> replies)
+      throws InterruptedException {
+    List<HolderReply> valid = new ArrayList<>();
+    Set<Certificate> verified = new HashSet<>(Set.of(Certificate.getDefaultInstance()));
+    for (HolderReply reply : replies.results().values()) {
+      Certificate certificate = reply.getCertificate();
+      try {
+        if (!verified.contains(certificate)) {
+          Certificates.verify(
+              certificate, Stage.SIGNED, fetchRoster(Certificates.getCheckpoint(certificate)));
+          verified.add(certificate);
+        }
+        valid.add(reply);
+      } catch (RefusedException | ConfigException e) {
+        replies
+            .refusals()
+            .put(
+                HolderReports.getReport(reply).getHolderId(),
+                new RefusedException(Reason.INVALID_SIGNATURE, String.valueOf(e.getMessage())));
+      }
+    }
+    return valid;
+  }
+
+  /** A holder that fails to join stays empty until a later claim. */
+  private void joinEmptyHolders(
+      ByteString claim, Replies<HolderReply> replies, List<HolderReply> sources)
+      throws InterruptedException {
+    List<Member> emptyHolders =
+        getReports(replies).stream()
+            .filter(HolderReports::isEmpty)
+            .flatMap(report -> roster.get().findMember(report.getHolderId()).stream())
+            .toList();
+    if (emptyHolders.isEmpty()) {
+      return;
+    }
+    var _ = fetchRecords(Certificates.getCheckpoint(HolderReports.selectHighestCertificate(sources)), 0);
+    JoinRequest request = JoinRequest.newBuilder().setClaim(claim).addAllReplies(sources).build();
+    var _ =
+        calls.callAll(
+            emptyHolders,
+            (_, holder) ->
+                sendBlobs(page -> holder.joinHolders(request.toBuilder().addAllBlobs(page).build())),
+            _ -> false,
+            Duration.ZERO);
+  }
+
+  private Certificate collectVotes(
+      Stage stage, ByteString checkpoint, BiFunction<CheckpointHolder, List<ByteString>, Vote> call)
+      throws InterruptedException {
+    Map<String, ByteString> signatures =
+        callQuorum(
+            stage == Stage.SIGNED ? "signed the checkpoint" : "stored the checkpoint",
+            (member, holder) -> {
+              ByteString signature = sendBlobs(page -> call.apply(holder, page)).getSignature();
+              if (!Certificates.isValidVote(member, stage, checkpoint, signature)) {
+                throw new RefusedException(Reason.INVALID_SIGNATURE, "its vote is invalid");
+              }
+              return signature;
+            });
+    return Certificate.newBuilder().setCheckpoint(checkpoint).putAllSignatures(signatures).build();
+  }
+
+  /** Repeats {@code call} with each page of blobs that the holder lacks. */
+  private Vote sendBlobs(Function<List<ByteString>, Vote> call) {
+    Vote vote = call.apply(List.of());
+    for (int count = 0; !vote.getMissingHash().isEmpty(); count++) {
+      List<ByteString> page =
+          BlobPages.createPage(
+              vote.getMissingHash(), hash -> blobs.getOrDefault(hash, ByteString.EMPTY));
+      if (page.isEmpty() || count == MAX_PAGE_COUNT) {
+        throw new RefusedException(Reason.NOT_FOUND, "it asks for an unknown record or roster");
+      }
+      vote = call.apply(page);
+    }
+    return vote;
+  }
+
+  private <T> Map<String, T> callQuorum(String effect, BiFunction<Member, CheckpointHolder, T> call)
+      throws InterruptedException {
+    return requireQuorum(
+        effect,
+        calls.callAll(roster.get().getKeyHolders(), call, CheckpointClient::isQuorum, Duration.ZERO));
+  }
+
+  private static <T> Map<String, T> requireQuorum(String effect, Replies<T> replies) {
+    if (!isQuorum(replies.results().values())) {
+      boolean isStale =
+          replies.refusals().values().stream().anyMatch(e -> e.getReason() == Reason.STALE_EPOCH);
+      throw new RefusedException(
+          isStale ? Reason.STALE_EPOCH : Reason.BUSY,
+          "%d key holders %s, and %d are required; %s"
+              .formatted(
+                  replies.results().size(), effect, Roster.KEY_THRESHOLD, describeRefusals(replies)));
+    }
+    return replies.results();
+  }
+
+  private static String describeRefusals(Replies<?> replies) {
+    return "failed: " + Maps.transformValues(replies.refusals(), e -> e.getRefusal().getDetail());
+  }
+
+  private static List<HolderReport> getReports(Replies<HolderReply> replies) {
+    return replies.results().values().stream().map(HolderReports::getReport).toList();
+  }
+
+  private static boolean isGrant(HolderReport report, long epoch) {
+    return report.getIsGrant() && report.getEpoch() == epoch && !HolderReports.isEmpty(report);
+  }
+
+  private static boolean isQuorum(Collection<?> replies) {
+    return replies.size() >= Roster.KEY_THRESHOLD;
+  }
+}

@@ -1,0 +1,30 @@
+package org.nareva.aggregator.checkpoint;
+
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.nareva.documents.HolderReports;
+import org.nareva.protocol.v1.Certificate;
+import org.nareva.protocol.v1.HolderReply;
+import org.nareva.protocol.v1.Signed;
+/**
+ * An epoch that 5 key holders granted to one claim. They accept nothing from an earlier one.
+ *
+ * @param certificate the highest among the grants, or the default instance. Its chain contains
+ *     every version that was served before the claim.
+ */
+public record Epoch(long number, List<HolderReply> grants, Certificate certificate) {
+  /** Returns each granting holder's value of a section that the claim requested. */
+  public List<ByteString> getSections(String name) {
+    return grants.stream().map(grant -> grant.getSectionsOrDefault(name, ByteString.EMPTY)).toList();
+  }
+
+  /** Returns the highest round for which a spec may exist. */
+  public long getKeyRound() {
+    return HolderReports.getKeyRound(Lists.transform(grants, HolderReports::getReport));
+  }
+
+  List<Signed> getReports() {
+    return Lists.transform(grants, HolderReply::getReport);
+  }
+}

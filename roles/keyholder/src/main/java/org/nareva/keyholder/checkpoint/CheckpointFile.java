@@ -1,0 +1,125 @@
+package org.nareva.keyholder.checkpoint;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.HolderWrite;
+import org.nareva.protocol.v1.Reason;
+import org.nareva.storage.DurableFiles;
+/**
+ * A {@link CheckpointStore} in one file, with one fsync for each write. The file is a sequence of
+ * frames: a length, the payload's checksum, the checksum of those two, and a {@code HolderWrite}.
+ */
+public final class CheckpointFile implements CheckpointStore {
+  public static final String FILE_NAME = "checkpoint-5.log";
+
+  private static final int HEADER_SIZE = 3 * Integer.BYTES;
+  private static final long MIN_COMPACTION_SIZE = 4 << 20;
+
+  private final Path file;
+  private final Map<String, ByteString> entries = new ConcurrentHashMap<>();
+
+  /** The bytes that may be appended before a rewrite. 0 while the file's end is in doubt. */
+  private long appendableSize;
+
+  /** Reads the file in {@code dataDirectory}, if there is one. */
+  public CheckpointFile(Path dataDirectory) throws IOException {
+    file = dataDirectory.resolve(FILE_NAME);
+    if (!Files.notExists(file)) {
+      readFrames(ByteBuffer.wrap(Files.readAllBytes(file)));
+    }
+  }
+
+  @Override
+  public ByteString get(String key) {
+    return entries.getOrDefault(key, ByteString.EMPTY);
+  }
+
+  @Override
+  public synchronized void putAll(Map<String, ByteString> changes) {
+    byte[] frame = createFrame(changes);
+    long remainingSize = appendableSize - frame.length;
+    appendableSize = 0;
+    try {
+      if (remainingSize < 0) {
+        remainingSize = rewriteFile(changes);
+      } else {
+        // Unlike a FileChannel, this survives the interruption of a cancelled call.
+        try (var output = new RandomAccessFile(file.toFile(), "rw")) {
+          if (output.length() == 0) {
+            throw new NoSuchFileException(file.toString());
+          }
+          output.seek(output.length());
+          output.write(frame);
+          output.getFD().sync();
+        }
+      }
+    } catch (IOException e) {
+      throw new RefusedException(Reason.STORAGE_FAILURE, "cannot write " + file + ": " + e);
+    }
+    appendableSize = remainingSize;
+    entries.putAll(changes);
+  }
+
+  /** Returns the bytes that may be appended afterwards. */
+  private long rewriteFile(Map<String, ByteString> changes) throws IOException {
+    Map<String, ByteString> all = new HashMap<>(entries);
+    all.putAll(changes);
+    byte[] frame = createFrame(all);
+    DurableFiles.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    DurableFiles.write(file, frame);
+    return Math.max(MIN_COMPACTION_SIZE, frame.length);
+  }
+
+  /** A crash can leave the last appended frame short, or its end filled with zeros. */
+  private void readFrames(ByteBuffer content) throws IOException {
+    int end = content.limit();
+    while (end > 0 && content.get(end - 1) == 0) {
+      end--;
+    }
+    int offset = 0;
+    do {
+      long frameEnd = (long) offset + HEADER_SIZE;
+      if (frameEnd <= content.limit()
+          && computeChecksum(content.slice(offset, 8)) == content.getInt(offset + 8)) {
+        frameEnd += Integer.toUnsignedLong(content.getInt(offset));
+        if (frameEnd <= content.limit()) {
+          ByteBuffer payload = content.slice(offset + HEADER_SIZE, content.getInt(offset));
+          if (computeChecksum(payload.duplicate()) == content.getInt(offset + 4)) {
+            entries.putAll(HolderWrite.parseFrom(payload).getEntriesMap());
+            offset = (int) frameEnd;
+            continue;
+          }
+        }
+      }
+      if (offset > 0 && frameEnd > end) {
+        return;
+      }
+      throw new IOException(
+          "%s is damaged at offset %d; delete it, and this key holder inherits the others' state"
+              .formatted(file, offset));
+    } while (offset < end);
+  }
+
+  private static byte[] createFrame(Map<String, ByteString> changes) {
+    byte[] payload = HolderWrite.newBuilder().putAllEntries(changes).build().toByteArray();
+    ByteBuffer frame = ByteBuffer.allocate(HEADER_SIZE + payload.length);
+    frame.putInt(payload.length).putInt(computeChecksum(ByteBuffer.wrap(payload)));
+    return frame.putInt(computeChecksum(frame.slice(0, 8))).put(payload).array();
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    var checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}
