@@ -86,6 +86,20 @@ def restart_key_holders_in_turn(federation):
     federation.measure_recovery(round_number, "rolling restart finished")
 
 
+def restart_replicas_in_turn(federation):
+    """The replicas of region a and the national ones get SIGTERM in turn, leader first, from the first receipt on."""
+    round_number, regional_replicas = wait_for_first_receipt(federation, "a")
+
+    def restart_in_turn(replicas):
+        for node in replicas:
+            node.stop(signal.SIGTERM)
+            node.start()
+            federation.print_event(f"{node.name} restarted, ready: {wait_until(node.is_ready, 30)}")
+
+    list(ThreadPoolExecutor(2).map(restart_in_turn, [regional_replicas, federation.sort_leader_first("national")]))
+    federation.measure_recovery(round_number, "rolling restart finished")
+
+
 def kill_region(federation):
     """All replicas of region d die after its first receipt. After one more round, the operator moves its sites to region a."""
     round_number, replicas = wait_for_first_receipt(federation, "d")

@@ -1,5 +1,6 @@
 package org.nareva.monitoring;
 
+import org.nareva.keyholder.KeyHolderNode;
 import java.util.function.Consumer;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
@@ -29,7 +30,7 @@ public interface Monitor {
 
   default void addSite(NodeConfig config, SiteNode node) {}
 
-  default void addKeyHolder(NodeConfig config) {}
+  default void addKeyHolder(NodeConfig config, KeyHolderNode node) {}
 
   /** Signals that every node has been added. The process is not ready before this call. */
   default void markStarted() {}

@@ -1,5 +1,6 @@
 package org.nareva.monitoring;
 
+import org.nareva.keyholder.KeyHolderNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -99,8 +100,8 @@ public final class PrometheusMonitor implements Monitor, AutoCloseable {
   }
 
   @Override
-  public void addKeyHolder(NodeConfig config) {
-    addNode(config, () -> true);
+  public void addKeyHolder(NodeConfig config, KeyHolderNode node) {
+    addNode(config, node::isReady);
     addProcessMetrics();
   }
 

@@ -1,5 +1,6 @@
 package org.nareva.keyholder;
 
+import java.time.Duration;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -12,10 +13,14 @@ import org.nareva.transport.RpcServer;
 
 /** A running key holder. It stores only the roster; closing it loses the round in progress. */
 public final class KeyHolderNode implements AutoCloseable {
+  private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
+
   private final RpcServer server;
+  private final DrainState drain;
   private final RoundTracker rounds;
 
-  private KeyHolderNode(RpcServer server, RoundTracker rounds) {
+  private KeyHolderNode(RpcServer server, DrainState drain, RoundTracker rounds) {
+    this.drain = drain;
     this.server = server;
     this.rounds = rounds;
   }
@@ -36,12 +41,25 @@ public final class KeyHolderNode implements AutoCloseable {
             rounds.applyEvent(
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
     var service = new KeyHolderService(config, state, roundListener.andThen(listener));
-    return new KeyHolderNode(RpcServer.start(config, List.of(service), interceptors), rounds);
+    return new KeyHolderNode(RpcServer.start(config, List.of(service), interceptors), service.drain, rounds);
   }
 
   /** Returns the round since which a leader has needed this holder without a gap. */
   public OptionalLong findRoundInProgress() {
     return rounds.findRoundInProgress(System.nanoTime());
+  }
+
+  /** Returns whether the next holder may be restarted, as far as this one is concerned. */
+  public boolean isReady() {
+    return drain.isReady();
+  }
+
+  /** Issues no further key, and waits until {@link #close} would waste no release. */
+  public void drain() throws InterruptedException {
+    drain.startDrain();
+    while (!drain.mayStop()) {
+      Thread.sleep(DRAIN_CHECK_INTERVAL);
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.nareva.keyholder;
 
+import org.nareva.protocol.v1.KeyUsageReply;
+import org.nareva.protocol.v1.KeyUsageReport;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
@@ -35,6 +37,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
 
   private final NodeConfig config;
   private final KeyHolderState state;
+  final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
 
   KeyHolderService(NodeConfig config, KeyHolderState state, Consumer<KeyHolderEvent> listener) {
@@ -51,6 +54,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         response,
         () -> {
           requireRosterVersion(request.getRosterVersion());
+          drain.admitKeyRequest(request.getRound());
           Signed key = state.getRoundKey(request.getRound());
           listener.accept(new KeyHolderEvent.RoundKeyIssued(request.getRound()));
           return key;
@@ -97,6 +101,12 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
           listener.accept(new KeyHolderEvent.ShareSumReleased(request.getManifestHash()));
           return sum;
         });
+  }
+
+  @Override
+  public void reportKeyUsage(KeyUsageReport report, StreamObserver<KeyUsageReply> response) {
+    handleCall(
+        "ReportKeyUsage", ROUND_CALLERS, response, () -> drain.applyReport(report, state.getStatus()));
   }
 
   @Override

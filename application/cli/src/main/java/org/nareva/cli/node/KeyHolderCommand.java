@@ -32,7 +32,12 @@ final class KeyHolderCommand extends NodeCommand {
     var listener =
         EventLogs.createKeyHolderListener(id).andThen(monitor.createKeyHolderListener(config));
     node = registerResource(KeyHolderNode.start(config, List.of(), listener));
-    monitor.addKeyHolder(config);
+    registerResource(
+        () -> {
+          EventLogs.getLogger(id).info("stopping once no round needs this holder's key");
+          node.drain();
+        });
+    monitor.addKeyHolder(config, node);
     EventLogs.getLogger(id).info("listening on {}", config.getApiListenAddress());
   }
 }

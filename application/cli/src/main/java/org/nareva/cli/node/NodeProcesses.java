@@ -22,7 +22,7 @@ import org.nareva.config.Settings;
 final class NodeProcesses implements AutoCloseable {
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
-  record Child(String name, Process process, Path logFile) {
+  record Child(String name, Role role, Process process, Path logFile) {
     String readLastLogLine() throws IOException {
       try (var reader =
           new BufferedReader(
@@ -68,7 +68,7 @@ final class NodeProcesses implements AutoCloseable {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
             .start();
-    children.add(new Child(name, process, logFile));
+    children.add(new Child(name, role, process, logFile));
   }
 
   synchronized int getProcessCount() {
@@ -89,6 +89,10 @@ final class NodeProcesses implements AutoCloseable {
       return;
     }
     closed = true;
+    // After SIGTERM, a key holder would wait for a round that nobody is left to finish.
+    children.stream()
+        .filter(child -> child.role() == Role.KEY_HOLDER)
+        .forEach(child -> child.process().destroyForcibly());
     for (Process process :
         stopProcesses(children.stream().map(Child::process).toList(), SHUTDOWN_TIMEOUT)) {
       System.err.printf("nareva: process %d has not exited after SIGKILL%n", process.pid());

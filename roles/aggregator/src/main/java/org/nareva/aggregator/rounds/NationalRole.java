@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.unmasking.KeyUsageReporter;
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -75,6 +76,7 @@ public final class NationalRole implements TierRole {
   private final VersionPublisher versionPublisher;
   private final NationalVersions versions;
   private final KeyHolders keyHolders;
+  private final KeyUsageReporter keyUsage;
   private final VersionWriter versionWriter;
   private final ModelPublisher publisher;
   private final VersionDeriver deriver;
@@ -96,6 +98,7 @@ public final class NationalRole implements TierRole {
   public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
+    keyUsage = new KeyUsageReporter(replica, keyHolders);
     keys = new RoundKeyMonitor(replica, keyHolders, this);
     versionWriter = new VersionWriter(replica);
     deriver = new VersionDeriver(replica);
@@ -355,6 +358,7 @@ public final class NationalRole implements TierRole {
     continuity.close();
     regions.close();
     signatures.close();
+    keyUsage.close();
     keyHolders.close();
   }
 }

@@ -1,5 +1,7 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.protocol.v1.KeyUsageReply;
+import org.nareva.protocol.v1.KeyUsageReport;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -133,6 +135,23 @@ public final class KeyHolders implements AutoCloseable {
               ? sendRoster(holder, roster)
               : status;
         });
+  }
+
+  /** Sends {@code report} to every holder, and returns the replies by holder id. */
+  Map<String, KeyUsageReply> reportKeyUsage(KeyUsageReport report, Set<String> stoppableIds)
+      throws InterruptedException {
+    List<Member> holders = config.getRoster().getKeyHolders();
+    return ImmutableMap.copyOf(
+        callAll(
+            holders.size(),
+            STATUS_LINGER,
+            index -> {
+              Member holder = holders.get(index);
+              var request = report.toBuilder().setMayStop(stoppableIds.contains(holder.id()));
+              return Map.entry(
+                  holder.id(),
+                  call(holder, KEY_TIMEOUT, stub -> stub.reportKeyUsage(request.build())));
+            }));
   }
 
   /** Returns whether 5 holders answer within {@code timeout}. */
