@@ -1,11 +1,11 @@
 package org.nareva.monitoring;
 
-import org.nareva.keyholder.KeyHolderNode;
 import java.util.function.Consumer;
 import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.config.NodeConfig;
 import org.nareva.keyholder.KeyHolderEvent;
+import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 

@@ -1,6 +1,5 @@
 package org.nareva.monitoring;
 
-import org.nareva.keyholder.KeyHolderNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -23,6 +22,7 @@ import org.nareva.aggregator.AggregatorNode;
 import org.nareva.config.Address;
 import org.nareva.config.NodeConfig;
 import org.nareva.keyholder.KeyHolderEvent;
+import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;

@@ -1,9 +1,9 @@
 package org.nareva.keyholder;
 
-import java.time.Duration;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -41,7 +41,8 @@ public final class KeyHolderNode implements AutoCloseable {
             rounds.applyEvent(
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
     var service = new KeyHolderService(config, state, roundListener.andThen(listener));
-    return new KeyHolderNode(RpcServer.start(config, List.of(service), interceptors), service.drain, rounds);
+    return new KeyHolderNode(
+        RpcServer.start(config, List.of(service), interceptors), service.drain, rounds);
   }
 
   /** Returns the round since which a leader has needed this holder without a gap. */

@@ -1,7 +1,5 @@
 package org.nareva.keyholder;
 
-import org.nareva.protocol.v1.KeyUsageReply;
-import org.nareva.protocol.v1.KeyUsageReport;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
@@ -18,6 +16,8 @@ import org.nareva.protocol.v1.ApproveRequest;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.KeyUsageReply;
+import org.nareva.protocol.v1.KeyUsageReport;
 import org.nareva.protocol.v1.Manifest;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RosterFile;
@@ -106,7 +106,10 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   @Override
   public void reportKeyUsage(KeyUsageReport report, StreamObserver<KeyUsageReply> response) {
     handleCall(
-        "ReportKeyUsage", ROUND_CALLERS, response, () -> drain.applyReport(report, state.getStatus()));
+        "ReportKeyUsage",
+        ROUND_CALLERS,
+        response,
+        () -> drain.applyReport(report, state.getStatus()));
   }
 
   @Override

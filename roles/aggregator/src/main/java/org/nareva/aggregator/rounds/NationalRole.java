@@ -1,6 +1,5 @@
 package org.nareva.aggregator.rounds;
 
-import org.nareva.aggregator.unmasking.KeyUsageReporter;
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -40,6 +39,7 @@ import org.nareva.aggregator.state.StoragePolicy;
 import org.nareva.aggregator.state.WitnessPolicy;
 import org.nareva.aggregator.state.WitnessQuorum;
 import org.nareva.aggregator.unmasking.KeyHolders;
+import org.nareva.aggregator.unmasking.KeyUsageReporter;
 import org.nareva.aggregator.unmasking.ShareRelay;
 import org.nareva.aggregator.unmasking.VersionPublisher;
 import org.nareva.aggregator.v1.GroupState;

@@ -1,7 +1,5 @@
 package org.nareva.aggregator.unmasking;
 
-import org.nareva.protocol.v1.KeyUsageReply;
-import org.nareva.protocol.v1.KeyUsageReport;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -38,6 +36,8 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.KeyHolderGrpc;
 import org.nareva.protocol.v1.KeyHolderStatus;
 import org.nareva.protocol.v1.KeyHolderStatusRequest;
+import org.nareva.protocol.v1.KeyUsageReply;
+import org.nareva.protocol.v1.KeyUsageReport;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.RosterFile;
 import org.nareva.protocol.v1.RoundKeyRequest;
