@@ -5,6 +5,7 @@ import org.nareva.aggregator.AggregatorEvent;
 import org.nareva.aggregator.AggregatorNode;
 import org.nareva.config.NodeConfig;
 import org.nareva.keyholder.KeyHolderEvent;
+import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
 
@@ -29,7 +30,7 @@ public interface Monitor {
 
   default void addSite(NodeConfig config, SiteNode node) {}
 
-  default void addKeyHolder(NodeConfig config) {}
+  default void addKeyHolder(NodeConfig config, KeyHolderNode node) {}
 
   /** Signals that every node has been added. The process is not ready before this call. */
   default void markStarted() {}

@@ -22,6 +22,7 @@ import org.nareva.aggregator.AggregatorNode;
 import org.nareva.config.Address;
 import org.nareva.config.NodeConfig;
 import org.nareva.keyholder.KeyHolderEvent;
+import org.nareva.keyholder.KeyHolderNode;
 import org.nareva.protocol.SoftwareVersion;
 import org.nareva.site.SiteEvent;
 import org.nareva.site.SiteNode;
@@ -99,8 +100,8 @@ public final class PrometheusMonitor implements Monitor, AutoCloseable {
   }
 
   @Override
-  public void addKeyHolder(NodeConfig config) {
-    addNode(config, () -> true);
+  public void addKeyHolder(NodeConfig config, KeyHolderNode node) {
+    addNode(config, node::isReady);
     addProcessMetrics();
   }
 
