@@ -16,6 +16,11 @@ public final class FirstStartMarker {
     Files.write(nodeDirectory.resolve(FILE_NAME), new byte[0]);
   }
 
+  /** A read-only directory keeps its marker, and the regions' records then contradict it. */
+  public static void deleteMarker(Path file) {
+    var _ = file.toFile().delete();
+  }
+
   public static Path getFile(Path nodeFile) {
     return nodeFile.resolveSibling(FILE_NAME);
   }

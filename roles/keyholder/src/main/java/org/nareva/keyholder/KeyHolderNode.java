@@ -1,5 +1,13 @@
 package org.nareva.keyholder;
 
+import io.grpc.BindableService;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.nareva.config.FirstStartMarker;
+import org.nareva.keyholder.checkpoint.CheckpointFile;
+import org.nareva.keyholder.checkpoint.CheckpointSection;
+import org.nareva.keyholder.checkpoint.CheckpointService;
+import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -11,7 +19,7 @@ import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
 import org.nareva.transport.RpcServer;
 
-/** A running key holder. It stores only the roster; closing it loses the round in progress. */
+/** A running key holder. It stores no secret, so closing it loses the round in progress. */
 public final class KeyHolderNode implements AutoCloseable {
   private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -40,9 +48,13 @@ public final class KeyHolderNode implements AutoCloseable {
         event ->
             rounds.applyEvent(
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
-    var service = new KeyHolderService(config, state, roundListener.andThen(listener));
+    Path marker = FirstStartMarker.getFile(config.getFile());
+    List<CheckpointSection> sections = List.of();
+    var checkpoint = new HolderCheckpoint(new CheckpointFile(config.getDataDirectory()), config::getMembership, sections, Files.exists(marker), new SecureRandom());
+    var service = new KeyHolderService(config, state, checkpoint, roundListener.andThen(listener));
+    List<BindableService> services = List.of(service, new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
-        RpcServer.start(config, List.of(service), interceptors), service.drain, rounds);
+        RpcServer.start(config, services, interceptors), service.drain, rounds);
   }
 
   /** Returns the round since which a leader has needed this holder without a gap. */

@@ -1,5 +1,6 @@
 package org.nareva.keyholder;
 
+import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
@@ -37,10 +38,12 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
 
   private final NodeConfig config;
   private final KeyHolderState state;
+  private final HolderCheckpoint checkpoint;
   final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
 
-  KeyHolderService(NodeConfig config, KeyHolderState state, Consumer<KeyHolderEvent> listener) {
+  KeyHolderService(NodeConfig config, KeyHolderState state, HolderCheckpoint checkpoint, Consumer<KeyHolderEvent> listener) {
+ this.checkpoint = checkpoint;
     this.config = config;
     this.state = state;
     this.listener = listener;
@@ -55,7 +58,8 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
         () -> {
           requireRosterVersion(request.getRosterVersion());
           drain.admitKeyRequest(request.getRound());
-          Signed key = state.getRoundKey(request.getRound());
+          checkpoint.recordKeyRound(request.getRound());
+Signed key = state.getRoundKey(request.getRound());
           listener.accept(new KeyHolderEvent.RoundKeyIssued(request.getRound()));
           return key;
         });
