@@ -3,6 +3,7 @@ package org.nareva.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+
 /**
  * An empty file beside a key holder's new keys, until it first joins the other holders. It tells a
  * new federation from one that has lost every disk.

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.nareva.protocol.RefusedException;
+
 /** Splits a chain of records into messages. */
 public final class BlobPages {
   /** In bytes: about 1,000 records. */

@@ -1,5 +1,7 @@
 package org.nareva.documents;
 
+import static org.nareva.documents.Documents.require;
+
 import com.google.protobuf.ByteString;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +15,6 @@ import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.Signed;
-import static org.nareva.documents.Documents.require;
 
 /** The key holders' votes on checkpoints, and the national endorsements that precede them. */
 public final class Certificates {
@@ -76,7 +77,8 @@ public final class Certificates {
                         certificate.getSignaturesOrDefault(holder.id(), ByteString.EMPTY)))
             .count();
     require(
-        voteCount >= Roster.KEY_THRESHOLD && checkpoint.getFederation().equals(roster.getFederation()),
+        voteCount >= Roster.KEY_THRESHOLD
+            && checkpoint.getFederation().equals(roster.getFederation()),
         Reason.INVALID_SIGNATURE,
         "the certificate has valid %s votes of %d key holders of roster %d; %d are required",
         stage,
@@ -99,7 +101,8 @@ public final class Certificates {
     Signed signed = toSigned(recordHash, endorsement.getSignature());
     return roster
         .findMember(endorsement.getReplicaId())
-        .filter(member -> member.role() == Role.NATIONAL && member.verify(ENDORSEMENT_DOMAIN, signed))
+        .filter(
+            member -> member.role() == Role.NATIONAL && member.verify(ENDORSEMENT_DOMAIN, signed))
         .isPresent();
   }
 

@@ -9,6 +9,7 @@ import org.nareva.protocol.v1.JoinRequest;
 import org.nareva.protocol.v1.Proposal;
 import org.nareva.protocol.v1.SectionRequest;
 import org.nareva.protocol.v1.Vote;
+
 /**
  * The calls of the service {@code Checkpoints} that a national replica makes at one key holder.
  * Each may throw {@link org.nareva.protocol.RefusedException}.

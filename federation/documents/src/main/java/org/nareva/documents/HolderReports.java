@@ -1,5 +1,7 @@
 package org.nareva.documents;
 
+import static org.nareva.documents.Documents.require;
+
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
@@ -18,7 +20,6 @@ import org.nareva.protocol.v1.HolderReport;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReseedOrder;
 import org.nareva.protocol.v1.Signed;
-import static org.nareva.documents.Documents.require;
 
 /** The key holders' signed reports of their epochs, and the quorum rules over them. */
 public final class HolderReports {
@@ -28,7 +29,8 @@ public final class HolderReports {
   private static final String DOMAIN = "nareva.holder-report.v1";
 
   /** One of this many holders is honest. */
-  private static final int HONEST_WITNESS_COUNT = Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
+  private static final int HONEST_WITNESS_COUNT =
+      Roster.KEY_HOLDER_COUNT - Roster.KEY_THRESHOLD + 1;
 
   private HolderReports() {}
 
@@ -150,7 +152,8 @@ public final class HolderReports {
   private static HolderReport verifyReport(Signed document, Roster roster) {
     HolderReport report = Documents.parseBody(HolderReport.parser(), document, "the report");
     Documents.requireSignature(
-        Documents.getMember(roster, report.getHolderId(), Role.KEY_HOLDER, Reason.INVALID_SIGNATURE),
+        Documents.getMember(
+            roster, report.getHolderId(), Role.KEY_HOLDER, Reason.INVALID_SIGNATURE),
         DOMAIN,
         document);
     require(

@@ -1,22 +1,22 @@
 package org.nareva.keyholder;
 
 import io.grpc.BindableService;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.nareva.config.FirstStartMarker;
-import org.nareva.keyholder.checkpoint.CheckpointFile;
-import org.nareva.keyholder.checkpoint.CheckpointSection;
-import org.nareva.keyholder.checkpoint.CheckpointService;
-import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.nareva.config.FirstStartMarker;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.keyholder.checkpoint.CheckpointFile;
+import org.nareva.keyholder.checkpoint.CheckpointSection;
+import org.nareva.keyholder.checkpoint.CheckpointService;
+import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.transport.RpcServer;
 
 /** A running key holder. It stores no secret, so closing it loses the round in progress. */
@@ -50,9 +50,18 @@ public final class KeyHolderNode implements AutoCloseable {
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
     Path marker = FirstStartMarker.getFile(config.getFile());
     List<CheckpointSection> sections = List.of();
-    var checkpoint = new HolderCheckpoint(new CheckpointFile(config.getDataDirectory()), config::getMembership, sections, Files.exists(marker), new SecureRandom());
+    var checkpoint =
+        new HolderCheckpoint(
+            new CheckpointFile(config.getDataDirectory()),
+            config::getMembership,
+            sections,
+            Files.exists(marker),
+            new SecureRandom());
     var service = new KeyHolderService(config, state, checkpoint, roundListener.andThen(listener));
-    List<BindableService> services = List.of(service, new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
+    List<BindableService> services =
+        List.of(
+            service,
+            new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
         RpcServer.start(config, services, interceptors), service.drain, rounds);
   }

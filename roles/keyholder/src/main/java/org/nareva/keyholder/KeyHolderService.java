@@ -1,6 +1,5 @@
 package org.nareva.keyholder;
 
-import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.stub.StreamObserver;
@@ -11,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.nareva.config.NodeConfig;
 import org.nareva.config.Role;
+import org.nareva.keyholder.checkpoint.HolderCheckpoint;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.ApproveRequest;
@@ -42,8 +42,12 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
   final DrainState drain = new DrainState(System::nanoTime);
   private final Consumer<KeyHolderEvent> listener;
 
-  KeyHolderService(NodeConfig config, KeyHolderState state, HolderCheckpoint checkpoint, Consumer<KeyHolderEvent> listener) {
- this.checkpoint = checkpoint;
+  KeyHolderService(
+      NodeConfig config,
+      KeyHolderState state,
+      HolderCheckpoint checkpoint,
+      Consumer<KeyHolderEvent> listener) {
+    this.checkpoint = checkpoint;
     this.config = config;
     this.state = state;
     this.listener = listener;
@@ -59,7 +63,7 @@ final class KeyHolderService extends KeyHolderGrpc.KeyHolderImplBase {
           requireRosterVersion(request.getRosterVersion());
           drain.admitKeyRequest(request.getRound());
           checkpoint.recordKeyRound(request.getRound());
-Signed key = state.getRoundKey(request.getRound());
+          Signed key = state.getRoundKey(request.getRound());
           listener.accept(new KeyHolderEvent.RoundKeyIssued(request.getRound()));
           return key;
         });

@@ -15,11 +15,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.nareva.aggregator.checkpoint.HolderCalls.Replies;
 import org.nareva.config.ConfigException;
 import org.nareva.config.Member;
 import org.nareva.config.Roster;
 import org.nareva.documents.BlobPages;
 import org.nareva.documents.Certificates;
+import org.nareva.documents.Certificates.Stage;
 import org.nareva.documents.CheckpointHolder;
 import org.nareva.documents.HolderReports;
 import org.nareva.documents.Versions;
@@ -38,8 +40,6 @@ import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.ReplicaSignature;
 import org.nareva.protocol.v1.SectionRequest;
 import org.nareva.protocol.v1.Vote;
-import org.nareva.aggregator.checkpoint.HolderCalls.Replies;
-import org.nareva.documents.Certificates.Stage;
 
 /**
  * A national replica's side of the checkpoint protocol. It has no clock or thread, and does all I/O
@@ -176,7 +176,10 @@ public final class CheckpointClient {
         certificate.getCheckpoint(),
         (holder, page) ->
             holder.storeCertificate(
-                CertificateRequest.newBuilder().setCertificate(certificate).addAllBlobs(page).build()));
+                CertificateRequest.newBuilder()
+                    .setCertificate(certificate)
+                    .addAllBlobs(page)
+                    .build()));
   }
 
   /**
@@ -282,7 +285,8 @@ public final class CheckpointClient {
           List<HolderReport> reports = replies.stream().map(HolderReports::getReport).toList();
           return parsed.getEpoch() > 0
               ? isQuorum(reports.stream().filter(each -> isGrant(each, parsed.getEpoch())).toList())
-              : HolderReports.getEstablishedEpoch(reports) >= 0 || HolderReports.isUnseeded(reports);
+              : HolderReports.getEstablishedEpoch(reports) >= 0
+                  || HolderReports.isUnseeded(reports);
         },
         SURVEY_LINGER);
   }
@@ -324,13 +328,16 @@ public final class CheckpointClient {
     if (emptyHolders.isEmpty()) {
       return;
     }
-    var _ = fetchRecords(Certificates.getCheckpoint(HolderReports.selectHighestCertificate(sources)), 0);
+    var _ =
+        fetchRecords(
+            Certificates.getCheckpoint(HolderReports.selectHighestCertificate(sources)), 0);
     JoinRequest request = JoinRequest.newBuilder().setClaim(claim).addAllReplies(sources).build();
     var _ =
         calls.callAll(
             emptyHolders,
             (_, holder) ->
-                sendBlobs(page -> holder.joinHolders(request.toBuilder().addAllBlobs(page).build())),
+                sendBlobs(
+                    page -> holder.joinHolders(request.toBuilder().addAllBlobs(page).build())),
             _ -> false,
             Duration.ZERO);
   }
@@ -370,7 +377,8 @@ public final class CheckpointClient {
       throws InterruptedException {
     return requireQuorum(
         effect,
-        calls.callAll(roster.get().getKeyHolders(), call, CheckpointClient::isQuorum, Duration.ZERO));
+        calls.callAll(
+            roster.get().getKeyHolders(), call, CheckpointClient::isQuorum, Duration.ZERO));
   }
 
   private static <T> Map<String, T> requireQuorum(String effect, Replies<T> replies) {
@@ -381,7 +389,10 @@ public final class CheckpointClient {
           isStale ? Reason.STALE_EPOCH : Reason.BUSY,
           "%d key holders %s, and %d are required; %s"
               .formatted(
-                  replies.results().size(), effect, Roster.KEY_THRESHOLD, describeRefusals(replies)));
+                  replies.results().size(),
+                  effect,
+                  Roster.KEY_THRESHOLD,
+                  describeRefusals(replies)));
     }
     return replies.results();
   }

@@ -7,6 +7,7 @@ import org.nareva.documents.HolderReports;
 import org.nareva.protocol.v1.Certificate;
 import org.nareva.protocol.v1.HolderReply;
 import org.nareva.protocol.v1.Signed;
+
 /**
  * An epoch that 5 key holders granted to one claim. They accept nothing from an earlier one.
  *
@@ -16,7 +17,9 @@ import org.nareva.protocol.v1.Signed;
 public record Epoch(long number, List<HolderReply> grants, Certificate certificate) {
   /** Returns each granting holder's value of a section that the claim requested. */
   public List<ByteString> getSections(String name) {
-    return grants.stream().map(grant -> grant.getSectionsOrDefault(name, ByteString.EMPTY)).toList();
+    return grants.stream()
+        .map(grant -> grant.getSectionsOrDefault(name, ByteString.EMPTY))
+        .toList();
   }
 
   /** Returns the highest round for which a spec may exist. */

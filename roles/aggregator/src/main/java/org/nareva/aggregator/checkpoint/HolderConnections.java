@@ -3,6 +3,7 @@ package org.nareva.aggregator.checkpoint;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import org.nareva.protocol.v1.BlobsRequest;
 import org.nareva.protocol.v1.CertificateRequest;
 import org.nareva.protocol.v1.CertifiedCountRequest;
 import org.nareva.protocol.v1.CheckpointsGrpc;
+import org.nareva.protocol.v1.CheckpointsGrpc.CheckpointsBlockingStub;
 import org.nareva.protocol.v1.ClaimRequest;
 import org.nareva.protocol.v1.HolderReply;
 import org.nareva.protocol.v1.JoinRequest;
@@ -30,10 +32,8 @@ import org.nareva.protocol.v1.Proposal;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.SectionRequest;
 import org.nareva.protocol.v1.Vote;
-import org.nareva.transport.Refusals;
-import io.grpc.Status;
 import org.nareva.transport.Channels;
-import org.nareva.protocol.v1.CheckpointsGrpc.CheckpointsBlockingStub;
+import org.nareva.transport.Refusals;
 
 /** Calls the key holders over gRPC, concurrently. Thread-safe. */
 public final class HolderConnections implements HolderCalls, AutoCloseable {
@@ -111,7 +111,9 @@ public final class HolderConnections implements HolderCalls, AutoCloseable {
         ? refusal
         : Refusals.find(failure)
             .orElseGet(
-                () -> new RefusedException(Reason.BUSY, Status.fromThrowable(failure).getCode().name()));
+                () ->
+                    new RefusedException(
+                        Reason.BUSY, Status.fromThrowable(failure).getCode().name()));
   }
 
   private record RemoteHolder(ManagedChannel channel) implements CheckpointHolder {

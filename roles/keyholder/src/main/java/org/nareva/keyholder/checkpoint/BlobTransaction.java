@@ -10,6 +10,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.Checkpoint;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.protocol.v1.Version;
+
 /**
  * One call's view of the stored records and roster files, by hash, and of those in its request. It
  * collects what the call must write. Records of a replaced history are never deleted.
@@ -55,8 +56,8 @@ final class BlobTransaction {
   }
 
   /**
-   * Stores the chain of {@code checkpoint} down to the length of {@code prefix}, and returns whether
-   * it contains the last record of {@code prefix}.
+   * Stores the chain of {@code checkpoint} down to the length of {@code prefix}, and returns
+   * whether it contains the last record of {@code prefix}.
    */
   boolean extendsChain(Checkpoint checkpoint, Checkpoint prefix) throws MissingBlobException {
     ByteString hash = checkpoint.getRecordHash();

@@ -15,6 +15,7 @@ import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.HolderWrite;
 import org.nareva.protocol.v1.Reason;
 import org.nareva.storage.DurableFiles;
+
 /**
  * A {@link CheckpointStore} in one file, with one fsync for each write. The file is a sequence of
  * frames: a length, the payload's checksum, the checksum of those two, and a {@code HolderWrite}.

@@ -3,6 +3,7 @@ package org.nareva.keyholder.checkpoint;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.nareva.config.Roster;
+
 /**
  * A further fact that the holders store under the national epoch. Its methods are pure. A value
  * that was never stored has no bytes.

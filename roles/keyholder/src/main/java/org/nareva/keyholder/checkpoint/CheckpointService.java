@@ -17,6 +17,7 @@ import org.nareva.protocol.v1.SectionRequest;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Vote;
 import org.nareva.transport.Callers;
+
 /** Authorizes each call, and passes it to the {@link HolderCheckpoint}. */
 public final class CheckpointService extends CheckpointsGrpc.CheckpointsImplBase {
   private final HolderCheckpoint checkpoint;

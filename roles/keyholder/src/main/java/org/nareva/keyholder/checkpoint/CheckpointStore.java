@@ -2,6 +2,7 @@ package org.nareva.keyholder.checkpoint;
 
 import com.google.protobuf.ByteString;
 import java.util.Map;
+
 /** A durable map. Reads may run during a write, and then return the previous values. */
 public interface CheckpointStore {
   /** Returns no bytes for an absent key. */

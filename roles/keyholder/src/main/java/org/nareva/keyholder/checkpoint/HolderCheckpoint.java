@@ -10,11 +10,14 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.nareva.config.ConfigException;
+import org.nareva.config.NodeConfig.Membership;
 import org.nareva.config.Roster;
 import org.nareva.documents.BlobPages;
 import org.nareva.documents.Certificates;
+import org.nareva.documents.Certificates.Stage;
 import org.nareva.documents.CheckpointHolder;
 import org.nareva.documents.HolderReports;
+import org.nareva.keyholder.checkpoint.BlobTransaction.MissingBlobException;
 import org.nareva.protocol.Hashes;
 import org.nareva.protocol.RefusedException;
 import org.nareva.protocol.v1.BlobPage;
@@ -33,9 +36,6 @@ import org.nareva.protocol.v1.ReseedOrder;
 import org.nareva.protocol.v1.SectionRequest;
 import org.nareva.protocol.v1.Signed;
 import org.nareva.protocol.v1.Vote;
-import org.nareva.config.NodeConfig.Membership;
-import org.nareva.documents.Certificates.Stage;
-import org.nareva.keyholder.checkpoint.BlobTransaction.MissingBlobException;
 
 /**
  * A key holder's decisions on epochs and checkpoints: a state machine over a {@link
@@ -119,7 +119,8 @@ public final class HolderCheckpoint implements CheckpointHolder {
       require(
           claim.getEpoch() <= claimable,
           Reason.MALFORMED,
-          "the claim has epoch %d, and its reports allow %d".formatted(claim.getEpoch(), claimable));
+          "the claim has epoch %d, and its reports allow %d"
+              .formatted(claim.getEpoch(), claimable));
       saveState(state.toBuilder().setEpoch(claim.getEpoch()).setClaimHash(claimHash), Map.of());
     }
     Map<String, ByteString> values =
@@ -228,7 +229,8 @@ public final class HolderCheckpoint implements CheckpointHolder {
             && checkpoint.getRecordCount() > 0,
         Reason.MALFORMED,
         "the checkpoint has no record of this federation");
-    HolderState.Builder next = enterEstablishedEpoch(checkpoint.getEpoch(), proposal.getReportsList());
+    HolderState.Builder next =
+        enterEstablishedEpoch(checkpoint.getEpoch(), proposal.getReportsList());
     return runVote(
         proposal.getBlobsList(),
         transaction -> {
@@ -257,7 +259,8 @@ public final class HolderCheckpoint implements CheckpointHolder {
   }
 
   /** Returns what a proposal must extend: this holder's certificate, or a later one. */
-  private Checkpoint selectBase(Proposal proposal, Checkpoint checkpoint, BlobTransaction transaction)
+  private Checkpoint selectBase(
+      Proposal proposal, Checkpoint checkpoint, BlobTransaction transaction)
       throws MissingBlobException {
     Checkpoint shown = Certificates.getCheckpoint(proposal.getBase());
     return Certificates.ORDER.compare(shown, getCertified()) > 0
@@ -329,7 +332,9 @@ public final class HolderCheckpoint implements CheckpointHolder {
   private Checkpoint verifyCertificate(Certificate certificate, BlobTransaction transaction)
       throws MissingBlobException {
     return Certificates.verify(
-        certificate, Stage.SIGNED, retainRoster(Certificates.getCheckpoint(certificate), transaction));
+        certificate,
+        Stage.SIGNED,
+        retainRoster(Certificates.getCheckpoint(certificate), transaction));
   }
 
   private Roster retainRoster(Checkpoint checkpoint, BlobTransaction transaction)
