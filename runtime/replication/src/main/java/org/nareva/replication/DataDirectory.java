@@ -11,7 +11,6 @@ import org.nareva.storage.DurableFiles;
 
 /** The format marker of a replica's data directory, as docs/reference/storage.md describes it. */
 public final class DataDirectory {
-  static final String INODE_FILE_NAME = "format-inode";
   private static final int FORMAT_VERSION = 5;
 
   private DataDirectory() {}
@@ -25,8 +24,8 @@ public final class DataDirectory {
     String expected = formatMarker(FORMAT_VERSION, config);
     boolean isOlder = Files.exists(file) && isOlderMarker(Files.readString(file).strip(), config);
     if (isOlder) {
-      new StaleMarker(config.dataDirectory())
-          .writeCause("had an older format, in which a copy cannot be recognized");
+      Files.deleteIfExists(config.dataDirectory().resolve("format-inode"));
+      Files.deleteIfExists(config.dataDirectory().resolve("restart-token"));
     }
     if (isOlder || Files.notExists(file)) {
       DurableFiles.write(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
@@ -36,7 +35,6 @@ public final class DataDirectory {
       throw new IOException(
           file + " says \"" + actual + "\", but \"" + expected + "\" is expected");
     }
-    detectCopy(config.dataDirectory());
   }
 
   /**

@@ -17,8 +17,6 @@ import javax.net.ssl.X509ExtendedTrustManager;
  * @param peerIds every replica of the group, {@code selfId} included
  * @param dialAddress the address at which this replica reaches a peer; never stored or shared
  * @param trustManager must admit this group's replicas only; open connections consult it too
- * @param overrideFence starts with answers from a majority instead of all peers; committed entries
- *     are lost if this replica's disk is old and their other copies are unreachable
  */
 public record GroupConfig(
     String groupId,
@@ -28,8 +26,7 @@ public record GroupConfig(
     Function<String, InetSocketAddress> dialAddress,
     Path dataDirectory,
     X509ExtendedKeyManager keyManager,
-    X509ExtendedTrustManager trustManager,
-    boolean overrideFence) {
+    X509ExtendedTrustManager trustManager) {
 
   /**
    * Among equal replicas, the greatest id in this order becomes the leader. The ids' own order

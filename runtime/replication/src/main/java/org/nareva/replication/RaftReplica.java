@@ -98,10 +98,6 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
     handlers.put(PeerMethod.READ_PAYLOAD, payloadService::handleRead);
     health.addHandlers(handlers);
     network.startServer(handlers);
-    if (config.overrideFence()) {
-      LOGGER.warn(
-          "{}: the start-up fence is overridden; it needs only a majority", config.selfId());
-    }
     var maintenance =
         new PayloadMaintenance(
             config.selfId(),
@@ -245,6 +241,11 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   }
 
   @Override
+  public Watermarks getWatermarks() {
+    return node.getWatermarks();
+  }
+
+  @Override
   public HealthProbes getHealthProbes() {
     return health;
   }
@@ -288,9 +289,6 @@ final class RaftReplica implements ReplicaGroup, PayloadHooks {
   @Override
   public void close() {
     boolean first = stopping.compareAndSet(false, true);
-    if (first) {
-      node.prepareRestart();
-    }
     closeAll(resources);
     if (first) {
       termination.complete(null);

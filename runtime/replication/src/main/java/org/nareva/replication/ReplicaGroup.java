@@ -54,6 +54,8 @@ public interface ReplicaGroup extends AutoCloseable {
    */
   Optional<String> findRefusal();
 
+  Watermarks getWatermarks();
+
   HealthProbes getHealthProbes();
 
   long getTerm();

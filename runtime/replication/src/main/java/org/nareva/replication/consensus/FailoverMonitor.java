@@ -1,5 +1,7 @@
 package org.nareva.replication.consensus;
 
+import org.nareva.replication.Watermarks;
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -37,6 +39,7 @@ final class FailoverMonitor {
   private final Runnable stepTrigger;
   private volatile long contactDeadlineNanos = System.nanoTime();
   private volatile @Nullable Poll poll;
+  private volatile List<PeerClient> leaderlessPeers = List.of();
 
   /** The state of one silence, which began at {@code deadlineNanos}. */
   private final class Poll {
@@ -108,6 +111,11 @@ final class FailoverMonitor {
         : new FailoverStatus(role, current.isLeaderLost, position, current.missingPayloadCount);
   }
 
+  /** Returns the answering peers that have lost their leader, or none if a leader answers. */
+  List<PeerClient> getLeaderlessPeers() {
+    return leaderlessPeers;
+  }
+
   /** Returns the nanoseconds until the next step is due. */
   long runStep() {
     long deadlineNanos = contactDeadlineNanos;
@@ -115,6 +123,7 @@ final class FailoverMonitor {
     boolean hasQuorum = node.hasQuorum();
     if (hasQuorum || deadlineNanos - now > 0) {
       poll = null;
+      leaderlessPeers = List.of();
       return hasQuorum ? Long.MAX_VALUE : deadlineNanos - now;
     }
     Poll current = poll;
@@ -125,6 +134,9 @@ final class FailoverMonitor {
     collectReplies(current);
     FailoverStatus self = getStatus();
     current.statuses.put(config.selfId(), self);
+    Set<String> leaderlessIds = FailoverStatus.findLeaderlessIds(current.statuses);
+    leaderlessPeers = peers.stream().filter(peer -> leaderlessIds.contains(peer.getId())).toList();
+    followEpoch(FailoverStatus.getHighestTerm(current.statuses));
     // When a whole group starts, a peer without its mark is about to get it, and may outrank this
     // one.
     boolean isRankingFinal =
@@ -173,6 +185,19 @@ final class FailoverMonitor {
           current.isLeaderLost = status == null || status.role() != FailoverStatus.Role.LEADER;
         }
       }
+    }
+  }
+
+  /** An election in a new epoch must begin at its first term. */
+  private void followEpoch(long peerTerm) {
+    Fence fence = node.getFence();
+    long term = Watermarks.getEpochStart(Math.max(peerTerm, fence.getTerm()));
+    try {
+      if (fence.mark() != null && term > node.getTerm()) {
+        receiver.raiseTerm(term);
+      }
+    } catch (IOException e) {
+      LOGGER.debug("{}: cannot enter term {} yet", config.selfId(), term, e);
     }
   }
 

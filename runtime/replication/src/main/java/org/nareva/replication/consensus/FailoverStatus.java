@@ -1,5 +1,7 @@
 package org.nareva.replication.consensus;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -63,6 +65,23 @@ record FailoverStatus(
                         .count()
                     >= majority)
         .isPresent();
+  }
+
+  static Set<String> findLeaderlessIds(Map<String, FailoverStatus> statuses) {
+    return statuses.values().stream().anyMatch(status -> status.role == Role.LEADER)
+        ? Set.of()
+        : statuses.keySet().stream()
+            .filter(id -> statuses.get(id).isLeaderLost)
+            .collect(Collectors.toSet());
+  }
+
+  /** A starting replica's term may be from another history. */
+  static long getHighestTerm(Map<String, FailoverStatus> statuses) {
+    return statuses.values().stream()
+        .filter(status -> status.role != Role.STARTING)
+        .mapToLong(status -> status.position.term())
+        .max()
+        .orElse(0);
   }
 
   byte[] encode() {

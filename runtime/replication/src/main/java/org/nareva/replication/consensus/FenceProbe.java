@@ -20,14 +20,11 @@ final class FenceProbe {
    * A peer's reply.
    *
    * @param startId random, and new at each start of that peer
-   * @param isCallerCurrent whether that peer held the caller's {@link RestartTokens token}
    */
-  record ChildAnswer(long startId, boolean isCallerCurrent, HistoryCheck.Report report) {
+  record ChildAnswer(long startId, HistoryCheck.Report report) {
     byte[] encode() {
       byte[] body = report.encode();
-      return ByteBuffer.allocate(Long.BYTES + 1 + body.length)
-          .putLong(startId)
-          .put((byte) (isCallerCurrent ? 1 : 0))
+      return ByteBuffer.allocate(Long.BYTES + body.length).putLong(startId)
           .put(body)
           .array();
     }
@@ -35,21 +32,18 @@ final class FenceProbe {
     static ChildAnswer decode(byte[] message) {
       ByteBuffer buffer = ByteBuffer.wrap(message);
       return new ChildAnswer(
-          buffer.getLong(), buffer.get() != 0, HistoryCheck.Report.readFrom(buffer));
+          buffer.getLong(), HistoryCheck.Report.readFrom(buffer));
     }
   }
 
   private final List<String> peerIds;
-  private final int requiredAnswerCount;
   private Map<String, Long> previousStartIds = Map.of();
   private Map<String, Long> startIds = new HashMap<>();
   private final Map<String, HistoryCheck.Report> reports = new HashMap<>();
   private boolean hasTermRisen;
 
-  /** {@code requiredAnswerCount} is the number of peers, unless an operator overrides the fence. */
-  FenceProbe(List<String> peerIds, int requiredAnswerCount) {
+  FenceProbe(List<String> peerIds) {
     this.peerIds = peerIds;
-    this.requiredAnswerCount = requiredAnswerCount;
   }
 
   /** Returns the peers that the current pass still lacks. */
@@ -71,12 +65,11 @@ final class FenceProbe {
   }
 
   boolean isPassComplete() {
-    return startIds.size() >= requiredAnswerCount;
+    return startIds.size() == peerIds.size();
   }
 
   /** Ends a complete pass. Returns its reports by peer id, or nothing if another pass is needed. */
   Optional<Map<String, HistoryCheck.Report>> finishPass() {
-    reports.keySet().retainAll(startIds.keySet());
     if (startIds.equals(previousStartIds) && !hasTermRisen) {
       return Optional.of(Map.copyOf(reports));
     }

@@ -1,5 +1,6 @@
 package org.nareva.replication.consensus;
 
+import org.nareva.replication.WatermarkStore.Watermark;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,14 @@ record HistoryCheck(Map<String, Report> reports, int majority) {
                     + " and start it with an empty one")
                 .formatted(selfId))
         : Optional.empty();
+  }
+
+  boolean hasCopy(Watermark watermark) {
+    return reports.values().stream()
+        .anyMatch(
+            report ->
+                !isForeign(report)
+                    && report.history.contains(watermark, report.position.lastEntry().getIndex()));
   }
 
   /** Returns the highest position of the peers of {@code selfId} that are not foreign. */

@@ -1,5 +1,6 @@
 package org.nareva.replication.consensus;
 
+import org.nareva.replication.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -104,7 +105,7 @@ final class LogHistory {
     }
   }
 
-  private static long computeNonce(ByteString clientId) {
+  static long computeNonce(ByteString clientId) {
     ByteBuffer bytes = clientId.asReadOnlyByteBuffer();
     long highBits = bytes.getLong();
     return highBits ^ bytes.getLong();
@@ -209,6 +210,21 @@ final class LogHistory {
 
   private boolean hasFirstIndex(long term) {
     return terms.firstKey() < term || terms.firstEntry().getValue().firstIndex == 0;
+  }
+
+  /** Returns whether this log, which ends at {@code lastIndex}, has the watermark's entry. */
+  boolean contains(Watermark watermark, long lastIndex) {
+    Term term = terms.get(watermark.term());
+    return term != null
+        && term.nonce == watermark.leaderId()
+        && watermark.index() <= lastIndex
+        && findEntry(watermark.index()).map(TermIndex::getTerm).orElse(0L) == watermark.term();
+  }
+
+  /** Returns whether this log has committed another entry at the index of {@code entry}. */
+  boolean hasOtherCommit(TermIndex entry) {
+    return entry.getIndex() <= committedIndex
+        && areDifferent(findEntry(entry.getIndex()), Optional.of(entry));
   }
 
   private Optional<TermIndex> findEntry(long index) {

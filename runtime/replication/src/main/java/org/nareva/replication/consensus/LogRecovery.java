@@ -92,7 +92,7 @@ final class LogRecovery {
     }
     for (Segment segment : segments.subList(leftoverCount, segments.size())) {
       if (segment.isOpen()) {
-        cutSegment(segment, snapshotIndex, staleMarker);
+        cutSegment(segment, snapshotIndex);
       }
     }
     if (lastIndex < 0) {
@@ -139,11 +139,8 @@ final class LogRecovery {
     return new Segment(segment.getPath(), entryCount, lastIndex.get(), validSize.get());
   }
 
-  private static void cutSegment(Segment segment, long snapshotIndex, StaleMarker staleMarker)
+  private static void cutSegment(Segment segment, long snapshotIndex)
       throws IOException {
-    if (hasDataAfter(segment.path, segment.validSize)) {
-      staleMarker.writeCause("had a torn or damaged log entry");
-    }
     if (segment.entryCount == 0 || segment.lastIndex < snapshotIndex) {
       Files.delete(segment.path);
     } else {

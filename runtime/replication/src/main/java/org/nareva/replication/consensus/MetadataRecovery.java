@@ -26,7 +26,7 @@ final class MetadataRecovery {
   private MetadataRecovery() {}
 
   /** Runs before Ratis opens {@code raftDirectory}. */
-  static void repairEmptyFiles(Path raftDirectory, String selfId, StaleMarker staleMarker)
+  static void repairEmptyFiles(Path raftDirectory, String selfId)
       throws IOException {
     for (Path group : LogRecovery.listFiles(raftDirectory, "*")) {
       if (!Files.isDirectory(group.resolve("current"))) {
@@ -40,9 +40,6 @@ final class MetadataRecovery {
         }
       }
       Path termAndVote = group.resolve("current/raft-meta");
-      if (Files.notExists(termAndVote) || isEmptyFile(termAndVote)) {
-        staleMarker.writeCause("lost its term and vote");
-      }
       if (isEmptyFile(termAndVote)) {
         writeTermAndVote(termAndVote, findLastTerm(group), selfId);
       }

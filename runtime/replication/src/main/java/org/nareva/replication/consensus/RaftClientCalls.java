@@ -106,6 +106,7 @@ public final class RaftClientCalls {
   }
 
   public void awaitLinearizable() {
+    long term = division.getInfo().getCurrentTerm();
     RaftPeerId leaderId = division.getInfo().getLeaderId();
     if (leaderId == null) {
       throw new NotLeaderException(division.getId() + " knows no leader");
@@ -113,7 +114,7 @@ public final class RaftClientCalls {
     try {
       long readIndex =
           leaderId.equals(division.getId()) ? confirmReadIndex() : requestReadIndex(leaderId);
-      if (!state.awaitApplied(readIndex, APPLY_TIMEOUT)) {
+      if (!state.awaitApplied(term, readIndex, APPLY_TIMEOUT)) {
         throw new NotLeaderException(division.getId() + " has not applied entry " + readIndex);
       }
     } catch (IOException e) {

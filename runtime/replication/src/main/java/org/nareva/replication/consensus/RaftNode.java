@@ -1,5 +1,7 @@
 package org.nareva.replication.consensus;
 
+import org.nareva.replication.Watermarks;
+import org.nareva.replication.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -55,7 +57,6 @@ public final class RaftNode implements AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final Semaphore changeSignals = new Semaphore(0);
   private final StaleMarker staleMarker;
-  private final RestartTokenFile tokenFile;
   private final FenceProber prober;
   private final QuorumTracker quorum;
   private final ElectionGate electionGate = new ElectionGate(this::isCandidate);
@@ -64,12 +65,13 @@ public final class RaftNode implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final RaftClientCalls calls;
+  private final RaftReceiver receiver;
+  private final FailoverMonitor failover;
+  private final WatermarkKeeper watermarks;
   private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private volatile Leadership leadership = new Leadership(0, "", false, false);
   private volatile boolean ready;
-  private volatile boolean hasCaughtUp;
   private volatile long leaderContactNanos = System.nanoTime() - ISOLATION_TIMEOUT.toNanos();
-  private volatile OptionalLong restartToken = OptionalLong.empty();
   private volatile boolean closed;
   private int silentCandidateCheckCount;
   private long identifiedTerm;
@@ -91,12 +93,8 @@ public final class RaftNode implements AutoCloseable {
     Path directory = config.dataDirectory().resolve("raft").toAbsolutePath();
     DurableFiles.createDirectories(directory);
     staleMarker = new StaleMarker(config.dataDirectory());
-    tokenFile = new RestartTokenFile(directory);
-    long token = tokenFile.takeToken();
-    MetadataRecovery.repairEmptyFiles(directory, config.selfId(), staleMarker);
-    prober =
-        new FenceProber(
-            config, network.getPeers(), staleMarker.isPresent() ? RestartTokens.NO_TOKEN : token);
+    MetadataRecovery.repairEmptyFiles(directory, config.selfId());
+    prober = new FenceProber(config, network.getPeers());
     quorum = new QuorumTracker(config.getMajority(), changeSignals::release);
     transport =
         new RatisTransport(
@@ -121,29 +119,26 @@ public final class RaftNode implements AutoCloseable {
             .build();
     division = server.getDivision(group.getGroupId());
     calls = new RaftClientCalls(division, state, quorum, network);
+    receiver =
+        new RaftReceiver(
+            electionGate, division, state, prober::getFence, this::allowsVote, fatalErrorHandler);
+    failover =
+        new FailoverMonitor(
+            config, network.getPeers(), this, receiver, payloads, changeSignals::release);
+    watermarks = new WatermarkKeeper(config.selfId(), this);
   }
 
   /** Starts the server, and returns the handlers of the peers' calls to it, in a mutable map. */
   public Map<PeerMethod, PeerNetwork.Handler> start() throws IOException {
     server.start();
-    if (config.overrideFence()) {
-      staleMarker.requireAbsent();
-    }
     // Without peers there is no fence, so Ratis could purge the log during the read.
     if (!network.getPeers().isEmpty()) {
       state.addRetainedEntries(division.getRaftLog());
     }
-    var receiver =
-        new RaftReceiver(
-            electionGate, division, state, prober::getFence, this::allowsVote, fatalErrorHandler);
-    var failover =
-        new FailoverMonitor(
-            config, network.getPeers(), this, receiver, payloads, changeSignals::release);
     network.setDisconnectListener(failover::handleDisconnect);
 
-    CheckedSupplier<Report, IOException> report = () -> receiver.createReport(calls.getClientId());
     Map<PeerMethod, PeerNetwork.Handler> handlers = new EnumMap<>(PeerMethod.class);
-    handlers.put(PeerMethod.APPEND_ENTRIES, createAppendHandler(receiver, failover));
+    handlers.put(PeerMethod.APPEND_ENTRIES, createAppendHandler());
     handlers.put(
         PeerMethod.REQUEST_VOTE,
         request -> {
@@ -153,14 +148,10 @@ public final class RaftNode implements AutoCloseable {
         });
     handlers.put(PeerMethod.START_ELECTION, receiver::handleTransfer);
     handlers.put(PeerMethod.INSTALL_SNAPSHOT, receiver::handleSnapshot);
-    handlers.put(PeerMethod.GET_LOG_POSITION, request -> prober.answerRequest(request, report));
+    handlers.put(PeerMethod.GET_LOG_POSITION, request -> prober.answerRequest(request, this::createReport));
     handlers.put(
         PeerMethod.COMMIT_START_ENTRY,
-        request -> {
-          prober.forwardStart(request);
-          return prober.answerRequest(request, () -> commitStartEntry(report));
-        });
-    handlers.put(PeerMethod.STORE_RESTART_TOKEN, prober::storePeerToken);
+        request -> prober.answerRequest(request, this::commitStartEntry));
     handlers.put(PeerMethod.GET_READ_INDEX, _ -> calls.handleReadIndex());
     handlers.put(
         PeerMethod.GET_FAILOVER_STATUS,
@@ -168,20 +159,25 @@ public final class RaftNode implements AutoCloseable {
           quorum.triggerHeartbeats(); // The caller has missed one, or has just started.
           return failover.getStatus().encode();
         });
-    startThread("fence", () -> runFence(report));
-    startThread("monitor", () -> runMonitor(failover));
+    startThread("fence", this::runFence);
+    startThread("monitor", this::runMonitor);
+    startThread("watermark", watermarks::run);
     return handlers;
   }
 
   /** Returns this leader's report, with a newly committed entry as its position. */
-  private Report commitStartEntry(CheckedSupplier<Report, IOException> ownReport)
+  private Report commitStartEntry()
       throws IOException {
     LogPosition position = calls.commitStartEntry();
-    return ownReport.get().withPosition(position);
+    return createReport().withPosition(position);
+  }
+
+  private Report createReport() throws IOException {
+    return receiver.createReport(calls.getClientId());
   }
 
   /** A heartbeat needs no disk, so it is answered on its connection's thread. */
-  private PeerNetwork.Handler createAppendHandler(RaftReceiver receiver, FailoverMonitor failover) {
+  private PeerNetwork.Handler createAppendHandler() {
     return new PeerNetwork.Handler() {
       @Override
       public byte @Nullable [] handleInOrder(ByteBuffer request) throws IOException {
@@ -205,10 +201,10 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Probes until this replica has applied its mark. From then on, its own log enforces it. */
-  private void runFence(CheckedSupplier<Report, IOException> ownReport)
+  private void runFence()
       throws IOException, InterruptedException {
     while (!hasAppliedMark()) {
-      prober.runStep(findLeaderId().isPresent(), ownReport);
+      prober.runStep(findLeaderId().isPresent(), this::createReport);
       changeSignals.release();
       if (findRefusal().isPresent()) {
         staleMarker.writeCause("was refused by its group");
@@ -221,12 +217,11 @@ public final class RaftNode implements AutoCloseable {
     while (!ready || findLeaderId().isEmpty()) {
       Thread.sleep(FENCE_PROBE_INTERVAL);
     }
-    hasCaughtUp = true;
     staleMarker.deleteMarker();
   }
 
   /** Runs after each event, and when a follower's next heartbeat or a leader's quorum expires. */
-  private void runMonitor(FailoverMonitor failover) throws IOException, InterruptedException {
+  private void runMonitor() throws IOException, InterruptedException {
     while (!closed) {
       checkRatisHealth();
       DivisionInfo info = division.getInfo();
@@ -243,6 +238,7 @@ public final class RaftNode implements AutoCloseable {
       if (!current.equals(leadership)) {
         leadership = current;
         application.handleLeadershipChange();
+        watermarks.wakeUp();
       }
       long waitNanos = Math.min(failover.runStep(), SILENT_CANDIDATE_TIMEOUT.toNanos());
       if (changeSignals.tryAcquire(
@@ -291,13 +287,38 @@ public final class RaftNode implements AutoCloseable {
     if (fence.mark() == null || !(ready || payloads.allowsEarlyVote())) {
       return FailoverStatus.Role.STARTING;
     }
-    // Ratis starts an election on request only if the last entry is of the current term.
+    // After a term without an entry, Ratis's own timer and pre-vote are left to decide.
     return division.getInfo().isFollower()
-            && position.lastEntry().getTerm() == position.term()
+            && (position.lastEntry().getTerm() == position.term() || position.term() == Watermarks.getEpochStart(position.term()))
             && position.term() >= fence.getTerm()
             && fence.isAtOrAfterMark(position.lastEntry())
         ? FailoverStatus.Role.ELIGIBLE
         : FailoverStatus.Role.VOTER;
+  }
+
+  Fence getFence() {
+    return prober.getFence();
+  }
+
+  /** Returns whether this replica is still starting, in a majority that has no leader. */
+  boolean needsEpoch() {
+    return !hasAppliedMark()
+        && failover.getLeaderlessPeers().size() + 1 >= config.getMajority()
+        && failover.getLeaderlessPeers().size() < network.getPeers().size();
+  }
+
+  void takeMark(long claimedTerm, Watermark watermark) throws IOException {
+    prober.takeMark(claimedTerm, watermark, failover.getLeaderlessPeers(), createReport());
+    changeSignals.release();
+  }
+
+  void raiseTerm(long term) throws IOException {
+    receiver.raiseTerm(term);
+    changeSignals.release();
+  }
+
+  public Watermarks getWatermarks() {
+    return watermarks;
   }
 
   boolean hasQuorum() {
@@ -375,13 +396,6 @@ public final class RaftNode implements AutoCloseable {
     return calls;
   }
 
-  /** Precedes a clean {@link #close}, and lets the next start do without a peer that is down. */
-  public void prepareRestart() {
-    if (hasCaughtUp || prober.confirmCurrentDisk()) {
-      restartToken = prober.leaveToken();
-    }
-  }
-
   @Override
   public void close() throws IOException {
     closed = true;
@@ -392,10 +406,6 @@ public final class RaftNode implements AutoCloseable {
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
-    }
-    OptionalLong token = restartToken;
-    if (token.isPresent()) {
-      tokenFile.writeToken(token.getAsLong());
     }
   }
 }

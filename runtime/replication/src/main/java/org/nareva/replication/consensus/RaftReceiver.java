@@ -108,34 +108,30 @@ final class RaftReceiver {
    * replica is no longer a follower in the term of {@code position}.
    */
   boolean startElection(LogPosition position) throws IOException {
-    RaftPeerId leaderId =
-        Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
-    TermIndex last = position.lastEntry();
-    var request =
-        StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(RaftSettings.createHeader(division, leaderId, division.getId()))
-            // Ratis takes index 0 of term 0 for an empty log.
-            .setLeaderLastEntry(
-                TermIndex.valueOf(last.getTerm(), Math.max(0, last.getIndex())).toProto());
-    return forceElection(request.build(), Duration.ZERO).getServerReply().getSuccess();
+    return forceElection(() -> RatisRoles.startElection(division, position.term()), Duration.ZERO);
+  }
+
+  /** Becomes a follower in {@code term}, if that is above this replica's own. */
+  void raiseTerm(long term) throws IOException {
+    var _ = electionGate.runCall(() -> callRatis(() -> RatisRoles.raiseTerm(division, term)));
   }
 
   byte[] handleTransfer(ByteBuffer message) throws IOException {
     var request = StartLeaderElectionRequestProto.parseFrom(message);
     checkRecipient(request.getServerRequest());
-    return forceElection(request, LOCK_TIMEOUT).toByteArray();
+    return forceElection(() -> server.startLeaderElection(request), LOCK_TIMEOUT).toByteArray();
   }
 
   /**
    * Ratis appends outside its role lock, so a late append could truncate a new leader's log. Its
    * own timer waits for appends, but its call for an election does not.
    */
-  private StartLeaderElectionReplyProto forceElection(
-      StartLeaderElectionRequestProto request, Duration lockTimeout) throws IOException {
-    CheckedSupplier<StartLeaderElectionReplyProto, IOException> start =
+  private <T> T forceElection(CheckedSupplier<T, IOException> election, Duration lockTimeout)
+      throws IOException {
+    CheckedSupplier<T, IOException> start =
         () -> {
           electionGate.close();
-          return callRatis(() -> server.startLeaderElection(request));
+          return callRatis(election);
         };
     return Futures.runLocked(logLock, lockTimeout, () -> electionGate.runCall(start));
   }
@@ -188,6 +184,7 @@ final class RaftReceiver {
     AppendEntriesReplyProto reply = callRatis(() -> server.appendEntries(request));
     RaftLog log = division.getRaftLog();
     if (reply.getResult() == AppendResult.INCONSISTENCY) {
+      var _ = callRatis(() -> requireSameCommits(request));
       // Committed entries match the leader's, even where this replica has purged them.
       long nextIndex = Math.max(reply.getNextIndex(), log.getLastCommittedIndex() + 1);
       return reply.toBuilder().setNextIndex(nextIndex).build();
@@ -199,6 +196,21 @@ final class RaftReceiver {
       checkFlushed(matchIndex);
     }
     return reply.toBuilder().setMatchIndex(matchIndex).build();
+  }
+
+  /**
+   * A new epoch drops the commits after the watermark that only absent replicas have. Such a replica
+   * cannot undo them, so it stops, and the {@link HistoryCheck} refuses its disk.
+   */
+  private boolean requireSameCommits(AppendEntriesRequestProto request) throws IOException {
+    LogHistory applied = state.copyAppliedHistory();
+    boolean hasConflict =
+        (request.hasPreviousLog() && applied.hasOtherCommit(TermIndex.valueOf(request.getPreviousLog())))
+            || request.getEntriesList().stream().map(TermIndex::valueOf).anyMatch(applied::hasOtherCommit);
+    if (hasConflict && getTerm() == request.getLeaderTerm()) {
+      throw new IOException("the leader of term " + getTerm() + " lacks an entry that is applied here");
+    }
+    return true;
   }
 
   byte[] handleSnapshot(ByteBuffer message) throws IOException {

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import org.nareva.storage.DurableFiles;
 
 /**
- * A file that exists while a replica knows that it may have forgotten a vote or an acknowledgement.
- * It is written before a repair removes the evidence, so a restart does not clear it.
+ * A file that exists from a known loss of data until the replica has caught up. It keeps such a disk
+ * out of backups, where it would displace better ones. The fence does not read it.
  */
 public final class StaleMarker {
   public static final String FILE_NAME = "stale";
@@ -28,24 +28,9 @@ public final class StaleMarker {
     }
   }
 
-  boolean isPresent() {
-    return Files.exists(file);
-  }
-
   void deleteMarker() throws IOException {
     if (Files.deleteIfExists(file)) {
       DurableFiles.syncDirectory(dataDirectory);
-    }
-  }
-
-  /** Throws unless the fence may be overridden. */
-  void requireAbsent() throws IOException {
-    if (isPresent()) {
-      throw new IOException(
-          ("--override-fence could lose committed data: %s %s, and has not caught up since. Start"
-                  + " this replica without the option, and start every peer; a lost peer may start"
-                  + " with an empty data directory")
-              .formatted(dataDirectory, Files.readString(file).strip()));
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.replication.consensus;
 
+import org.nareva.replication.WatermarkStore.Watermark;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -116,7 +117,11 @@ public final class StateAdapter extends BaseStateMachine {
     return copy;
   }
 
-  private LogHistory copyAppliedHistory() {
+  boolean hasApplied(Watermark watermark) {
+    return copyAppliedHistory().contains(watermark, getAppliedIndex());
+  }
+
+  LogHistory copyAppliedHistory() {
     synchronized (historyLock) {
       return history.createCopy();
     }
@@ -139,11 +144,14 @@ public final class StateAdapter extends BaseStateMachine {
     }
   }
 
-  /** Returns whether the entry {@code index} is applied within {@code timeout}. */
-  public boolean awaitApplied(long index, Duration timeout) throws IOException {
+  /**
+   * Returns whether an entry of at least {@code term} and {@code index} is applied within {@code
+   * timeout}. An index alone could be that of an entry that a later epoch has dropped.
+   */
+  public boolean awaitApplied(long term, long index, Duration timeout) throws IOException {
     synchronized (appliedMonitor) {
       try {
-        return Monitors.waitUntil(appliedMonitor, () -> getAppliedIndex() >= index, timeout);
+        return Monitors.waitUntil(appliedMonitor, () -> getLastAppliedTermIndex().compareTo(TermIndex.valueOf(term, index)) >= 0 && getAppliedIndex() >= index, timeout);
       } catch (InterruptedException e) {
         throw Futures.restoreInterrupt(e);
       }
@@ -153,7 +161,7 @@ public final class StateAdapter extends BaseStateMachine {
   /** Makes an installed snapshot durable, waits until it is loaded, and returns its index. */
   long awaitInstallation(long index, Duration timeout) throws IOException {
     DurableFiles.syncDirectory(getDirectory().getRoot().toPath());
-    if (!awaitApplied(index, timeout)) {
+    if (!awaitApplied(0, index, timeout)) {
       throw new IOException("snapshot " + index + " was not loaded within " + timeout);
     }
     return index;

@@ -40,6 +40,7 @@ public final class PushBarrier {
   /** Returns the leader's pushes once its log is applied here, or empty if no leader answers. */
   Optional<Set<BlobId>> awaitPushes() {
     try {
+      long term = node.getTerm();
       String leaderId = node.findLeaderId().orElse(selfId);
       ByteBuffer reply =
           ByteBuffer.wrap(
@@ -51,7 +52,7 @@ public final class PushBarrier {
       while (reply.hasRemaining()) {
         ids.add(PayloadService.readBlobId(reply));
       }
-      return node.getState().awaitApplied(lastIndex, TIMEOUT) ? Optional.of(ids) : Optional.empty();
+      return node.getState().awaitApplied(term, lastIndex, TIMEOUT) ? Optional.of(ids) : Optional.empty();
     } catch (IOException | NotLeaderException _) {
       return Optional.empty();
     }
