@@ -36,7 +36,7 @@ class JvmCommandTest {
   void givesLauncherTheOptionsOfUpAndBench() {
     assertThat(
             JvmCommand.findOptions(
-                "aggregator", "--override-fence", getNodeFile("north-replica-0")))
+                "aggregator", "--exit-with-parent", getNodeFile("north-replica-0")))
         .isEqualTo(JvmCommand.createOptions(Role.REGION, 9_000_000, 1));
     assertThat(
             JvmCommand.findOptions(

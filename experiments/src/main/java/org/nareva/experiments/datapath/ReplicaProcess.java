@@ -126,8 +126,7 @@ final class ReplicaProcess extends AggregatorGrpc.AggregatorImplBase {
         getAddress,
         Files.createDirectories(config.getDataDirectory().resolve(groupId)),
         Tls.createKeyManager(config),
-        Tls.createTrustManager(config::getRoster, peer -> ids.contains(peer.id())),
-        /* overrideFence= */ false);
+        Tls.createTrustManager(config::getRoster, peer -> ids.contains(peer.id())));
   }
 
   private Reply sealRound() {

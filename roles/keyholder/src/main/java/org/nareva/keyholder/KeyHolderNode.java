@@ -1,5 +1,6 @@
 package org.nareva.keyholder;
 
+import org.nareva.keyholder.checkpoint.WatermarkSection;
 import io.grpc.BindableService;
 import io.grpc.ServerInterceptor;
 import java.io.IOException;
@@ -49,7 +50,7 @@ public final class KeyHolderNode implements AutoCloseable {
             rounds.applyEvent(
                 event, config.getRoster().getSettings().schedule(), System.nanoTime());
     Path marker = FirstStartMarker.getFile(config.getFile());
-    List<CheckpointSection> sections = List.of();
+    List<CheckpointSection> sections = List.of(new WatermarkSection());
     var checkpoint =
         new HolderCheckpoint(
             new CheckpointFile(config.getDataDirectory()),
@@ -61,6 +62,7 @@ public final class KeyHolderNode implements AutoCloseable {
     List<BindableService> services =
         List.of(
             service,
+            WatermarkSection.createService(checkpoint),
             new CheckpointService(checkpoint, () -> FirstStartMarker.deleteMarker(marker)));
     return new KeyHolderNode(
         RpcServer.start(config, services, interceptors), service.drain, rounds);

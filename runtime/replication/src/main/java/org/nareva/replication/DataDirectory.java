@@ -11,6 +11,7 @@ import org.nareva.storage.DurableFiles;
 
 /** The format marker of a replica's data directory, as docs/reference/storage.md describes it. */
 public final class DataDirectory {
+  static final String INODE_FILE_NAME = "format-inode";
   private static final int FORMAT_VERSION = 5;
 
   private DataDirectory() {}
@@ -24,8 +25,8 @@ public final class DataDirectory {
     String expected = formatMarker(FORMAT_VERSION, config);
     boolean isOlder = Files.exists(file) && isOlderMarker(Files.readString(file).strip(), config);
     if (isOlder) {
-      Files.deleteIfExists(config.dataDirectory().resolve("format-inode"));
-      Files.deleteIfExists(config.dataDirectory().resolve("restart-token"));
+      new StaleMarker(config.dataDirectory())
+          .writeCause("had an older format, in which a copy cannot be recognized");
     }
     if (isOlder || Files.notExists(file)) {
       DurableFiles.write(file, (expected + "\n").getBytes(StandardCharsets.UTF_8));
@@ -35,6 +36,7 @@ public final class DataDirectory {
       throw new IOException(
           file + " says \"" + actual + "\", but \"" + expected + "\" is expected");
     }
+    detectCopy(config.dataDirectory());
   }
 
   /**

@@ -220,7 +220,7 @@ class FailureTest {
       outsider.credentials =
           new TestCredentials(
               TestCredentials.create().keyManager(), TestCluster.CREDENTIALS.trustManager());
-      outsider.start(true);
+      outsider.start();
       BlobId id = cluster.commitPayload(new byte[10]);
       assertThatThrownBy(() -> outsider.getPayloads().getVerified(id))
           .isInstanceOf(IOException.class);

@@ -84,62 +84,22 @@ class OldDiskTest {
   }
 
   @Test
-  void overrideStartsWithoutDeadPeerAndKeepsWhatOthersHave() throws Exception {
+  void startingMajorityWaitsForOnlyCopyOfConfirmedEntry() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      Node survivor = cluster.commit("saved");
-      cluster.getOthers(survivor).getFirst().stop();
-      Node restarted = cluster.getOthers(survivor).getLast();
-      restarted.stop();
-      waitUntil(() -> !survivor.group.isLeader());
+      Node witness = cluster.nodes.getFirst();
+      Node third = cluster.nodes.getLast();
+      witness.backUpDisk();
+      Node holder = commitWithoutThirdReplica(cluster, witness, third);
+      witness.rollBackDisk();
+      witness.start();
+      third.start();
+
       TestCluster.assertRemainsTrue(
           () -> cluster.findLeader().isEmpty(), TestCluster.ELECTION_WINDOW);
-
-      restarted.start(true);
-      cluster.commit("later");
-      restarted.awaitCommand("later");
-      assertThat(restarted.state.getCommands()).contains("saved");
-    }
-  }
-
-  /** The negative control: this is the first test's schedule, with the fence overridden. */
-  @Test
-  void overrideLosesEntryWhoseOnlyCopyIsDown() throws Exception {
-    assertThat(overrideFenceOnVolumeSnapshot()).doesNotContain("saved");
-  }
-
-  @Test
-  void diskWithEntryThatOverrideLostIsRefused() throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      Node holder = overrideFenceOnVolumeSnapshot(cluster);
-      cluster.commit("later");
-
       holder.start();
-
-      waitUntil(() -> holder.group.findRefusal().isPresent() || holder.group.isReady());
-      assertThat(holder.group.findRefusal().orElseThrow()).contains(holder.id, "another history");
+      assertThat(cluster.commit("later").state.getCommands()).contains("saved");
+      assertThat(cluster.store.lossEpochs).isEmpty();
     }
-  }
-
-  /** Returns the commands that the group has afterwards. */
-  private List<String> overrideFenceOnVolumeSnapshot() throws Exception {
-    try (TestCluster cluster = TestCluster.start(directory, 3)) {
-      overrideFenceOnVolumeSnapshot(cluster);
-      return cluster.commit("later").state.getCommands();
-    }
-  }
-
-  /** Returns the stopped replica, which has the only copy of "saved". */
-  private static Node overrideFenceOnVolumeSnapshot(TestCluster cluster) throws Exception {
-    Node witness = cluster.nodes.getFirst();
-    Node third = cluster.nodes.getLast();
-    witness.backUpDisk();
-    Node holder = commitWithoutThirdReplica(cluster, witness, third);
-    witness.rollBackDisk();
-    // A volume snapshot preserves the inodes, so it is not recognized as a copy.
-    Files.delete(witness.getDirectory().resolve(DataDirectory.INODE_FILE_NAME));
-    witness.start(true);
-    third.start(true);
-    return holder;
   }
 
   @Test
@@ -226,6 +186,7 @@ class OldDiskTest {
       assertThatThrownBy(leader.propose("uncommitted")::get)
           .hasCauseInstanceOf(NotLeaderException.class);
       leader.links.values().forEach(link -> link.setCut(true));
+      cluster.store.isAvailable = false;
       for (Node node : cluster.getOthers(leader)) {
         node.start();
       }
@@ -235,19 +196,11 @@ class OldDiskTest {
       leader.wipeDisk();
       leader.setIsolated(false);
       leader.start();
+      cluster.awaitLeader();
+      cluster.store.isAvailable = true;
       assertThat(cluster.commit("later").state.getCommands())
           .contains("started")
           .doesNotContain("uncommitted");
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "nothing on a volume snapshot shows its age",
-      withExceptions = MultipleFailuresError.class)
-  void overrideOnAVolumeSnapshotKeepsCommittedEntries() throws Exception {
-    List<String> commands = overrideFenceOnVolumeSnapshot();
-
-    assertSoftly(softly -> softly.assertThat(commands).contains("saved"));
   }
 }

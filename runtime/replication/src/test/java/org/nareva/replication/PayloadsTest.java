@@ -306,8 +306,8 @@ class PayloadsTest {
       Node holder = cluster.nodes.getFirst();
       TestLogs.appendEntries(
           holder.getDirectory(), EntryFormat.encode(USE_COMMAND.getBytes(UTF_8), -1), 1);
-      holder.start(true);
-      cluster.nodes.get(1).start(true);
+      holder.start();
+      cluster.nodes.get(1).start();
 
       assertThat(cluster.commit("later").state.getCommands()).contains(USE_COMMAND);
       assertThat(holder.group.hasAllPayloads()).isFalse();
@@ -405,7 +405,7 @@ class PayloadsTest {
       Node holder = cluster.nodes.getFirst();
       for (Node node : cluster.getOthers(holder)) {
         Files.delete(node.getPayloadFile(ID));
-        node.start(true);
+        node.start();
       }
       cluster.commit("later");
       waitUntil(() -> cluster.getOthers(holder).stream().allMatch(node -> node.group.isReady()));

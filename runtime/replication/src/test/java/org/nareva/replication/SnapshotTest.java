@@ -206,7 +206,7 @@ class SnapshotTest {
       ByteString entry = EntryFormat.encode("uncommitted".getBytes(UTF_8), -1);
       TestLogs.appendEntries(diverged.getDirectory(), entry, 2 * RaftSettings.SNAPSHOT_INTERVAL);
       for (Node node : cluster.getOthers(diverged)) {
-        node.start(true);
+        node.start();
       }
       commitUntilPurged(cluster, diverged);
 

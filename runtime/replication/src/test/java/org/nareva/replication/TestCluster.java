@@ -41,6 +41,7 @@ public final class TestCluster implements AutoCloseable {
   static final Duration ELECTION_WINDOW = Duration.ofSeconds(5);
 
   final List<Node> nodes = new ArrayList<>();
+  final TestWatermarkStore store = new TestWatermarkStore();
   private final Path directory;
   private Duration backgroundCopyDelay = Duration.ZERO;
 
@@ -79,12 +80,8 @@ public final class TestCluster implements AutoCloseable {
       return group.getPayloads();
     }
 
-    public void start() throws IOException {
-      start(false);
-    }
-
     /** Starts on a new port each time, so no stored address could work. */
-    public void start(boolean overrideFence) throws IOException {
+    public void start() throws IOException {
       InetSocketAddress listenAddress = allocateAddress();
       state = new TestState(backgroundCopyDelay);
       group =
@@ -97,9 +94,9 @@ public final class TestCluster implements AutoCloseable {
                   peerId -> links.get(peerId).getAddress(),
                   getDirectory(),
                   credentials.keyManager(),
-                  credentials.trustManager(),
-                  overrideFence),
+                  credentials.trustManager()),
               state);
+      group.getWatermarks().setStore(store);
       state.attachment = id;
       state.leadershipListener =
           () -> reportedLeadership = List.of(group.getTerm(), group.isLeader());
@@ -137,8 +134,14 @@ public final class TestCluster implements AutoCloseable {
       }
     }
 
+    /** Completes once the command is committed, and the stored watermark covers it. */
     CompletableFuture<byte[]> propose(String command, BlobId... payloads) {
-      return group.propose(command.getBytes(UTF_8), List.of(payloads));
+      ReplicaGroup proposer = group;
+      return proposer.propose(command.getBytes(UTF_8), List.of(payloads))
+          .thenCompose(result -> Futures.startTask(() -> {
+                        proposer.getWatermarks().awaitStored();
+                        return result;
+                      }));
     }
 
     void awaitCatchUp() throws InterruptedException {

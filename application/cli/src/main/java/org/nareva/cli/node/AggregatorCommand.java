@@ -21,18 +21,8 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init")
 public // picocli sets the fields.
 final class AggregatorCommand extends NodeCommand {
-  /** How long a signal waits for the start. */
-  private static final int START_TIMEOUT_SECONDS = 20;
-
   @Parameters(paramLabel = "NODE", description = "The replica's directory or node.toml.")
   Path path;
-
-  @Option(
-      names = "--override-fence",
-      description =
-          "Start without an answer from every peer. Refused for an empty or damaged disk."
-              + " Committed data can be lost if the disk is an old copy.")
-  boolean overrideFence;
 
   private AggregatorNode node;
 
@@ -58,17 +48,8 @@ final class AggregatorCommand extends NodeCommand {
         new AggregatorOptions(
             EventLogs.createAggregatorListener(id)
                 .andThen(monitor.createAggregatorListener(config)),
-            List.of(),
-            overrideFence);
-    // The start uses up the restart token, so a signal during it must still close the replica.
-    var started = new CompletableFuture<AutoCloseable>();
-    registerResource(() -> started.get(START_TIMEOUT_SECONDS, TimeUnit.SECONDS).close());
-    try {
-      node = AggregatorNode.start(config, options);
-      started.complete(node);
-    } finally {
-      started.complete(() -> {});
-    }
+            List.of());
+    node = registerResource(AggregatorNode.start(config, options));
     exitOnFailure(node.getTermination());
     monitor.addAggregator(config, node);
     EventLogs.getLogger(id)

@@ -153,7 +153,7 @@ final class InProcessFederation implements AutoCloseable {
               AggregatorNode.start(
                   config,
                   new AggregatorOptions(
-                      event -> aggregatorListener.accept(id, event), interceptors, false));
+                      event -> aggregatorListener.accept(id, event), interceptors));
         });
   }
 

@@ -123,7 +123,7 @@ class SlowReaderTest {
     try (var _ =
             AggregatorNode.start(
                 federation.directory.loadNode(NATIONAL_ID),
-                new AggregatorOptions(_ -> {}, List.of(slowLink), false));
+                new AggregatorOptions(_ -> {}, List.of(slowLink)));
         var site =
             new GroupClient(
                 federation.directory.loadNode("region-0-site-0"), "region-0", List.of())) {

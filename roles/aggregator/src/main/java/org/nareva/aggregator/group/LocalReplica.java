@@ -92,7 +92,7 @@ public final class LocalReplica implements AutoCloseable {
     applied =
         new AppliedState(
             tier, listener, () -> started.get().filter(ReplicaGroup::isLeader).isPresent());
-    group = ReplicaGroup.start(createGroupConfig(config, options.overrideFence()), applied);
+    group = ReplicaGroup.start(createGroupConfig(config), applied);
     started.set(Optional.of(group));
     work = group.getHealthProbes().work;
     batcher = new CommandBatcher(group::propose, GroupCommit.MAX_DELAY);
@@ -261,7 +261,7 @@ public final class LocalReplica implements AutoCloseable {
     }
   }
 
-  private static GroupConfig createGroupConfig(NodeConfig config, boolean overrideFence) {
+  private static GroupConfig createGroupConfig(NodeConfig config) {
     Member self = config.getSelf();
     return new GroupConfig(
         self.group(),
@@ -276,7 +276,6 @@ public final class LocalReplica implements AutoCloseable {
         Tls.createKeyManager(config),
         Tls.createTrustManager(
             config::getRoster,
-            peer -> peer.role() == self.role() && peer.group().equals(self.group())),
-        overrideFence);
+            peer -> peer.role() == self.role() && peer.group().equals(self.group())));
   }
 }

@@ -1,5 +1,6 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.aggregator.watermarks.NationalWatermarks;
 import com.google.common.collect.Maps;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -77,6 +78,7 @@ public final class NationalRole implements TierRole {
   private final NationalVersions versions;
   private final KeyHolders keyHolders;
   private final KeyUsageReporter keyUsage;
+  private final NationalWatermarks watermarks;
   private final VersionWriter versionWriter;
   private final ModelPublisher publisher;
   private final VersionDeriver deriver;
@@ -98,6 +100,8 @@ public final class NationalRole implements TierRole {
   public NationalRole(LocalReplica replica) throws IOException {
     this.replica = replica;
     keyHolders = new KeyHolders(replica.config);
+    watermarks = new NationalWatermarks(replica, keyHolders);
+    replica.group.getWatermarks().setStore(watermarks);
     keyUsage = new KeyUsageReporter(replica, keyHolders);
     keys = new RoundKeyMonitor(replica, keyHolders, this);
     versionWriter = new VersionWriter(replica);
@@ -157,7 +161,7 @@ public final class NationalRole implements TierRole {
 
   @Override
   public List<BindableService> getServices() {
-    return List.of(continuity);
+    return List.of(continuity, watermarks);
   }
 
   @Override

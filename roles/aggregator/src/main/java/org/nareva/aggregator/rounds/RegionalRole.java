@@ -1,5 +1,7 @@
 package org.nareva.aggregator.rounds;
 
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
+import org.nareva.aggregator.watermarks.RegisterCall;
 import com.google.common.collect.Sets;
 import io.grpc.BindableService;
 import java.io.IOException;
@@ -65,6 +67,8 @@ public final class RegionalRole implements TierRole {
   /** Below the timeout of the site's own call, which waits for the result. */
   private static final Duration SPEND_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Duration WATERMARK_TIMEOUT = Duration.ofSeconds(5);
+
   /** These attempts take about 10 s, in which a healthy peer takes over the leadership. */
   private static final int OPENING_FAILURE_LIMIT = 10;
 
@@ -94,6 +98,9 @@ public final class RegionalRole implements TierRole {
     regionId = replica.config.getSelf().group();
     national = new GroupClient(replica.config, Roster.NATIONAL_GROUP, List.of());
     subscription = new RoundSubscription(replica.config, national, () -> {});
+    RegisterCall watermarkStore =
+        request -> national.callLeader(WatermarkRegistersGrpc.getUpdateRegisterMethod(), request, WATERMARK_TIMEOUT);
+    replica.group.getWatermarks().setStore(watermarkStore);
     headers = new HeaderForwarder(batch -> national.recordHeaders(batch, SPEND_TIMEOUT));
     copier = new VersionFileCopier(replica, national, () -> subscription.getView());
     summaries = new SummarySender(replica, national, sum);

@@ -1,5 +1,9 @@
 package org.nareva.aggregator.unmasking;
 
+import org.nareva.aggregator.state.WatermarkTransitions;
+import org.nareva.protocol.v1.WatermarkRegistersGrpc;
+import org.nareva.protocol.v1.WatermarkRegister;
+import io.grpc.stub.ClientCalls;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -135,6 +139,26 @@ public final class KeyHolders implements AutoCloseable {
               ? sendRoster(holder, roster)
               : status;
         });
+  }
+
+  /** Returns the replies, as soon as 5 holders have accepted {@code request} or all have ended. */
+  public List<WatermarkRegister> updateRegisters(WatermarkRegister request)
+      throws InterruptedException {
+    List<Member> holders = config.getRoster().getKeyHolders();
+    return callAll(
+        holders.size(),
+        replies -> WatermarkTransitions.selectGrants(request, replies).size() >= Roster.KEY_THRESHOLD,
+        Duration.ZERO,
+        index ->
+            call(
+                holders.get(index),
+                KEY_TIMEOUT,
+                stub ->
+                    ClientCalls.blockingUnaryCall(
+                        stub.getChannel(),
+                        WatermarkRegistersGrpc.getUpdateRegisterMethod(),
+                        stub.getCallOptions(),
+                        request)));
   }
 
   /** Sends {@code report} to every holder, and returns the replies by holder id. */

@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class WatermarkKeeper implements Watermarks {
   private static final Logger LOGGER = LoggerFactory.getLogger(WatermarkKeeper.class);
   private static final Duration STORE_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration CLAIM_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CLAIM_INTERVAL = Duration.ofMillis(200);
 
   private final String selfId;
   private final RaftNode node;

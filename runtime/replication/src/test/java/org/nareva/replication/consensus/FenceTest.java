@@ -48,7 +48,7 @@ class FenceTest {
 
   @Test
   void probeNeedsEveryPeerInTwoPasses() {
-    FenceProbe probe = new FenceProbe(List.of("a", "b"), 2);
+    FenceProbe probe = new FenceProbe(List.of("a", "b"));
     probe.recordAnswer("a", createAnswer(1, createPosition(7, 2, 3)));
     assertThat(probe.isPassComplete()).isFalse();
     assertThat(probe.getUnansweredPeers()).containsExactly("b");
@@ -59,7 +59,7 @@ class FenceTest {
 
   @Test
   void probeRepeatsWhilePeersRestart() {
-    FenceProbe probe = new FenceProbe(List.of("a", "b"), 2);
+    FenceProbe probe = new FenceProbe(List.of("a", "b"));
     assertThat(runPass(probe, 1, 2)).isEmpty();
     assertThat(runPass(probe, 1, 3)).isEmpty();
     assertThat(runPass(probe, 4, 3)).isEmpty();
@@ -68,7 +68,7 @@ class FenceTest {
 
   @Test
   void probeRepeatsAfterElectionBetweenTwoAnswers() {
-    FenceProbe probe = new FenceProbe(List.of("candidate", "voter"), 2);
+    FenceProbe probe = new FenceProbe(List.of("candidate", "voter"));
     for (long voterTerm = 1; voterTerm <= 2; voterTerm++) {
       probe.recordAnswer("candidate", createAnswer(1, createPosition(1, 1, 9)));
       probe.recordAnswer("voter", createAnswer(2, createPosition(voterTerm, 1, 9)));
@@ -84,7 +84,7 @@ class FenceTest {
 
   private static FenceProbe.ChildAnswer createAnswer(long startId, LogPosition position) {
     return new FenceProbe.ChildAnswer(
-        startId, false, new HistoryCheck.Report(position, null, new LogHistory()));
+        startId, new HistoryCheck.Report(position, null, new LogHistory()));
   }
 
   private static LogPosition createPosition(long term, long entryTerm, long entryIndex) {

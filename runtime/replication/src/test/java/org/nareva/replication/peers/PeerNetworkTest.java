@@ -301,8 +301,7 @@ class PeerNetworkTest {
                         serverAddress.getHostString(), serverAddress.getPort()),
                 Path.of("unused"),
                 own.keyManager(),
-                trusted.trustManager(),
-                false)));
+                trusted.trustManager())));
     return networks.getLast();
   }
 }

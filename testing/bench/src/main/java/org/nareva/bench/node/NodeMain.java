@@ -106,8 +106,7 @@ public final class NodeMain {
               config,
               new AggregatorOptions(
                   EventLogs.createAggregatorListener(nodeId).andThen(probe),
-                  List.of(probe, new ServerObserver(recorder, config)),
-                  false));
+                  List.of(probe, new ServerObserver(recorder, config))));
       NODES.add(node);
       var _ =
           node.getTermination().exceptionally(cause -> haltWithError(nodeId + " failed", cause));

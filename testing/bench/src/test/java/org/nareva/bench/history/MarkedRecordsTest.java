@@ -78,7 +78,7 @@ class MarkedRecordsTest {
         case REGION, NATIONAL -> {
           aggregators.add(config);
           resources.push(
-              AggregatorNode.start(config, new AggregatorOptions(_ -> {}, interceptors, false)));
+              AggregatorNode.start(config, new AggregatorOptions(_ -> {}, interceptors)));
         }
         case OPERATOR -> {}
       }

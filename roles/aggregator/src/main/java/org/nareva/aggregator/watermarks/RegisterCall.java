@@ -1,0 +1,40 @@
+package org.nareva.aggregator.watermarks;
+
+import java.io.IOException;
+import org.nareva.client.UnavailableException;
+import org.nareva.protocol.RefusedException;
+import org.nareva.protocol.v1.RecoveryWatermark;
+import org.nareva.protocol.v1.WatermarkRegister;
+import org.nareva.replication.WatermarkStore;
+
+/** A {@link WatermarkStore} in the protocol's terms. */
+@FunctionalInterface
+public interface RegisterCall extends WatermarkStore {
+  WatermarkRegister sendRequest(WatermarkRegister request) throws InterruptedException;
+
+  @Override
+  default Register update(Register request) throws IOException, InterruptedException {
+    var message =
+        WatermarkRegister.newBuilder().setTerm(request.term()).setOwnerId(request.ownerId());
+    Watermark watermark = request.watermark();
+    if (watermark != null) {
+      message
+          .getWatermarkBuilder()
+          .setTerm(watermark.term())
+          .setIndex(watermark.index())
+          .setLeaderId(watermark.leaderId());
+    }
+    try {
+      WatermarkRegister reply = sendRequest(message.build());
+      RecoveryWatermark stored = reply.getWatermark();
+      return new Register(
+          reply.getTerm(),
+          reply.getOwnerId(),
+          reply.hasWatermark()
+              ? new Watermark(stored.getTerm(), stored.getIndex(), stored.getLeaderId())
+              : null);
+    } catch (RefusedException | UnavailableException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package org.nareva.replication;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A register in memory, which outlives the replicas. */
+final class TestWatermarkStore implements WatermarkStore {
+  final List<Long> lossEpochs = new CopyOnWriteArrayList<>();
+  volatile boolean isAvailable = true;
+  private Register value = Register.EMPTY;
+
+  @Override
+  public synchronized Register update(Register request) throws IOException {
+    if (!isAvailable) {
+      throw new IOException("the store is unavailable");
+    }
+    if (request.term() > value.term() || value.hasOwnerOf(request)) {
+      Watermark stored = value.watermark();
+      Watermark offered = request.watermark();
+      boolean isLater =
+          stored == null
+              || (offered != null
+                  && (offered.term() > stored.term() || offered.index() > stored.index()));
+      value = new Register(request.term(), request.ownerId(), isLater ? offered : stored);
+    }
+    return value;
+  }
+
+  @Override
+  public void handleLoss(long epoch) {
+    lossEpochs.add(epoch);
+  }
+
+  synchronized void clear() {
+    value = Register.EMPTY;
+  }
+}
