@@ -2,18 +2,14 @@ package org.nareva.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.nareva.replication.TestCluster.waitUntil;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.nareva.replication.TestCluster.Node;
 import org.nareva.storage.BlobId;
-import org.opentest4j.MultipleFailuresError;
 
 /** Schedules in which Ratis without the fence loses a committed entry or a follower. */
 class OldDiskTest {
@@ -148,7 +144,7 @@ class OldDiskTest {
   }
 
   @Test
-  void threeOfFourPeersDoNotAdmitWipedReplica() throws Exception {
+  void threeOfFourPeersDoNotAdmitWipedReplicaWithoutStore() throws Exception {
     try (TestCluster cluster = TestCluster.start(directory, 5)) {
       Node leader = cluster.awaitLeader();
       List<Node> followers = cluster.getOthers(leader);
@@ -158,6 +154,7 @@ class OldDiskTest {
       followers.subList(2, 4).forEach(node -> node.setIsolated(true));
       leader.propose("saved").get();
       leader.setIsolated(true);
+      cluster.store.isAvailable = false;
       partner.stop();
       wiped.wipeDisk();
       partner.start();
@@ -171,6 +168,8 @@ class OldDiskTest {
       TestCluster.assertRemainsTrue(
           () -> !wiped.group.isReady() && cluster.findLeader(leader).isEmpty(),
           TestCluster.ELECTION_WINDOW);
+      cluster.store.isAvailable = true;
+      cluster.awaitLeader(leader);
       leader.setIsolated(false);
       cluster.commit("later");
       wiped.awaitCommand("later");

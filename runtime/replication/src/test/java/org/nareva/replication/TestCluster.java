@@ -137,8 +137,12 @@ public final class TestCluster implements AutoCloseable {
     /** Completes once the command is committed, and the stored watermark covers it. */
     CompletableFuture<byte[]> propose(String command, BlobId... payloads) {
       ReplicaGroup proposer = group;
-      return proposer.propose(command.getBytes(UTF_8), List.of(payloads))
-          .thenCompose(result -> Futures.startTask(() -> {
+      return proposer
+          .propose(command.getBytes(UTF_8), List.of(payloads))
+          .thenCompose(
+              result ->
+                  Futures.startTask(
+                      () -> {
                         proposer.getWatermarks().awaitStored();
                         return result;
                       }));

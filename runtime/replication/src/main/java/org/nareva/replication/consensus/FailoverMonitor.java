@@ -1,17 +1,17 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.Watermarks;
-import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.GroupConfig;
+import org.nareva.replication.Watermarks;
 import org.nareva.replication.peers.PeerClient;
 import org.nareva.replication.peers.PeerMethod;
 import org.slf4j.Logger;

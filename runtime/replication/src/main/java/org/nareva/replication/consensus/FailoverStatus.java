@@ -1,12 +1,12 @@
 package org.nareva.replication.consensus;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.nareva.replication.GroupConfig;
 
 /**

@@ -24,15 +24,12 @@ final class FenceProbe {
   record ChildAnswer(long startId, HistoryCheck.Report report) {
     byte[] encode() {
       byte[] body = report.encode();
-      return ByteBuffer.allocate(Long.BYTES + body.length).putLong(startId)
-          .put(body)
-          .array();
+      return ByteBuffer.allocate(Long.BYTES + body.length).putLong(startId).put(body).array();
     }
 
     static ChildAnswer decode(byte[] message) {
       ByteBuffer buffer = ByteBuffer.wrap(message);
-      return new ChildAnswer(
-          buffer.getLong(), HistoryCheck.Report.readFrom(buffer));
+      return new ChildAnswer(buffer.getLong(), HistoryCheck.Report.readFrom(buffer));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.WatermarkStore.Watermark;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.nareva.replication.WatermarkStore.Watermark;
 
 /**
  * Decides which disks are from another history of the group. Pure.

@@ -1,6 +1,5 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -12,6 +11,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.nareva.replication.WatermarkStore.Watermark;
 
 /**
  * Identifies a log, including its purged entries. Not thread-safe.

@@ -139,8 +139,7 @@ final class LogRecovery {
     return new Segment(segment.getPath(), entryCount, lastIndex.get(), validSize.get());
   }
 
-  private static void cutSegment(Segment segment, long snapshotIndex)
-      throws IOException {
+  private static void cutSegment(Segment segment, long snapshotIndex) throws IOException {
     if (segment.entryCount == 0 || segment.lastIndex < snapshotIndex) {
       Files.delete(segment.path);
     } else {

@@ -26,8 +26,7 @@ final class MetadataRecovery {
   private MetadataRecovery() {}
 
   /** Runs before Ratis opens {@code raftDirectory}. */
-  static void repairEmptyFiles(Path raftDirectory, String selfId)
-      throws IOException {
+  static void repairEmptyFiles(Path raftDirectory, String selfId) throws IOException {
     for (Path group : LogRecovery.listFiles(raftDirectory, "*")) {
       if (!Files.isDirectory(group.resolve("current"))) {
         continue;

@@ -1,7 +1,5 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.Watermarks;
-import org.nareva.replication.WatermarkStore.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -10,7 +8,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -23,11 +20,12 @@ import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.util.function.CheckedRunnable;
-import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.GroupConfig;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.WatermarkStore.Watermark;
+import org.nareva.replication.Watermarks;
 import org.nareva.replication.WorkMonitor;
 import org.nareva.replication.consensus.HistoryCheck.Report;
 import org.nareva.replication.peers.PeerMethod;
@@ -148,7 +146,8 @@ public final class RaftNode implements AutoCloseable {
         });
     handlers.put(PeerMethod.START_ELECTION, receiver::handleTransfer);
     handlers.put(PeerMethod.INSTALL_SNAPSHOT, receiver::handleSnapshot);
-    handlers.put(PeerMethod.GET_LOG_POSITION, request -> prober.answerRequest(request, this::createReport));
+    handlers.put(
+        PeerMethod.GET_LOG_POSITION, request -> prober.answerRequest(request, this::createReport));
     handlers.put(
         PeerMethod.COMMIT_START_ENTRY,
         request -> prober.answerRequest(request, this::commitStartEntry));
@@ -166,8 +165,7 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Returns this leader's report, with a newly committed entry as its position. */
-  private Report commitStartEntry()
-      throws IOException {
+  private Report commitStartEntry() throws IOException {
     LogPosition position = calls.commitStartEntry();
     return createReport().withPosition(position);
   }
@@ -201,8 +199,7 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Probes until this replica has applied its mark. From then on, its own log enforces it. */
-  private void runFence()
-      throws IOException, InterruptedException {
+  private void runFence() throws IOException, InterruptedException {
     while (!hasAppliedMark()) {
       prober.runStep(findLeaderId().isPresent(), this::createReport);
       changeSignals.release();
@@ -289,7 +286,8 @@ public final class RaftNode implements AutoCloseable {
     }
     // After a term without an entry, Ratis's own timer and pre-vote are left to decide.
     return division.getInfo().isFollower()
-            && (position.lastEntry().getTerm() == position.term() || position.term() == Watermarks.getEpochStart(position.term()))
+            && (position.lastEntry().getTerm() == position.term()
+                || position.term() == Watermarks.getEpochStart(position.term()))
             && position.term() >= fence.getTerm()
             && fence.isAtOrAfterMark(position.lastEntry())
         ? FailoverStatus.Role.ELIGIBLE

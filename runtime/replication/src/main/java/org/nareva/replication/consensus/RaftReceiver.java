@@ -18,7 +18,6 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -108,7 +107,22 @@ final class RaftReceiver {
    * replica is no longer a follower in the term of {@code position}.
    */
   boolean startElection(LogPosition position) throws IOException {
-    return forceElection(() -> RatisRoles.startElection(division, position.term()), Duration.ZERO);
+    if (position.lastEntry().getTerm() < position.term()) {
+      return forceElection(
+          () -> RatisRoles.startElection(division, position.term()), Duration.ZERO);
+    }
+    RaftPeerId leaderId =
+        Objects.requireNonNullElse(division.getInfo().getLeaderId(), division.getId());
+    TermIndex last = position.lastEntry();
+    var request =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(RaftSettings.createHeader(division, leaderId, division.getId()))
+            // Ratis takes index 0 of term 0 for an empty log.
+            .setLeaderLastEntry(
+                TermIndex.valueOf(last.getTerm(), Math.max(0, last.getIndex())).toProto());
+    return forceElection(() -> server.startLeaderElection(request.build()), Duration.ZERO)
+        .getServerReply()
+        .getSuccess();
   }
 
   /** Becomes a follower in {@code term}, if that is above this replica's own. */
@@ -199,16 +213,20 @@ final class RaftReceiver {
   }
 
   /**
-   * A new epoch drops the commits after the watermark that only absent replicas have. Such a replica
-   * cannot undo them, so it stops, and the {@link HistoryCheck} refuses its disk.
+   * A new epoch drops the commits after the watermark that only absent replicas have. Such a
+   * replica cannot undo them, so it stops, and the {@link HistoryCheck} refuses its disk.
    */
   private boolean requireSameCommits(AppendEntriesRequestProto request) throws IOException {
     LogHistory applied = state.copyAppliedHistory();
     boolean hasConflict =
-        (request.hasPreviousLog() && applied.hasOtherCommit(TermIndex.valueOf(request.getPreviousLog())))
-            || request.getEntriesList().stream().map(TermIndex::valueOf).anyMatch(applied::hasOtherCommit);
+        (request.hasPreviousLog()
+                && applied.hasOtherCommit(TermIndex.valueOf(request.getPreviousLog())))
+            || request.getEntriesList().stream()
+                .map(TermIndex::valueOf)
+                .anyMatch(applied::hasOtherCommit);
     if (hasConflict && getTerm() == request.getLeaderTerm()) {
-      throw new IOException("the leader of term " + getTerm() + " lacks an entry that is applied here");
+      throw new IOException(
+          "the leader of term " + getTerm() + " lacks an entry that is applied here");
     }
     return true;
   }

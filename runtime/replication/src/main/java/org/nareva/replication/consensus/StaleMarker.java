@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import org.nareva.storage.DurableFiles;
 
 /**
- * A file that exists from a known loss of data until the replica has caught up. It keeps such a disk
- * out of backups, where it would displace better ones. The fence does not read it.
+ * A file that exists from a known loss of data until the replica has caught up. It keeps such a
+ * disk out of backups, where it would displace better ones. The fence does not read it.
  */
 public final class StaleMarker {
   public static final String FILE_NAME = "stale";

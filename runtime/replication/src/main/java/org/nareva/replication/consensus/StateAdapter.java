@@ -1,6 +1,5 @@
 package org.nareva.replication.consensus;
 
-import org.nareva.replication.WatermarkStore.Watermark;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 import org.nareva.replication.Futures;
 import org.nareva.replication.Monitors;
 import org.nareva.replication.ReplicatedState;
+import org.nareva.replication.WatermarkStore.Watermark;
 import org.nareva.replication.WorkMonitor;
 import org.nareva.storage.BlobId;
 import org.nareva.storage.DurableFiles;
@@ -151,7 +151,12 @@ public final class StateAdapter extends BaseStateMachine {
   public boolean awaitApplied(long term, long index, Duration timeout) throws IOException {
     synchronized (appliedMonitor) {
       try {
-        return Monitors.waitUntil(appliedMonitor, () -> getLastAppliedTermIndex().compareTo(TermIndex.valueOf(term, index)) >= 0 && getAppliedIndex() >= index, timeout);
+        return Monitors.waitUntil(
+            appliedMonitor,
+            () ->
+                getLastAppliedTermIndex().compareTo(TermIndex.valueOf(term, index)) >= 0
+                    && getAppliedIndex() >= index,
+            timeout);
       } catch (InterruptedException e) {
         throw Futures.restoreInterrupt(e);
       }

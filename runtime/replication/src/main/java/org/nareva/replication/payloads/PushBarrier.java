@@ -52,7 +52,9 @@ public final class PushBarrier {
       while (reply.hasRemaining()) {
         ids.add(PayloadService.readBlobId(reply));
       }
-      return node.getState().awaitApplied(term, lastIndex, TIMEOUT) ? Optional.of(ids) : Optional.empty();
+      return node.getState().awaitApplied(term, lastIndex, TIMEOUT)
+          ? Optional.of(ids)
+          : Optional.empty();
     } catch (IOException | NotLeaderException _) {
       return Optional.empty();
     }
